@@ -4,13 +4,14 @@ import io.causalkv.cli.ExitStatus;
 import io.causalkv.cluster.ClusterOptions;
 import io.causalkv.cluster.FileTrees;
 import io.causalkv.cluster.LocalCluster;
+import io.causalkv.cluster.NodeInfo;
 import io.causalkv.topology.TopologyReader;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -24,6 +25,7 @@ final class CausalKvSystem implements MeasuredSystem {
     private final Path directory;
     private final MemoryLimit memoryLimit;
     private volatile @Nullable LocalCluster cluster;
+    private final AtomicInteger runCount = new AtomicInteger();
 
     /** The settings that the peers do not have. */
     record Options(int nodesPerSite, boolean secure, List<String> jvmOptions, List<String> benchOptions) {}
@@ -43,13 +45,16 @@ final class CausalKvSystem implements MeasuredSystem {
     /** Measures an open loop of {@code rate} operations per second, or a closed loop if it is 0. */
     Measurement measureAtRate(long rate) throws IOException, InterruptedException {
         settings.progress().accept("causalkv: starting, loading and warming");
+        runCount.incrementAndGet();
         try {
             LocalCluster started = LocalCluster.start(directory, createClusterOptions());
             cluster = started;
             memoryLimit.limitProcesses(started.listNodes().stream()
                     .map(node -> (long) Objects.requireNonNull(node.pid()))
                     .toList());
-            return parseReport(runBench(rate));
+            JsonNode report = runBench(started, rate);
+            settings.progress().accept("causalkv: " + report.requiredAt("/resources"));
+            return parseReport(report);
         } finally {
             close();
         }
@@ -62,6 +67,7 @@ final class CausalKvSystem implements MeasuredSystem {
             cluster = null;
         }
         memoryLimit.close();
+        LogFiles.copyLogs(directory, settings.logDirectory().resolve("causalkv-" + runCount));
         FileTrees.deleteTree(directory);
     }
 
@@ -80,7 +86,7 @@ final class CausalKvSystem implements MeasuredSystem {
                 .setCpuLists(nodeId -> settings.siteCpuLists().get(nodeId / nodesPerSite));
     }
 
-    private JsonNode runBench(long rate) throws IOException, InterruptedException {
+    private JsonNode runBench(LocalCluster target, long rate) throws IOException, InterruptedException {
         var command = new ArrayList<>(List.of(
                 settings.home().resolve("bin/causalkv").toString(),
                 "bench",
@@ -94,18 +100,33 @@ final class CausalKvSystem implements MeasuredSystem {
                 "--rate=" + rate));
         command.addAll(options.benchOptions());
         Path log = directory.resolve("bench.log");
-        Process process =
-                Commands.createChild(command).redirectError(log.toFile()).start();
-        JsonNode report = new JsonMapper().readTree(process.getInputStream());
-        if (process.waitFor() != ExitStatus.SUCCESS) {
-            List<String> lines = Files.readAllLines(log);
-            throw new IOException("bench exited with status %d:%n%s%n%s"
+        Path reportFile = directory.resolve("report.json");
+        int status = Commands.createChild(command)
+                .redirectError(log.toFile())
+                .redirectOutput(reportFile.toFile())
+                .start()
+                .waitFor();
+        JsonNode report = new JsonMapper().readTree(reportFile.toFile());
+        if (status != ExitStatus.SUCCESS) {
+            throw new IOException("bench exited with status %d:%n%s%n%s%s"
                     .formatted(
-                            process.exitValue(),
-                            String.join("\n", lines.subList(Math.max(0, lines.size() - 10), lines.size())),
-                            report.path("checks").toPrettyString()));
+                            status,
+                            LogFiles.readTail(log),
+                            report.path("checks").toPrettyString(),
+                            describeExitedNodes(target)));
         }
         return report;
+    }
+
+    private String describeExitedNodes(LocalCluster target) throws IOException {
+        var text = new StringBuilder();
+        for (NodeInfo node : target.listNodes()) {
+            if (node.pid() == null) {
+                text.append("%nA node has exited. The end of %s:%n%s"
+                        .formatted(node.logFile(), LogFiles.readTail(Path.of(node.logFile()))));
+            }
+        }
+        return text.isEmpty() ? "" : text + "\n" + memoryLimit.describeKills();
     }
 
     /** Every site holds every key, so all reads are local. */

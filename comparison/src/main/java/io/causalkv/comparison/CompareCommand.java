@@ -94,6 +94,9 @@ public final class CompareCommand implements Callable<Integer> {
     @Option(names = "--data-parent", paramLabel = "DIR", description = "On the disk to measure (default: build).")
     private Path dataParent = home.resolve("build");
 
+    @Option(names = "--log-parent", paramLabel = "DIR", description = "For the logs (default: build/logs).")
+    private Path logParent = home.resolve("build/logs");
+
     @Option(names = "--cgroup-parent", paramLabel = "DIR", description = "Default: this process's memory cgroup.")
     private @Nullable Path cgroupParent;
 
@@ -148,9 +151,13 @@ public final class CompareCommand implements Callable<Integer> {
             cgroup = cgroupParent == null ? MemoryLimit.findOwnCgroup() : cgroupParent;
         }
         Workload workload = readWorkload(scale);
+        Path dataDirectory = Files.createTempDirectory(dataParent.toAbsolutePath(), "comparison-");
+        Path logDirectory = logParent.toAbsolutePath().resolve(dataDirectory.getFileName());
+        output.printProgress("logs and reports are kept in " + logDirectory);
         return new Settings(
                 home,
-                Files.createTempDirectory(dataParent.toAbsolutePath(), "comparison-"),
+                dataDirectory,
+                logDirectory,
                 workloadFile,
                 workload,
                 scale,

@@ -49,6 +49,19 @@ final class MemoryLimit implements Closeable {
                 created.resolve(isVersion2 ? "memory.max" : "memory.limit_in_bytes"), Long.toString(remainingBytes));
     }
 
+    /** States how many processes the kernel has killed at the limit. Their logs do not show it. */
+    String describeKills() throws IOException {
+        if (directory == null) {
+            return "no memory limit is set";
+        }
+        Path events = directory.resolve("memory.events");
+        return Files.readAllLines(Files.exists(events) ? events : directory.resolve("memory.oom_control")).stream()
+                .filter(line -> line.startsWith("oom_kill "))
+                .map(line -> "processes killed at the memory limit: " + line.replaceAll("\\D", ""))
+                .findFirst()
+                .orElse("the kernel does not count kills at the memory limit");
+    }
+
     /** Removes the cgroup. Its processes must have exited. */
     @Override
     public void close() throws IOException {

@@ -69,6 +69,7 @@ final class PeerSystem implements MeasuredSystem {
     @Override
     public synchronized void close() throws IOException {
         servers.close();
+        LogFiles.copyLogs(directory, settings.logDirectory().resolve(name));
         FileTrees.deleteTree(directory);
     }
 

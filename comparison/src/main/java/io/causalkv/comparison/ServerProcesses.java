@@ -17,7 +17,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 /** A peer's three servers, each pinned to the CPUs of its site. */
 final class ServerProcesses implements Closeable {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(4);
-    private static final int REPORTED_LOG_LINES = 20;
 
     private final Settings settings;
     private final Path directory;
@@ -79,10 +78,8 @@ final class ServerProcesses implements Closeable {
     void checkAlive() throws IOException {
         for (int site = 0; site < processes.size(); site++) {
             if (!processes.get(site).isAlive()) {
-                List<String> lines = Files.readAllLines(getLogFile(site));
-                List<String> tail = lines.subList(Math.max(0, lines.size() - REPORTED_LOG_LINES), lines.size());
                 throw new IOException("the server of site %d exited with status %d:%n%s"
-                        .formatted(site, processes.get(site).exitValue(), String.join("\n", tail)));
+                        .formatted(site, processes.get(site).exitValue(), LogFiles.readTail(getLogFile(site))));
             }
         }
     }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param home the checkout
  * @param dataDirectory an empty directory, in which each system creates its own
+ * @param logDirectory receives each system's logs before its data is deleted
  * @param workload the contents of {@code workloadFile}, with the duration and {@code keyScale} applied
  * @param siteCpuLists the CPUs of each of the three sites, in the syntax of taskset
  * @param siteMemoryMib the memory for which each site is tuned
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 record Settings(
         Path home,
         Path dataDirectory,
+        Path logDirectory,
         Path workloadFile,
         Workload workload,
         double keyScale,

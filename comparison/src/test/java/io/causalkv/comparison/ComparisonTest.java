@@ -3,9 +3,13 @@ package io.causalkv.comparison;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ComparisonTest {
     @Test
@@ -13,6 +17,16 @@ class ComparisonTest {
         assertThat(CpuAssignment.divideCpus("0,2-5,8-11"))
                 .isEqualTo(new CpuAssignment(List.of("0,2", "3,4", "5,8"), "9,10,11"));
         assertThatIllegalArgumentException().isThrownBy(() -> CpuAssignment.divideCpus("0-6"));
+    }
+
+    @Test
+    void keepsTextLogsButNotSegments(@TempDir Path directory) throws IOException {
+        Path node = Files.createDirectories(directory.resolve("data/node0"));
+        Files.writeString(node.resolve("node.log"), "started\nstopped\n");
+        Files.writeString(node.resolve("0000000000000001.log"), "segment");
+        LogFiles.copyLogs(directory.resolve("data"), directory.resolve("logs"));
+        assertThat(LogFiles.readTail(directory.resolve("logs/node0/node.log"))).isEqualTo("started\nstopped");
+        assertThat(directory.resolve("logs/node0/0000000000000001.log")).doesNotExist();
     }
 
     @Test
