@@ -8,7 +8,6 @@ import io.causalkv.audit.traffic.Dataset;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.cluster.NodeInfo;
 import io.causalkv.core.Key;
-import io.causalkv.core.Version;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
@@ -17,23 +16,27 @@ import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.admin.DumpEntry;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Examines the nodes through their administrative commands, which bypass sessions and emulated faults. */
 final class ClusterProbe {
     private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+    private static final long SLOW_POLL_MILLIS = 1000;
 
     private final LocalCluster cluster;
     private final List<Dataset> datasets;
@@ -80,80 +83,77 @@ final class ClusterProbe {
         return counts;
     }
 
-    /**
-     * Polls until all nodes are available and the replicas of every key have converged. Writes continue, so a key has
-     * converged once its replicas agree, or all have reached the newest version of the first poll.
-     *
-     * @return the last difference, or an empty result if there is none by {@code deadlineMicros}
-     */
-    Optional<String> waitForConvergence(long deadlineMicros) throws IOException, InterruptedException {
-        Set<Key> pendingKeys = datasets.stream()
+    ReplicaComparison createComparison() {
+        return new ReplicaComparison(datasets.stream()
                 .flatMap(dataset -> IntStream.range(0, Dataset.KEY_COUNT).mapToObj(dataset::getKey))
-                .collect(Collectors.toCollection(HashSet::new));
-        Map<Key, Version> targets = new HashMap<>();
-        while (true) {
-            String difference;
-            try {
-                Map<Key, Map<Integer, Optional<DumpEntry>>> replicas = fetchReplicas(pendingKeys);
-                pendingKeys.removeIf(key -> hasConverged(
-                        key, Objects.requireNonNull(replicas.get(key)).values(), targets));
-                if (pendingKeys.isEmpty()) {
-                    return Optional.empty();
-                }
-                difference = "%d keys differ, such as %s"
-                        .formatted(
-                                pendingKeys.size(),
-                                replicas.get(pendingKeys.iterator().next()));
-            } catch (IOException e) {
-                difference = e.toString();
-            }
-            if (HistoryClock.readMicros() > deadlineMicros) {
-                return Optional.of(difference);
-            }
-            Thread.sleep(500);
-        }
+                .toList());
     }
 
-    private Map<Key, Map<Integer, Optional<DumpEntry>>> fetchReplicas(Set<Key> keys) throws IOException {
-        ClusterMap map = cluster.getMap();
-        Map<Key, Map<Integer, Optional<DumpEntry>>> replicas = new HashMap<>();
-        for (Node node : map.getNodes()) {
-            try (AdminClient client = AdminClient.connect(node.host(), node.port(), REPLY_TIMEOUT)) {
-                if (!client.fetchState().available()) {
-                    throw new IOException("node %d at %s is not available"
-                            .formatted(node.id(), map.getSiteOf(node.id()).name()));
+    /**
+     * Polls until all nodes are available and {@code comparison} has converged. A poll counts only if it ends by {@code
+     * deadlineMicros}.
+     *
+     * @return the last difference, or an empty result if there is none
+     */
+    Optional<String> waitForConvergence(ReplicaComparison comparison, long deadlineMicros)
+            throws IOException, InterruptedException {
+        while (comparison.findDifference().isPresent() && HistoryClock.readMicros() < deadlineMicros) {
+            long startMicros = HistoryClock.readMicros();
+            try {
+                var replicas = fetchReplicas(comparison.getPendingKeys());
+                if (HistoryClock.readMicros() <= deadlineMicros) {
+                    comparison.addPoll(replicas);
                 }
-                List<Key> heldKeys = keys.stream()
-                        .filter(key -> listReplicaIds(map, key).contains(node.id()))
-                        .toList();
-                Map<Key, DumpEntry> entries = client.fetchEntries(heldKeys).stream()
-                        .collect(Collectors.toMap(DumpEntry::key, entry -> entry));
-                heldKeys.forEach(key -> replicas.computeIfAbsent(key, _ -> new TreeMap<>())
-                        .put(node.id(), Optional.ofNullable(entries.get(key))));
+            } catch (ExecutionException e) {
+                comparison.addFailedPoll(String.valueOf(e.getCause()));
             }
+            long pollMillis = (HistoryClock.readMicros() - startMicros) / 1000;
+            if (pollMillis > SLOW_POLL_MILLIS) {
+                FaultControl.logEvent("a poll of the replicas took %d ms".formatted(pollMillis));
+            }
+            if (comparison.findDifference().isPresent()) {
+                Thread.sleep(POLL_INTERVAL);
+            }
+        }
+        return comparison.findDifference();
+    }
+
+    /** Asks all nodes at once, so that a poll takes as long as the slowest node and not as all of them together. */
+    private Map<Key, Map<Integer, Optional<DumpEntry>>> fetchReplicas(Set<Key> keys)
+            throws IOException, InterruptedException, ExecutionException {
+        ClusterMap map = cluster.getMap();
+        Map<Integer, List<Key>> keysByNodeId = new HashMap<>();
+        map.getNodes().forEach(node -> keysByNodeId.put(node.id(), new ArrayList<>()));
+        keys.forEach(key -> listReplicaIds(map, key)
+                .forEach(nodeId ->
+                        Objects.requireNonNull(keysByNodeId.get(nodeId)).add(key)));
+        Map<Integer, Future<Map<Key, Optional<DumpEntry>>>> replies = new TreeMap<>();
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            keysByNodeId.forEach((nodeId, heldKeys) ->
+                    replies.put(nodeId, executor.submit(() -> fetchEntries(map, nodeId, heldKeys))));
+        }
+        Map<Key, Map<Integer, Optional<DumpEntry>>> replicas = new HashMap<>();
+        for (var reply : replies.entrySet()) {
+            reply.getValue()
+                    .get()
+                    .forEach((key, entry) ->
+                            replicas.computeIfAbsent(key, _ -> new TreeMap<>()).put(reply.getKey(), entry));
         }
         return replicas;
     }
 
-    private static boolean hasConverged(Key key, Collection<Optional<DumpEntry>> replicas, Map<Key, Version> targets) {
-        // A purged tombstone equals any other. Two values are equal only with the same version and checksum.
-        long distinctCount = replicas.stream()
-                .map(replica -> replica.filter(entry -> !entry.tombstone())
-                        .map(entry -> Map.entry(entry.version(), entry.valueChecksum())))
-                .distinct()
-                .count();
-        if (distinctCount == 1) {
-            return true;
+    private Map<Key, Optional<DumpEntry>> fetchEntries(ClusterMap map, int nodeId, List<Key> keys) throws IOException {
+        Node node = map.getNode(nodeId);
+        try (AdminClient client = AdminClient.connect(node.host(), node.port(), REPLY_TIMEOUT)) {
+            if (!client.fetchState().available()) {
+                throw new IOException("node %d at %s is not available"
+                        .formatted(nodeId, map.getSiteOf(nodeId).name()));
+            }
+            Map<Key, Optional<DumpEntry>> entries = new HashMap<>();
+            keys.forEach(key -> entries.put(key, Optional.empty()));
+            client.fetchEntries(keys).forEach(entry -> entries.put(entry.key(), Optional.of(entry)));
+            return entries;
         }
-        List<Version> versions = replicas.stream()
-                .flatMap(Optional::stream)
-                .map(DumpEntry::version)
-                .sorted()
-                .toList();
-        Version target = targets.computeIfAbsent(key, _ -> versions.getLast());
-        return versions.size() == replicas.size()
-                && !versions.getFirst().equals(versions.getLast())
-                && !target.isNewerThan(versions.getFirst());
     }
 
     private static List<Integer> listReplicaIds(ClusterMap map, Key key) {

@@ -81,13 +81,14 @@ public final class FaultSchedule {
         List<NodeInfo> members = probe.listMembers();
         traffic.setNodes(members);
 
-        Optional<String> difference = probe.waitForConvergence(healMicros + CONVERGENCE_MICROS);
+        ReplicaComparison comparison = probe.createComparison();
+        Optional<String> difference = probe.waitForConvergence(comparison, healMicros + CONVERGENCE_MICROS);
         if (difference.isPresent()) {
             findings.addViolation(Rule.NO_CONVERGENCE, healMicros, scenario + ": " + difference.get());
             FaultControl.logEvent("no convergence: " + difference.get());
             control.checkProcesses();
             cluster.healAll();
-            difference = probe.waitForConvergence(healMicros + RECOVERY_TIMEOUT_MICROS);
+            difference = probe.waitForConvergence(comparison, healMicros + RECOVERY_TIMEOUT_MICROS);
         }
         if (difference.isPresent()) {
             throw new IOException("the cluster did not recover from %s: %s".formatted(scenario, difference.get()));
