@@ -29,7 +29,7 @@ public final class Deployment {
         }
         map = Placement.createMap(
                 hosts.getTopology(),
-                hosts.getNodesPerSite(),
+                site -> hosts.getAddresses(site).size(),
                 clusterId,
                 (nodeId, site, index) -> hosts.getAddresses(site).get(index));
     }

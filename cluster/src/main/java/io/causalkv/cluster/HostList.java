@@ -31,7 +31,7 @@ public final class HostList {
     }
 
     /**
-     * Reads a file that lists the same number of nodes for every site of {@code topology}.
+     * Reads a file that lists at least one node for every site of {@code topology}.
      *
      * @param basePort the port of a host's first node, unless its line gives one; further nodes take the next ports
      */
@@ -49,11 +49,9 @@ public final class HostList {
             }
         }
         for (Site site : topology.sites()) {
-            int nodeCount = hosts.getAddresses(site).size();
-            if (nodeCount == 0 || nodeCount != hosts.getNodesPerSite()) {
+            if (hosts.getAddresses(site).isEmpty()) {
                 throw new IllegalArgumentException(
-                        "%s: site %s has %d nodes; a new cluster needs the same number at every site, here %d"
-                                .formatted(file, site.name(), nodeCount, hosts.getNodesPerSite()));
+                        "%s: site %s has 0 nodes; a new cluster needs one at every site".formatted(file, site.name()));
             }
         }
         return hosts;
@@ -61,10 +59,6 @@ public final class HostList {
 
     Topology getTopology() {
         return topology;
-    }
-
-    int getNodesPerSite() {
-        return addressesBySite.values().stream().mapToInt(List::size).max().orElse(1);
     }
 
     List<NodeAddress> getAddresses(Site site) {

@@ -45,6 +45,13 @@ class DeploymentTest {
     }
 
     @Test
+    void acceptsSitesOfDifferentSizes() throws IOException {
+        assertThat(configure("a h1\na h2\na h3\nb h4\nc h5"))
+                .extracting(ConfiguredNode::site)
+                .containsExactly("a", "a", "a", "b", "c");
+    }
+
+    @Test
     void keepsAnExistingMap() throws IOException {
         configure("a h1\nb h2\nc h3");
 
@@ -60,8 +67,7 @@ class DeploymentTest {
                 "a|hosts:1: expected SITE HOST",
                 "a h1:65533|hosts:1: ports 65533 to 65536",
                 "a h1;b h1:7403|hosts:2: the four ports from h1:7403 overlap",
-                "a h1;b h2|site c has 0 nodes",
-                "a h1;a h1;b h2;c h3|site b has 1 nodes"
+                "a h1;b h2|site c has 0 nodes"
             })
     void explainsInvalidHostsFile(String lines, String expectedMessage) {
         assertThatIllegalArgumentException()

@@ -153,6 +153,25 @@ class PeerConnectionTest {
         cluster.waitUntilConverged(keyCount);
     }
 
+    @Test
+    void holdsFewBytesForPeerThatStopsCompletingHandshakes() throws Exception {
+        TestCluster cluster = addResource(TestCluster.startCluster(directory, UnaryOperator.identity()));
+        int port = cluster.getAddress(2).port();
+        cluster.stopNode(2);
+        long droppedBefore = cluster.readMetric(0, "peer_dropped_messages_total");
+        waitUntil(
+                "node 0 has failed to reconnect",
+                () -> cluster.readMetric(0, "peer_dropped_messages_total") > droppedBefore);
+        openListener(port);
+
+        try (CausalKvClient client = cluster.createClientBuilder(0).connect()) {
+            for (int index = 0; index < 40; index++) {
+                client.openSession().putValue(Key.of("items", "key" + index), new byte[256 << 10]);
+                assertThat(cluster.readMetric(0, "peer_unsent_bytes")).isLessThan(2 << 20);
+            }
+        }
+    }
+
     private static void routeThroughProxy(TestCluster cluster, ThrottledProxy proxy) throws Exception {
         cluster.getServer(0).installMap(moveNode(cluster.getMap(), 2, proxy.getPort()));
         waitUntil(

@@ -43,6 +43,7 @@ final class OutboundConnection implements ByteStream.Listener {
     private final PeerEnvironment environment;
     private final NodeLoop loop;
     private final PeerHello hello;
+    private final long maxHeldBytes;
     private final FrameInput input = new FrameInput();
     private @Nullable ByteStream stream;
     private @Nullable FrameOutput output;
@@ -53,7 +54,10 @@ final class OutboundConnection implements ByteStream.Listener {
     private long acknowledgmentDeadlineNanos;
     private @Nullable String closeCause;
 
-    OutboundConnection(PeerEnvironment environment, PeerHello hello, InetSocketAddress unresolvedAddress) {
+    /** Starts to connect. Messages are dropped while {@code maxHeldBytes} wait for the handshake. */
+    OutboundConnection(
+            PeerEnvironment environment, PeerHello hello, InetSocketAddress unresolvedAddress, long maxHeldBytes) {
+        this.maxHeldBytes = maxHeldBytes;
         this.environment = environment;
         this.loop = environment.loop();
         this.hello = hello;
@@ -67,7 +71,7 @@ final class OutboundConnection implements ByteStream.Listener {
     /** Returns false if the message was dropped because the buffer is full. */
     boolean sendMessage(PeerMessage message) {
         int byteCount;
-        if (heldFrames != null && heldFrames.readableBytes() < environment.bufferBytes()) {
+        if (heldFrames != null && heldFrames.readableBytes() < maxHeldBytes) {
             byteCount = Frames.writeFrame(heldFrames, PeerMessageCodec::writeMessage, message);
         } else if (heldFrames == null && output != null && output.getUnsentBytes() < environment.bufferBytes()) {
             byteCount = output.writeFrame(PeerMessageCodec::writeMessage, message);

@@ -14,6 +14,12 @@ final class OutboundLink {
     private static final Logger LOGGER = LoggerFactory.getLogger(OutboundLink.class);
     private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    /**
+     * A silent peer never completes a handshake, and encoding a full buffer for each attempt took a sixth of a busy loop.
+     * A peer that returns needs a transfer in any case.
+     */
+    private static final long MAX_HELD_BYTES_AFTER_FAILURE = 512 << 10;
+
     static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     private final PeerEnvironment environment;
@@ -24,7 +30,7 @@ final class OutboundLink {
     private long backoffNanos;
     private long nextAttemptNanos;
     private long lastUseNanos;
-    private boolean failureLogged;
+    private boolean failing;
 
     OutboundLink(PeerEnvironment environment, Supplier<PeerHello> helloSupplier, InetSocketAddress address) {
         this.environment = environment;
@@ -42,7 +48,8 @@ final class OutboundLink {
             if (lastUseNanos < nextAttemptNanos) {
                 return false;
             }
-            connection = new OutboundConnection(environment, helloSupplier.get(), address);
+            long maxHeldBytes = Math.min(environment.bufferBytes(), failing ? MAX_HELD_BYTES_AFTER_FAILURE : Long.MAX_VALUE);
+            connection = new OutboundConnection(environment, helloSupplier.get(), address, maxHeldBytes);
         }
         return connection.sendMessage(message);
     }
@@ -50,8 +57,8 @@ final class OutboundLink {
     void handleTick() {
         if (connection != null) {
             connection.checkTimeout();
-            if (failureLogged && connection.isEstablished()) {
-                failureLogged = false;
+            if (failing && connection.isEstablished()) {
+                failing = false;
                 LOGGER.info("event=peer_connected {}", description);
             }
             removeClosedConnection();
@@ -87,8 +94,8 @@ final class OutboundLink {
         if (connection == null || connection.getCloseCause() == null) {
             return;
         }
-        if (!failureLogged) {
-            failureLogged = true;
+        if (!failing) {
+            failing = true;
             LOGGER.warn("event=peer_disconnected {} cause=\"{}\"", description, connection.getCloseCause());
         }
         backoffNanos =

@@ -14,6 +14,7 @@ import io.causalkv.topology.TopologyException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 
 /** Assigns replicas to nodes. Deterministic. Both methods throw {@link TopologyException} if that is impossible. */
 public final class Placement {
@@ -23,20 +24,38 @@ public final class Placement {
 
     /** Returns the map of epoch 0. Node ids start at 0 and are consecutive within a site. */
     public static ClusterMap createMap(Topology topology, int nodesPerSite, int clusterId, AddressAllocator addresses) {
+        return createMap(topology, _ -> nodesPerSite, clusterId, addresses);
+    }
+
+    /**
+     * Returns the map of epoch 0 for sites of different sizes. The sites get equal shares of the keys, so the nodes of a
+     * larger site have capacity to spare.
+     */
+    public static ClusterMap createMap(
+            Topology topology, ToIntFunction<Site> countNodes, int clusterId, AddressAllocator addresses) {
         int maxNodesPerSite = Math.min(
                 MAX_NODES_PER_SITE, Limits.MAX_NODE_ID / topology.sites().size());
-        if (nodesPerSite < 1 || nodesPerSite > maxNodesPerSite) {
-            throw new TopologyException(
-                    "the number of nodes per site is %d; it must be 1 to %d".formatted(nodesPerSite, maxNodesPerSite));
-        }
+        int minNodeCount = maxNodesPerSite;
         List<Node> nodes = new ArrayList<>();
         for (Site site : topology.sites()) {
-            for (int index = 0; index < nodesPerSite; index++) {
+            int nodeCount = countNodes.applyAsInt(site);
+            if (nodeCount < 1 || nodeCount > maxNodesPerSite) {
+                throw new TopologyException(
+                        "the number of nodes per site is %d; it must be 1 to %d".formatted(nodeCount, maxNodesPerSite));
+            }
+            minNodeCount = Math.min(minNodeCount, nodeCount);
+            for (int index = 0; index < nodeCount; index++) {
                 int nodeId = nodes.size();
                 nodes.add(addresses.allocateAddress(nodeId, site, index).toNode(nodeId, site.id(), index));
             }
         }
-        ClusterMap map = updateMap(createUnplacedMap(topology, clusterId), topology, nodes, Map.of(), true);
+        int commonNodeCount = minNodeCount;
+        List<Node> commonNodes =
+                nodes.stream().filter(node -> node.index() < commonNodeCount).toList();
+        ClusterMap map = updateMap(createUnplacedMap(topology, clusterId), topology, commonNodes, Map.of(), true);
+        if (commonNodes.size() < nodes.size()) {
+            map = updateMap(map, topology, nodes, Map.of(), false);
+        }
         List<Shard> shards = map.getShards().stream()
                 .map(shard -> new Shard(shard.id(), Shard.NO_PARENT, 0, shard.members()))
                 .toList();
