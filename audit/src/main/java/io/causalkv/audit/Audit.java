@@ -3,18 +3,25 @@ package io.causalkv.audit;
 import io.causalkv.audit.check.CausalChecker;
 import io.causalkv.audit.check.Findings;
 import io.causalkv.audit.check.OutcomeChecker;
+import io.causalkv.audit.fault.ExternalFault;
+import io.causalkv.audit.fault.ExternalSchedule;
 import io.causalkv.audit.fault.FaultSchedule;
 import io.causalkv.audit.fault.ResourceSampler;
 import io.causalkv.audit.fault.Scenario;
 import io.causalkv.audit.history.HistoryFile;
 import io.causalkv.audit.history.Operation;
 import io.causalkv.audit.history.Window;
+import io.causalkv.audit.traffic.ClusterAccess;
 import io.causalkv.audit.traffic.Traffic;
+import io.causalkv.client.model.Address;
 import io.causalkv.cluster.ClusterOptions;
 import io.causalkv.cluster.LocalCluster;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.server.admin.AdminClient;
 import io.causalkv.topology.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -24,8 +31,8 @@ import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** One run: it starts a cluster in {@code directory}, records traffic under faults, and checks the record. */
-record Audit(Path directory, Topology topology, int nodesPerSite, int basePort, int cohortCount, long seed) {
+/** One run: it records traffic under faults in {@code directory}, and checks the record. */
+record Audit(Path directory, int cohortCount, long seed) {
     /** Small, so that a leak exhausts the heap within the run. */
     private static final long HEAP_BYTES = 256L << 20;
 
@@ -44,28 +51,78 @@ record Audit(Path directory, Topology topology, int nodesPerSite, int basePort, 
             List<String> resourceSummary,
             @Nullable String abortReason) {}
 
-    Result runAudit(List<Scenario> scenarios, Duration duration) throws IOException, InterruptedException {
+    /** The cluster that a run starts on this machine. */
+    record LocalSetup(Topology topology, int nodesPerSite, int basePort, boolean secure) {}
+
+    private interface Schedule {
+        void runSchedule(Traffic traffic, HistoryFile<Window> windows) throws IOException, InterruptedException;
+    }
+
+    /** Starts a cluster, and injects {@code scenarios} into it. */
+    Result auditLocalCluster(LocalSetup setup, List<Scenario> scenarios, Duration duration)
+            throws IOException, InterruptedException {
         var findings = new Findings();
-        var options = new ClusterOptions(topology)
-                .setNodesPerSite(nodesPerSite)
-                .setBasePort(basePort)
+        var options = new ClusterOptions(setup.topology())
+                .setNodesPerSite(setup.nodesPerSite())
+                .setBasePort(setup.basePort())
+                .setSecure(setup.secure())
                 .setHeapBytes(HEAP_BYTES)
                 .setStorageMemoryBytes(STORAGE_MEMORY_BYTES);
         List<String> resourceSummary;
-        String abortReason = null;
+        String abortReason;
         try (LocalCluster cluster = LocalCluster.start(directory.resolve("cluster"), options);
-                var windows = new HistoryFile<Window>(HistoryFile.getWindowsPath(directory));
-                var sampler = new ResourceSampler(cluster, directory.resolve("resources.csv"));
-                var traffic = new Traffic(cluster, directory, cohortCount, seed)) {
+                var sampler = new ResourceSampler(cluster, directory.resolve("resources.csv"))) {
             // The nodes that a topology command starts would outlive this process.
             Runtime.getRuntime().addShutdownHook(new Thread(() -> closeCluster(cluster)));
-            try {
-                new FaultSchedule(cluster, basePort, traffic, windows, findings, seed).runEpisodes(scenarios, duration);
-            } catch (IOException | IllegalArgumentException e) {
-                abortReason = e.toString();
-            }
+            ClusterAccess access = setup.secure()
+                    ? ClusterAccess.readSecrets(cluster.getDirectory().resolve("security"))
+                    : ClusterAccess.INSECURE;
+            abortReason = recordHistory(
+                    cluster.getMap(),
+                    access,
+                    (traffic, windows) -> new FaultSchedule(
+                                    cluster, setup.basePort(), access, traffic, windows, findings, seed)
+                            .runEpisodes(scenarios, duration));
             resourceSummary = sampler.checkGrowth(findings);
         }
+        checkHistory(findings);
+        return new Result(findings, resourceSummary, abortReason);
+    }
+
+    /** Uses the running cluster that has a node at {@code address}, while another program injects the scheduled faults. */
+    Result auditRunningCluster(Address address, ClusterAccess access, List<String> scheduleLines)
+            throws IOException, InterruptedException {
+        ClusterMap map;
+        try (AdminClient client = access.connectAdminClient(address)) {
+            map = client.fetchMap();
+        }
+        List<ExternalFault> faults = ExternalFault.parseSchedule(scheduleLines, Topology.fromMap(map));
+        ExternalSchedule.checkClusterIsUnused(map, access, cohortCount);
+        var findings = new Findings();
+        String abortReason = recordHistory(
+                map,
+                access,
+                (traffic, windows) ->
+                        new ExternalSchedule(map, access, traffic, windows, findings).followFaults(faults));
+        checkHistory(findings);
+        return new Result(findings, List.of(), abortReason);
+    }
+
+    /** Returns why {@code schedule} could not continue, or null. */
+    private @Nullable String recordHistory(ClusterMap map, ClusterAccess access, Schedule schedule)
+            throws IOException, InterruptedException {
+        try (var windows = new HistoryFile<Window>(HistoryFile.getWindowsPath(Files.createDirectories(directory)));
+                var traffic = new Traffic(map, access, directory, cohortCount, seed)) {
+            try {
+                schedule.runSchedule(traffic, windows);
+                return null;
+            } catch (IOException | IllegalArgumentException e) {
+                return e.toString();
+            }
+        }
+    }
+
+    private void checkHistory(Findings findings) throws IOException {
         List<Window> windows = HistoryFile.readRecords(HistoryFile.getWindowsPath(directory), Window.class);
         try (ExecutorService executor = Executors.newFixedThreadPool(CHECKER_THREAD_COUNT)) {
             IntStream.range(0, cohortCount)
@@ -74,7 +131,6 @@ record Audit(Path directory, Topology topology, int nodesPerSite, int basePort, 
                     .toList()
                     .forEach(CompletableFuture::join);
         }
-        return new Result(findings, resourceSummary, abortReason);
     }
 
     private void checkCohort(int cohort, List<Window> windows, Findings findings) {

@@ -1,6 +1,7 @@
 package io.causalkv.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.causalkv.audit.check.CausalChecker;
 import io.causalkv.audit.check.Findings;
@@ -9,10 +10,15 @@ import io.causalkv.audit.fault.Scenario;
 import io.causalkv.audit.history.HistoryFile;
 import io.causalkv.audit.history.Item;
 import io.causalkv.audit.history.Operation;
+import io.causalkv.audit.traffic.ClusterAccess;
+import io.causalkv.client.model.Address;
+import io.causalkv.cluster.ClusterOptions;
+import io.causalkv.cluster.LocalCluster;
 import io.causalkv.topology.Topology;
 import io.causalkv.topology.TopologyReader;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,16 +33,13 @@ class AuditTest {
     void findsNoSafetyViolationUntilTheRecordIsCorrupted(@TempDir Path directory) throws Exception {
         Topology topology = TopologyReader.parseText("test", "sites: {a: {}, b: {}, c: {}, d: {}, e: {}}");
 
-        Audit.Result result = new Audit(directory, topology, 1, 0, 1, 1)
-                .runAudit(List.of(Scenario.TWO_GROUPS_POWER_LOSS), Duration.ZERO);
+        Audit.Result result = new Audit(directory, 1, 1)
+                .auditLocalCluster(
+                        new Audit.LocalSetup(topology, 1, 0, false),
+                        List.of(Scenario.TWO_GROUPS_POWER_LOSS),
+                        Duration.ZERO);
 
-        assertThat(result.abortReason()).isNull();
-        assertThat(result.findings().findBrokenRules())
-                .as("%s", result.findings().listExamples())
-                .noneMatch(Rule::isSafety);
-        assertThat(result.findings().getCounts())
-                .containsKeys("READ JAVA OK", "READ REDIS OK", "WRITE JAVA OK", "WRITE REDIS OK");
-
+        assertNoSafetyViolation(result);
         List<Operation> history = HistoryFile.readRecords(HistoryFile.getCohortPath(directory, 0), Operation.class);
         Map<Integer, Item> firstResults = new HashMap<>();
         UnaryOperator<Item> freezeValue =
@@ -46,6 +49,35 @@ class AuditTest {
                 .contains(Rule.FALSE_NOT_FOUND);
         assertThat(checkCorrupted(history, Operation.Kind.WRITE, item -> item.withOutcome(Item.Outcome.REJECTED, null)))
                 .contains(Rule.REJECTED_WRITE_APPEARED);
+    }
+
+    /** The scheduled fault is never injected, and the first audit's keys make the cluster unfit for a second. */
+    @Test
+    void auditsARunningSecureClusterOnce(@TempDir Path directory) throws Exception {
+        Topology topology = TopologyReader.parseText("test", "sites: {a: {}, b: {}, c: {}, d: {}}");
+        try (var cluster =
+                LocalCluster.start(directory.resolve("cluster"), new ClusterOptions(topology).setSecure(true))) {
+            Address address = Address.parseText(cluster.getSeedAddresses().getFirst());
+            ClusterAccess access =
+                    ClusterAccess.readSecrets(cluster.getDirectory().resolve("security"));
+            long faultSeconds = Instant.now().getEpochSecond() + 20;
+            List<String> schedule = List.of("%d %<d %<d".formatted(faultSeconds));
+            var audit = new Audit(directory, 1, 1);
+
+            assertNoSafetyViolation(audit.auditRunningCluster(address, access, schedule));
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> audit.auditRunningCluster(address, access, schedule))
+                    .withMessageContaining("keys of an earlier audit");
+        }
+    }
+
+    private static void assertNoSafetyViolation(Audit.Result result) {
+        assertThat(result.abortReason()).isNull();
+        assertThat(result.findings().findBrokenRules())
+                .as("%s", result.findings().listExamples())
+                .noneMatch(Rule::isSafety);
+        assertThat(result.findings().getCounts())
+                .containsKeys("READ JAVA OK", "READ REDIS OK", "WRITE JAVA OK", "WRITE REDIS OK");
     }
 
     private static Set<Rule> checkCorrupted(

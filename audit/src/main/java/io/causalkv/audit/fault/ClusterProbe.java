@@ -4,13 +4,12 @@ import io.causalkv.audit.check.Findings;
 import io.causalkv.audit.check.Rule;
 import io.causalkv.audit.history.HistoryClock;
 import io.causalkv.audit.history.Item;
+import io.causalkv.audit.traffic.ClusterAccess;
 import io.causalkv.audit.traffic.Dataset;
-import io.causalkv.cluster.LocalCluster;
-import io.causalkv.cluster.NodeInfo;
+import io.causalkv.client.model.Address;
 import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
-import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Site;
 import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.admin.DumpEntry;
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,31 +34,29 @@ import java.util.stream.Stream;
 
 /** Examines the nodes through their administrative commands, which bypass sessions and emulated faults. */
 final class ClusterProbe {
-    private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final long SLOW_POLL_MILLIS = 1000;
 
-    private final LocalCluster cluster;
+    private final MapSource mapSource;
+    private final ClusterAccess access;
     private final List<Dataset> datasets;
     private final Findings findings;
 
-    ClusterProbe(LocalCluster cluster, List<Dataset> datasets, Findings findings) {
-        this.cluster = cluster;
+    /** Supplies the current map. */
+    interface MapSource {
+        ClusterMap getMap() throws IOException;
+    }
+
+    ClusterProbe(MapSource mapSource, ClusterAccess access, List<Dataset> datasets, Findings findings) {
+        this.mapSource = mapSource;
+        this.access = access;
         this.datasets = datasets;
         this.findings = findings;
     }
 
-    /** Returns the nodes that no topology change has removed. */
-    List<NodeInfo> listMembers() throws IOException {
-        ClusterMap map = cluster.getMap();
-        return cluster.listNodes().stream()
-                .filter(node -> map.findNode(node.id()) != null)
-                .toList();
-    }
-
     /** Counts each partition's replicas outside {@code downSites}, and checks that no two share a failure group. */
     int[][] countLiveReplicas(Set<String> downSites) throws IOException {
-        ClusterMap map = cluster.getMap();
+        ClusterMap map = mapSource.getMap();
         int[][] counts = new int[datasets.size()][Dataset.PARTITION_COUNT];
         for (Dataset dataset : datasets) {
             Arrays.setAll(counts[dataset.cohort()], partition -> {
@@ -83,10 +81,19 @@ final class ClusterProbe {
         return counts;
     }
 
+    /** Returns whether any replica has a value or a tombstone of any key. */
+    boolean containsAnyKey() throws IOException, InterruptedException {
+        try {
+            return fetchReplicas(listKeys()).values().stream()
+                    .flatMap(entries -> entries.values().stream())
+                    .anyMatch(Optional::isPresent);
+        } catch (ExecutionException e) {
+            throw new IOException(String.valueOf(e.getCause()), e);
+        }
+    }
+
     ReplicaComparison createComparison() {
-        return new ReplicaComparison(datasets.stream()
-                .flatMap(dataset -> IntStream.range(0, Dataset.KEY_COUNT).mapToObj(dataset::getKey))
-                .toList());
+        return new ReplicaComparison(listKeys());
     }
 
     /**
@@ -119,9 +126,9 @@ final class ClusterProbe {
     }
 
     /** Asks all nodes at once, so that a poll takes as long as the slowest node and not as all of them together. */
-    private Map<Key, Map<Integer, Optional<DumpEntry>>> fetchReplicas(Set<Key> keys)
+    private Map<Key, Map<Integer, Optional<DumpEntry>>> fetchReplicas(Collection<Key> keys)
             throws IOException, InterruptedException, ExecutionException {
-        ClusterMap map = cluster.getMap();
+        ClusterMap map = mapSource.getMap();
         Map<Integer, List<Key>> keysByNodeId = new HashMap<>();
         map.getNodes().forEach(node -> keysByNodeId.put(node.id(), new ArrayList<>()));
         keys.forEach(key -> listReplicaIds(map, key)
@@ -143,8 +150,7 @@ final class ClusterProbe {
     }
 
     private Map<Key, Optional<DumpEntry>> fetchEntries(ClusterMap map, int nodeId, List<Key> keys) throws IOException {
-        Node node = map.getNode(nodeId);
-        try (AdminClient client = AdminClient.connect(node.host(), node.port(), REPLY_TIMEOUT)) {
+        try (AdminClient client = access.connectAdminClient(Address.of(map.getNode(nodeId)))) {
             if (!client.fetchState().available()) {
                 throw new IOException("node %d at %s is not available"
                         .formatted(nodeId, map.getSiteOf(nodeId).name()));
@@ -154,6 +160,12 @@ final class ClusterProbe {
             client.fetchEntries(keys).forEach(entry -> entries.put(entry.key(), Optional.of(entry)));
             return entries;
         }
+    }
+
+    private List<Key> listKeys() {
+        return datasets.stream()
+                .flatMap(dataset -> IntStream.range(0, Dataset.KEY_COUNT).mapToObj(dataset::getKey))
+                .toList();
     }
 
     private static List<Integer> listReplicaIds(ClusterMap map, Key key) {

@@ -3,8 +3,6 @@ package io.causalkv.audit.fault;
 import io.causalkv.audit.check.Findings;
 import io.causalkv.audit.check.Rule;
 import io.causalkv.audit.history.HistoryClock;
-import io.causalkv.audit.history.HistoryFile;
-import io.causalkv.audit.history.Window;
 import io.causalkv.cluster.Fault;
 import io.causalkv.cluster.FaultAction;
 import io.causalkv.cluster.LocalCluster;
@@ -21,29 +19,16 @@ import java.util.stream.Collectors;
 
 /** The steps of which scenarios consist. Each is logged. */
 final class FaultControl {
-    /** The documented time in which a fault is detected. */
-    private static final Duration DETECTION_TIME = Duration.ofSeconds(3);
-
     private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(4);
     private static final int PORTS_PER_NODE = 4;
 
     private final LocalCluster cluster;
     private final int basePort;
-    private final ClusterProbe probe;
-    private final HistoryFile<Window> windows;
     private final Findings findings;
 
-    /** What happens during a window. */
-    interface Activity {
-        void runActivity() throws InterruptedException;
-    }
-
-    FaultControl(
-            LocalCluster cluster, int basePort, ClusterProbe probe, HistoryFile<Window> windows, Findings findings) {
+    FaultControl(LocalCluster cluster, int basePort, Findings findings) {
         this.cluster = cluster;
         this.basePort = basePort;
-        this.probe = probe;
-        this.windows = windows;
         this.findings = findings;
     }
 
@@ -62,15 +47,12 @@ final class FaultControl {
         cluster.healFaults(faults);
     }
 
-    /** Waits for the detection time, and records a window for the duration of {@code activity}. */
-    void recordWindow(long faultMicros, Set<String> downSites, boolean promisesAvailability, Activity activity)
-            throws IOException, InterruptedException {
-        Thread.sleep(DETECTION_TIME);
-        long startMicros = HistoryClock.readMicros();
-        int[][] liveCounts = probe.countLiveReplicas(downSites);
-        activity.runActivity();
-        windows.appendRecord(new Window(
-                faultMicros, startMicros, HistoryClock.readMicros(), downSites, promisesAvailability, liveCounts));
+    /** Returns the nodes that no topology change has removed. */
+    List<NodeInfo> listMembers() throws IOException {
+        ClusterMap map = cluster.getMap();
+        return cluster.listNodes().stream()
+                .filter(node -> map.findNode(node.id()) != null)
+                .toList();
     }
 
     /** Reports each node that has exited although no fault stops it. */
@@ -81,7 +63,7 @@ final class FaultControl {
                 .flatMap(fault -> fault.target().findNodes(map).stream())
                 .map(Node::id)
                 .collect(Collectors.toSet());
-        for (NodeInfo node : probe.listMembers()) {
+        for (NodeInfo node : listMembers()) {
             if (node.state() == NodeInfo.State.STOPPED && !faultedIds.contains(node.id())) {
                 logEvent("unexpected exit: " + node.logFile());
                 findings.addViolation(Rule.UNEXPECTED_EXIT, HistoryClock.readMicros(), "see " + node.logFile());

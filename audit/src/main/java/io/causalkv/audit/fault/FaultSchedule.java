@@ -1,10 +1,10 @@
 package io.causalkv.audit.fault;
 
 import io.causalkv.audit.check.Findings;
-import io.causalkv.audit.check.Rule;
 import io.causalkv.audit.history.HistoryClock;
 import io.causalkv.audit.history.HistoryFile;
 import io.causalkv.audit.history.Window;
+import io.causalkv.audit.traffic.ClusterAccess;
 import io.causalkv.audit.traffic.Traffic;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.cluster.NodeInfo;
@@ -13,19 +13,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
-import java.util.Set;
 
 /** Runs episodes in turn. After each it waits for convergence, and reads every key while all sites are up. */
 public final class FaultSchedule {
-    private static final long CONVERGENCE_MICROS = 30_000_000;
-    private static final long RECOVERY_TIMEOUT_MICROS = 240_000_000;
-
     private final LocalCluster cluster;
     private final Traffic traffic;
     private final Findings findings;
-    private final ClusterProbe probe;
+    private final EpisodeChecker checker;
     private final FaultControl control;
     private final ScenarioRunner runner;
     private final Random random;
@@ -34,6 +29,7 @@ public final class FaultSchedule {
     public FaultSchedule(
             LocalCluster cluster,
             int basePort,
+            ClusterAccess access,
             Traffic traffic,
             HistoryFile<Window> windows,
             Findings findings,
@@ -43,9 +39,10 @@ public final class FaultSchedule {
         this.traffic = traffic;
         this.findings = findings;
         random = new Random(seed);
-        probe = new ClusterProbe(cluster, traffic.listDatasets(), findings);
-        control = new FaultControl(cluster, basePort, probe, windows, findings);
-        runner = new ScenarioRunner(cluster, control, probe, random);
+        var probe = new ClusterProbe(cluster::getMap, access, traffic.listDatasets(), findings);
+        checker = new EpisodeChecker(probe, traffic, windows, findings);
+        control = new FaultControl(cluster, basePort, findings);
+        runner = new ScenarioRunner(cluster, control, probe, checker, random);
     }
 
     /**
@@ -78,24 +75,12 @@ public final class FaultSchedule {
         long healMicros = HistoryClock.readMicros();
         FaultControl.logEvent("heal all");
         cluster.healAll();
-        List<NodeInfo> members = probe.listMembers();
-        traffic.setNodes(members);
-
-        ReplicaComparison comparison = probe.createComparison();
-        Optional<String> difference = probe.waitForConvergence(comparison, healMicros + CONVERGENCE_MICROS);
-        if (difference.isPresent()) {
-            findings.addViolation(Rule.NO_CONVERGENCE, healMicros, scenario + ": " + difference.get());
-            FaultControl.logEvent("no convergence: " + difference.get());
+        traffic.setMap(cluster.getMap());
+        List<NodeInfo> members = control.listMembers();
+        String readerSite = members.get(random.nextInt(members.size())).site();
+        checker.checkRecovery(scenario.name(), healMicros, readerSite, () -> {
             control.checkProcesses();
             cluster.healAll();
-            difference = probe.waitForConvergence(comparison, healMicros + RECOVERY_TIMEOUT_MICROS);
-        }
-        if (difference.isPresent()) {
-            throw new IOException("the cluster did not recover from %s: %s".formatted(scenario, difference.get()));
-        }
-        FaultControl.logEvent("converged in %.1f s".formatted((HistoryClock.readMicros() - healMicros) / 1e6));
-
-        String site = members.get(random.nextInt(members.size())).site();
-        control.recordWindow(HistoryClock.readMicros(), Set.of(), true, () -> traffic.readAllKeys(site));
+        });
     }
 }

@@ -38,6 +38,7 @@ final class ScenarioRunner {
     private final LocalCluster cluster;
     private final FaultControl control;
     private final ClusterProbe probe;
+    private final EpisodeChecker checker;
     private final Random random;
     /** The groups that may fail. The last site is in none of them, so its processes can show a slow leak. */
     private final Map<String, List<String>> sitesByGroup = new TreeMap<>();
@@ -45,10 +46,13 @@ final class ScenarioRunner {
     private final List<String> allSites;
     private int cartReplicaCount = 3;
 
-    ScenarioRunner(LocalCluster cluster, FaultControl control, ClusterProbe probe, Random random) throws IOException {
+    ScenarioRunner(
+            LocalCluster cluster, FaultControl control, ClusterProbe probe, EpisodeChecker checker, Random random)
+            throws IOException {
         this.cluster = cluster;
         this.control = control;
         this.probe = probe;
+        this.checker = checker;
         this.random = random;
         List<Site> sites = cluster.getMap().getSites();
         allSites = sites.stream().map(Site::name).toList();
@@ -106,7 +110,7 @@ final class ScenarioRunner {
         control.injectFaults(createFaults(action, groups));
         // A long outage outlasts the maximum version age, and with it the retention of tombstones.
         int seconds = random.nextInt(6) == 0 ? 40 : 10;
-        control.recordWindow(faultMicros, downSites, groupCount <= 2, () -> Thread.sleep(Duration.ofSeconds(seconds)));
+        checker.recordWindow(faultMicros, downSites, groupCount <= 2, () -> Thread.sleep(Duration.ofSeconds(seconds)));
     }
 
     private void runWipeThenOutage() throws IOException, InterruptedException {
@@ -227,7 +231,7 @@ final class ScenarioRunner {
     }
 
     private NodeInfo chooseNode() throws IOException {
-        return chooseElement(probe.listMembers().stream()
+        return chooseElement(control.listMembers().stream()
                 .filter(node -> !node.site().equals(allSites.getLast()))
                 .toList());
     }

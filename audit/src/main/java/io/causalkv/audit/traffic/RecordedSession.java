@@ -6,7 +6,7 @@ import io.causalkv.audit.history.Operation;
 import io.causalkv.audit.history.Operation.Kind;
 import io.causalkv.audit.traffic.Driver.Response;
 import io.causalkv.client.CausalKvClient;
-import io.causalkv.cluster.NodeInfo;
+import io.causalkv.core.map.Node;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,13 +19,15 @@ final class RecordedSession implements AutoCloseable {
     private final Cohort cohort;
     private final int index;
     private final Map<String, CausalKvClient> clients;
+    private final ClusterAccess access;
     private String site;
     private Driver driver;
 
-    RecordedSession(Cohort cohort, int index, Map<String, CausalKvClient> clients, String site) {
+    RecordedSession(Cohort cohort, int index, Map<String, CausalKvClient> clients, ClusterAccess access, String site) {
         this.cohort = cohort;
         this.index = index;
         this.clients = clients;
+        this.access = access;
         this.site = site;
         driver = createJavaDriver(site);
     }
@@ -63,9 +65,11 @@ final class RecordedSession implements AutoCloseable {
         return moveToDriver(createJavaDriver(nextSite), nextSite);
     }
 
-    boolean moveToRedisPort(NodeInfo node) {
+    boolean moveToRedisPort(Node node, String nodeSite) {
         return moveToDriver(
-                new RedisDriver(cohort.dataset, node, createJavaDriver(site).exportToken()), node.site());
+                new RedisDriver(
+                        cohort.dataset, access, node, createJavaDriver(site).exportToken()),
+                nodeSite);
     }
 
     @Override

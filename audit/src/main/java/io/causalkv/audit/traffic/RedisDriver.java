@@ -2,7 +2,9 @@ package io.causalkv.audit.traffic;
 
 import io.causalkv.audit.history.Item;
 import io.causalkv.audit.history.Operation;
-import io.causalkv.cluster.NodeInfo;
+import io.causalkv.core.map.Node;
+import io.causalkv.server.security.ClientCredentials;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,9 +16,6 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Connection;
-import redis.clients.jedis.DefaultJedisClientConfig;
-import redis.clients.jedis.DefaultJedisSocketFactory;
-import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.exceptions.JedisConnectionException;
 import redis.clients.jedis.exceptions.JedisDataException;
 
@@ -28,13 +27,19 @@ final class RedisDriver implements Driver {
     private final Dataset dataset;
     private final Connection connection;
     private String token;
+    private @Nullable ClientCredentials pendingLogin;
 
-    RedisDriver(Dataset dataset, NodeInfo node, String emptyToken) {
+    RedisDriver(Dataset dataset, ClusterAccess access, Node node, String emptyToken) {
         this.dataset = dataset;
         token = emptyToken;
-        connection = new Connection(new DefaultJedisSocketFactory(
-                new HostAndPort(node.host(), node.respPort()),
-                DefaultJedisClientConfig.builder().timeoutMillis(TIMEOUT_MILLIS).build()));
+        pendingLogin = access.credentials.user().isEmpty() ? null : access.credentials;
+        connection = new Connection(() -> {
+            try {
+                return access.openRedisSocket(node, TIMEOUT_MILLIS);
+            } catch (IOException e) {
+                throw new JedisConnectionException(e);
+            }
+        });
     }
 
     @Override
@@ -146,6 +151,7 @@ final class RedisDriver implements Driver {
             Function<@Nullable Object, List<Item>> replyParser) {
         List<Object> replies;
         try {
+            sendLogin();
             connection.sendCommand(() -> encodeText(name), arguments.toArray(byte[][]::new));
             connection.sendCommand(() -> encodeText("SESSION"), "EXPORT");
             replies = connection.getMany(2);
@@ -165,6 +171,15 @@ final class RedisDriver implements Driver {
                     failure.getMessage());
         }
         return new Response(replyParser.apply(replies.getFirst()), null);
+    }
+
+    /** A refused login shows in the history as the permanent error of the next command. */
+    private void sendLogin() {
+        if (pendingLogin != null) {
+            connection.sendCommand(() -> encodeText("AUTH"), pendingLogin.user(), pendingLogin.password());
+            pendingLogin = null;
+            connection.getMany(1);
+        }
     }
 
     private static byte[] encodeText(String text) {

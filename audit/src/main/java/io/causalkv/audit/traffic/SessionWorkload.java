@@ -1,7 +1,8 @@
 package io.causalkv.audit.traffic;
 
 import io.causalkv.audit.history.Item;
-import io.causalkv.cluster.NodeInfo;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -18,7 +19,7 @@ final class SessionWorkload {
     private final int index;
     private final RecordedSession session;
     private final RandomGenerator random;
-    private final Supplier<List<NodeInfo>> nodeSupplier;
+    private final Supplier<ClusterMap> mapSupplier;
     private final List<Integer> recentKeys = new ArrayList<>();
 
     SessionWorkload(
@@ -26,12 +27,12 @@ final class SessionWorkload {
             int index,
             RecordedSession session,
             RandomGenerator random,
-            Supplier<List<NodeInfo>> nodeSupplier) {
+            Supplier<ClusterMap> mapSupplier) {
         this.cohort = cohort;
         this.index = index;
         this.session = session;
         this.random = random;
-        this.nodeSupplier = nodeSupplier;
+        this.mapSupplier = mapSupplier;
     }
 
     void runStep() {
@@ -97,10 +98,11 @@ final class SessionWorkload {
     }
 
     private void moveSession() {
-        List<NodeInfo> nodes = nodeSupplier.get();
-        NodeInfo node = nodes.get(random.nextInt(nodes.size()));
-        if (random.nextInt(3) == 0 || !session.moveToRedisPort(node)) {
-            session.moveToClient(node.site());
+        ClusterMap map = mapSupplier.get();
+        Node node = map.getNodes().get(random.nextInt(map.getNodes().size()));
+        String site = map.getSiteOf(node.id()).name();
+        if (random.nextInt(3) == 0 || !session.moveToRedisPort(node, site)) {
+            session.moveToClient(site);
         }
     }
 

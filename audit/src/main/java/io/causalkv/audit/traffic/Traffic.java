@@ -2,8 +2,7 @@ package io.causalkv.audit.traffic;
 
 import io.causalkv.audit.history.HistoryFile;
 import io.causalkv.client.CausalKvClient;
-import io.causalkv.cluster.LocalCluster;
-import io.causalkv.cluster.NodeInfo;
+import io.causalkv.core.map.ClusterMap;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,23 +29,20 @@ public final class Traffic implements Closeable {
     private final List<Cohort> cohorts = new ArrayList<>();
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final List<CompletableFuture<Void>> sessions = new ArrayList<>();
-    private volatile List<NodeInfo> nodes;
+    private final ClusterAccess access;
+    private volatile ClusterMap map;
     private volatile boolean closed;
 
-    public Traffic(LocalCluster cluster, Path historyDirectory, int cohortCount, long seed) throws IOException {
-        nodes = cluster.listNodes();
-        String[] seeds = cluster.getSeedAddresses().toArray(String[]::new);
-        List<String> sites = nodes.stream().map(NodeInfo::site).distinct().toList();
-        for (String site : sites) {
-            clients.put(
-                    site,
-                    CausalKvClient.createBuilder().setSeeds(seeds).setSite(site).connect());
-        }
+    public Traffic(ClusterMap map, ClusterAccess access, Path historyDirectory, int cohortCount, long seed)
+            throws IOException {
+        this.map = map;
+        this.access = access;
+        List<String> sites = listSites(map);
+        sites.forEach(site -> clients.put(site, access.connectClient(map, site)));
         var random = new SplittableRandom(seed);
-        for (int cohortIndex = 0; cohortIndex < cohortCount; cohortIndex++) {
+        for (Dataset dataset : createDatasets(map, cohortCount)) {
             var cohort = new Cohort(
-                    new Dataset(cohortIndex, sites),
-                    new HistoryFile<>(HistoryFile.getCohortPath(historyDirectory, cohortIndex)));
+                    dataset, new HistoryFile<>(HistoryFile.getCohortPath(historyDirectory, dataset.cohort())));
             cohorts.add(cohort);
             for (int index = 0; index < Cohort.SESSION_COUNT; index++) {
                 startSession(cohort, index, sites.get(index % sites.size()), random.split());
@@ -54,13 +50,19 @@ public final class Traffic implements Closeable {
         }
     }
 
+    public static List<Dataset> createDatasets(ClusterMap map, int cohortCount) {
+        return IntStream.range(0, cohortCount)
+                .mapToObj(cohort -> new Dataset(cohort, listSites(map)))
+                .toList();
+    }
+
     public List<Dataset> listDatasets() {
         return cohorts.stream().map(cohort -> cohort.dataset).toList();
     }
 
-    /** Sets the nodes to which sessions move, after a topology change. */
-    public void setNodes(List<NodeInfo> value) {
-        nodes = List.copyOf(value);
+    /** Sets the map to whose nodes sessions move, after a topology change. */
+    public void setMap(ClusterMap value) {
+        map = value;
     }
 
     /** Reads every key with sessions that have no causal past, so that a lost write shows in the history. */
@@ -82,8 +84,15 @@ public final class Traffic implements Closeable {
         sessions.forEach(CompletableFuture::join);
     }
 
+    private static List<String> listSites(ClusterMap map) {
+        return map.getNodes().stream()
+                .map(node -> map.getSiteOf(node.id()).name())
+                .distinct()
+                .toList();
+    }
+
     private void readCohortKeys(Cohort cohort, String site) {
-        try (var session = new RecordedSession(cohort, Cohort.SESSION_COUNT, clients, site)) {
+        try (var session = new RecordedSession(cohort, Cohort.SESSION_COUNT, clients, access, site)) {
             session.resetSession();
             IntStream.range(0, Dataset.KEY_COUNT)
                     .boxed()
@@ -95,8 +104,8 @@ public final class Traffic implements Closeable {
     private void startSession(Cohort cohort, int index, String site, RandomGenerator random) {
         sessions.add(CompletableFuture.runAsync(
                 () -> {
-                    try (var session = new RecordedSession(cohort, index, clients, site)) {
-                        var workload = new SessionWorkload(cohort, index, session, random, () -> nodes);
+                    try (var session = new RecordedSession(cohort, index, clients, access, site)) {
+                        var workload = new SessionWorkload(cohort, index, session, random, () -> map);
                         while (!closed) {
                             workload.runStep();
                             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(random.nextInt(MAX_THINK_MILLIS)));

@@ -1,0 +1,72 @@
+package io.causalkv.audit.fault;
+
+import io.causalkv.audit.check.Findings;
+import io.causalkv.audit.check.Rule;
+import io.causalkv.audit.history.HistoryClock;
+import io.causalkv.audit.history.HistoryFile;
+import io.causalkv.audit.history.Window;
+import io.causalkv.audit.traffic.Traffic;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+
+/** Records the windows of an episode and checks the recovery from it, whoever injects its faults. */
+final class EpisodeChecker {
+    /** The documented time in which a fault is detected. */
+    static final Duration DETECTION_TIME = Duration.ofSeconds(3);
+
+    static final long CONVERGENCE_MICROS = 30_000_000;
+    private static final long RECOVERY_TIMEOUT_MICROS = 240_000_000;
+
+    private final ClusterProbe probe;
+    private final Traffic traffic;
+    private final HistoryFile<Window> windows;
+    private final Findings findings;
+
+    /** A step that the caller supplies. */
+    interface Activity {
+        void runActivity() throws IOException, InterruptedException;
+    }
+
+    EpisodeChecker(ClusterProbe probe, Traffic traffic, HistoryFile<Window> windows, Findings findings) {
+        this.probe = probe;
+        this.traffic = traffic;
+        this.windows = windows;
+        this.findings = findings;
+    }
+
+    /** Waits for the detection time, and records a window for the duration of {@code activity}. */
+    void recordWindow(long faultMicros, Set<String> downSites, boolean promisesAvailability, Activity activity)
+            throws IOException, InterruptedException {
+        Thread.sleep(DETECTION_TIME);
+        long startMicros = HistoryClock.readMicros();
+        int[][] liveCounts = probe.countLiveReplicas(downSites);
+        activity.runActivity();
+        windows.appendRecord(new Window(
+                faultMicros, startMicros, HistoryClock.readMicros(), downSites, promisesAvailability, liveCounts));
+    }
+
+    /**
+     * Waits for convergence, and then reads every key from {@code readerSite} while all sites are up.
+     *
+     * @param repair runs if the replicas have not converged in time, so that the run can continue
+     * @throws IOException if they do not converge after that either
+     */
+    void checkRecovery(String episodeName, long healMicros, String readerSite, Activity repair)
+            throws IOException, InterruptedException {
+        ReplicaComparison comparison = probe.createComparison();
+        Optional<String> difference = probe.waitForConvergence(comparison, healMicros + CONVERGENCE_MICROS);
+        if (difference.isPresent()) {
+            findings.addViolation(Rule.NO_CONVERGENCE, healMicros, episodeName + ": " + difference.get());
+            FaultControl.logEvent("no convergence: " + difference.get());
+            repair.runActivity();
+            difference = probe.waitForConvergence(comparison, healMicros + RECOVERY_TIMEOUT_MICROS);
+        }
+        if (difference.isPresent()) {
+            throw new IOException("the cluster did not recover from %s: %s".formatted(episodeName, difference.get()));
+        }
+        FaultControl.logEvent("converged in %.1f s".formatted((HistoryClock.readMicros() - healMicros) / 1e6));
+        recordWindow(HistoryClock.readMicros(), Set.of(), true, () -> traffic.readAllKeys(readerSite));
+    }
+}
