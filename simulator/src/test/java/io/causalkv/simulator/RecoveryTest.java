@@ -106,6 +106,21 @@ class RecoveryTest {
         cluster.awaitConvergence();
     }
 
+    @Test
+    void sendsFewMissedRowsWithoutACursorOfTheStore() {
+        var cluster = ScriptedCluster.startCluster();
+        KEYS.forEach(cluster.openSession(1)::putValue);
+        cluster.awaitConvergence();
+        long earlierCursorCount = cluster.getCount("store.change_cursors");
+        cluster.injectFault(NodeAction.KILL, 10 * SECOND, 0);
+
+        KEYS.subList(0, 20).forEach(cluster.openSession(1)::putValue);
+        cluster.runFor(10 * SECOND);
+        cluster.awaitConvergence();
+
+        assertThat(cluster.getCount("store.change_cursors")).isEqualTo(earlierCursorCount);
+    }
+
     /** The delays step through the logging, replication, decision, settling and checkpointing of the writes. */
     static LongStream getCrashDelays() {
         return LongStream.concat(

@@ -9,7 +9,6 @@ import io.causalkv.protocol.message.TransferEnd;
 import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.state.Batches;
-import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -23,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * confirmed, so a transfer resumes after a broken connection.
  */
 final class OutgoingTransfer {
-    private static final long NO_ROWS = Long.MAX_VALUE;
     private static final long ALL_ROWS = -1;
 
     private final LocalNode node;
@@ -57,11 +55,9 @@ final class OutgoingTransfer {
         List<HeldEntry> entries = replica.listEntries(origin -> completeByOrigin.getOrDefault(origin, 0L));
         entryBatches = new ArrayDeque<>(Batches.splitBySize(
                 entries, held -> held.entry().getByteCount(), node.config().transferChunkBytes()));
-        long sincePosition =
-                clearFirst || !request.initialized() ? ALL_ROWS : findFirstMissedPosition(completeByOrigin);
-        cursor = sincePosition == NO_ROWS
-                ? null
-                : node.host().store().openCursor(node.state().getLocators(replica), sincePosition);
+        cursor = clearFirst || !request.initialized()
+                ? node.host().store().openCursor(node.state().getLocators(replica), ALL_ROWS)
+                : MissedRows.openCursor(node, replica, completeByOrigin);
     }
 
     long getTransferId() {
@@ -133,17 +129,5 @@ final class OutgoingTransfer {
         nextSequence++;
         unconfirmedChunks.add(chunk);
         node.sendMessage(peerId, chunk);
-    }
-
-    /** Returns the peer's lowest watermark among the streams of which this replica has settled a later entry. */
-    private long findFirstMissedPosition(Map<Integer, Long> completeByOrigin) {
-        long position = NO_ROWS;
-        for (OriginStream stream : replica.getStreams()) {
-            long complete = completeByOrigin.getOrDefault(stream.getOrigin(), 0L);
-            if (stream.getSettledBound() > complete) {
-                position = Math.min(position, complete);
-            }
-        }
-        return position;
     }
 }

@@ -23,6 +23,8 @@ public final class OriginStream {
     /** Committed writes that the frontier's timestamp has passed but that could not settle yet. */
     private final List<UnsettledWrite> blockedWrites = new ArrayList<>();
 
+    private final SettledKeys settledKeys = new SettledKeys();
+
     private long received;
     private long complete;
     private long settledBound;
@@ -51,6 +53,10 @@ public final class OriginStream {
     /** See {@link SettledBound}. */
     public long getSettledBound() {
         return settledBound;
+    }
+
+    public SettledKeys getSettledKeys() {
+        return settledKeys;
     }
 
     /** Returns the write at {@code position}, unless it is blocked, settled or unknown. */
@@ -130,6 +136,7 @@ public final class OriginStream {
 
     void raiseSettledBound(long position) {
         settledBound = Math.max(settledBound, position);
+        settledKeys.raiseUnlistedBound(position);
     }
 
     /**
@@ -161,7 +168,8 @@ public final class OriginStream {
             return false;
         }
         table.removeWrite(write);
-        raiseSettledBound(write.getPosition());
+        settledBound = Math.max(settledBound, write.getPosition());
+        settledKeys.addWrite(write.getPosition(), write.getEntry().key());
         return true;
     }
 

@@ -28,10 +28,12 @@ public final class Settler {
     public boolean settleWrites(int maxCount) {
         List<Replica> replicas = state.getReplicas();
         long timestamp = state.getSettleFrontier().getTimestamp();
+        boolean hasCap = state.getFrontier().getCapCount() > 0;
         int remainingCount = maxCount;
         for (int visitedCount = 0; visitedCount < replicas.size() && remainingCount > 0; visitedCount++) {
             nextReplicaIndex = (nextReplicaIndex + 1) % replicas.size();
             for (OriginStream stream : replicas.get(nextReplicaIndex).getStreams()) {
+                stream.getSettledKeys().setRecording(hasCap);
                 remainingCount -= stream.settleWrites(timestamp, remainingCount, trySettle);
             }
         }

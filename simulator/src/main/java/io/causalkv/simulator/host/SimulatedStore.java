@@ -74,6 +74,9 @@ final class SimulatedStore implements VersionStore {
 
     @Override
     public RowCursor openCursor(LocatorSet locators, long sincePosition) {
+        if (sincePosition >= 0) {
+            environment.counters().incrementSum("store.change_cursors");
+        }
         double extraRowProbability = random.drawOne(0.0, 0.0, 0.3, 1.0);
         List<Row> selected = rows.values().stream()
                 .filter(row -> locators.contains(row.key().getLocator()))
