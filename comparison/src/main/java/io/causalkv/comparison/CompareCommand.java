@@ -61,6 +61,9 @@ public final class CompareCommand implements Callable<Integer> {
     @Option(names = "--site-memory", paramLabel = "MIB", description = "Default: 16384, or 2048.")
     private @Nullable Integer siteMemoryMib;
 
+    @Option(names = "--peer-site-memory", paramLabel = "MIB", description = "For the peers (default: --site-memory).")
+    private @Nullable Integer peerSiteMemoryMib;
+
     @Option(names = "--workload", paramLabel = "FILE", description = "Default: workloads/peer-comparison.yaml.")
     private Path workloadFile = home.resolve("workloads/peer-comparison.yaml");
 
@@ -140,6 +143,7 @@ public final class CompareCommand implements Callable<Integer> {
     private Settings createSettings(CpuAssignment cpus) throws IOException {
         int memoryMib = Objects.requireNonNullElse(siteMemoryMib, largeData ? 2048 : 16_384);
         checkMinimum("--site-memory", memoryMib, 1024);
+        checkMinimum("--peer-site-memory", Objects.requireNonNullElse(peerSiteMemoryMib, memoryMib), 1024);
         double scale = keyScale;
         Path cgroup = null;
         if (largeData) {
@@ -185,11 +189,13 @@ public final class CompareCommand implements Callable<Integer> {
     }
 
     private MeasuredSystem createSystem(SystemName name, Settings settings) {
+        Settings peerSettings = peerSiteMemoryMib == null ? settings : settings.withSiteMemory(peerSiteMemoryMib);
         return switch (name) {
             case CASSANDRA ->
-                new PeerSystem(name.toString(), settings, new CassandraCluster(settings, cassandraSessionCount));
+                new PeerSystem(
+                        name.toString(), peerSettings, new CassandraCluster(peerSettings, cassandraSessionCount));
             case MONGODB ->
-                new PeerSystem(name.toString(), settings, new MongoDbCluster(settings, mongoDbSessionCount));
+                new PeerSystem(name.toString(), peerSettings, new MongoDbCluster(peerSettings, mongoDbSessionCount));
             case CAUSALKV ->
                 new CausalKvSystem(
                         settings, new CausalKvSystem.Options(nodesPerSite, secure, jvmOptions, benchOptions));

@@ -37,6 +37,22 @@ record Settings(
         return cgroupParent != null;
     }
 
+    Settings withSiteMemory(int memoryMib) {
+        return new Settings(
+                home,
+                dataDirectory,
+                logDirectory,
+                workloadFile,
+                workload,
+                keyScale,
+                siteCpuLists,
+                memoryMib,
+                cgroupParent,
+                basePort,
+                maxWarmUpSeconds,
+                progress);
+    }
+
     MemoryLimit createMemoryLimit() {
         return new MemoryLimit(cgroupParent, ((long) SITE_COUNT * siteMemoryMib) << 20);
     }
