@@ -3,6 +3,7 @@ package io.causalkv.storage.engine;
 import io.causalkv.storage.CorruptStorageException;
 import io.causalkv.storage.StorageConfig;
 import io.causalkv.storage.io.Disk;
+import io.causalkv.storage.io.WritePacer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -131,7 +132,9 @@ final class Database implements AutoCloseable {
         performWrite(target -> {
             // After a crash the file may still be a hard link to a live table, so it must not be overwritten.
             Files.deleteIfExists(incomingFile);
-            try (EnvOptions fileOptions = new EnvOptions().setUseDirectWrites(true);
+            try (EnvOptions fileOptions = new EnvOptions()
+                            .setUseDirectWrites(true)
+                            .setWritableFileMaxBufferSize(WritePacer.CHUNK_BYTES);
                     var writer = new SstFileWriter(fileOptions, options.getOptions());
                     IngestExternalFileOptions ingestion = new IngestExternalFileOptions().setMoveFiles(true)) {
                 writer.open(incomingFile.toString());

@@ -1,6 +1,7 @@
 package io.causalkv.storage.engine;
 
 import io.causalkv.storage.StorageConfig;
+import io.causalkv.storage.io.WritePacer;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -45,6 +46,7 @@ final class DatabaseOptions implements AutoCloseable {
                 .setTargetFileSizeBase(256L << 20)
                 .setUseDirectReads(true)
                 .setUseDirectIoForFlushAndCompaction(true)
+                .setWritableFileMaxBufferSize(WritePacer.CHUNK_BYTES)
                 .setMaxBackgroundJobs(4)
                 .setOptimizeFiltersForHits(true)
                 .setMaxOpenFiles(2048)

@@ -11,6 +11,7 @@ import io.causalkv.storage.StorageConfig;
 import io.causalkv.storage.StorageMetric;
 import io.causalkv.storage.io.Disk;
 import io.causalkv.storage.io.Metrics;
+import io.causalkv.storage.io.WriteListener;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -81,8 +82,8 @@ public final class Engine implements AutoCloseable {
      * Merges {@code rows}, which are sorted by key, distinct and not empty. Also drops the part of the change index
      * that ends at or below {@code trimPosition}.
      */
-    public void writeRows(Iterable<EncodedRow> rows, long trimPosition) throws IOException {
-        metadata = database.ingestTable(table -> writeTable(table, rows, trimPosition));
+    public void writeRows(Iterable<EncodedRow> rows, long trimPosition, WriteListener listener) throws IOException {
+        metadata = database.ingestTable(table -> writeTable(table, rows, trimPosition, listener));
     }
 
     public void clearRows(LocatorSet locators) throws IOException {
@@ -105,8 +106,9 @@ public final class Engine implements AutoCloseable {
         database.close();
     }
 
-    private EngineMetadata writeTable(TableWriter table, Iterable<EncodedRow> rows, long trimPosition)
-            throws RocksDBException {
+    private EngineMetadata writeTable(
+            TableWriter table, Iterable<EncodedRow> rows, long trimPosition, WriteListener listener)
+            throws RocksDBException, IOException {
         var changes = new ChangeBlocks();
         long maxTimestamp = Long.MIN_VALUE;
         long byteCount = 0;
@@ -115,7 +117,9 @@ public final class Engine implements AutoCloseable {
             table.addRow(row);
             changes.addChange(row.key(), RowCodec.readPosition(row.payload(), 0));
             maxTimestamp = Math.max(maxTimestamp, RowCodec.readTimestamp(row.payload(), 0));
-            byteCount += row.key().byteSize() + row.payload().byteSize();
+            long rowBytes = row.key().byteSize() + row.payload().byteSize();
+            listener.handleWrite(rowBytes);
+            byteCount += rowBytes;
             tombstoneCount += RowCodec.isTombstone(row.payload()) ? 1 : 0;
         }
         List<EngineMetadata.ChangeList> expired = metadata.selectExpiredLists(trimPosition, config.changeIndexBytes());

@@ -2,6 +2,7 @@ package io.causalkv.storage.log;
 
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.storage.io.Disk;
+import io.causalkv.storage.io.WriteListener;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -30,10 +31,11 @@ final class CheckpointFile {
     }
 
     /** Atomically replaces the file. */
-    void writeCheckpoint(Header header, List<LogRecord> snapshot, FrameWriter writer) throws IOException {
+    void writeCheckpoint(Header header, List<LogRecord> snapshot, FrameWriter writer, WriteListener listener)
+            throws IOException {
         Path temporaryFile = Disk.getTemporaryPath(file);
         Files.deleteIfExists(temporaryFile);
-        try (FileChannel channel = FrameWriter.openFile(temporaryFile)) {
+        try (FileChannel channel = FrameWriter.openUnsyncedFile(temporaryFile)) {
             writer.beginFrame()
                     .writeLong(header.logSalt())
                     .writeLong(header.position().segmentIndex())
@@ -45,9 +47,11 @@ final class CheckpointFile {
             for (Iterator<LogRecord> records = snapshot.iterator(); records.hasNext(); frameNumber++) {
                 writer.encodeRecords(records);
                 offset = writer.writeFrame(channel, offset, SALT, frameNumber);
+                listener.handleWrite(writer.getFrameSize());
             }
             writer.beginFrame();
             writer.writeFrame(channel, offset, SALT, frameNumber);
+            channel.force(true);
         }
         Disk.renameFile(temporaryFile, file);
     }

@@ -3,6 +3,8 @@ package io.causalkv.storage.log;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.LogRecordCodec;
 import io.causalkv.storage.io.NativeMemory;
+import io.causalkv.storage.io.WriteListener;
+import io.causalkv.storage.io.WritePacer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -13,7 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Iterator;
 
-/** Builds one frame at a time in aligned memory, and writes it synchronously. Not thread-safe. */
+/** Builds one frame at a time in aligned memory, and writes it. Not thread-safe. */
 final class FrameWriter {
     private final ByteBuffer buffer;
     private final ByteBuf output;
@@ -27,6 +29,11 @@ final class FrameWriter {
     static FileChannel openFile(Path file) throws IOException {
         return FileChannel.open(
                 file, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.DSYNC, Frame.DIRECT_IO);
+    }
+
+    /** Opens a file whose writes bypass the page cache, and are durable only after {@link FileChannel#force}. */
+    static FileChannel openUnsyncedFile(Path file) throws IOException {
+        return FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE, Frame.DIRECT_IO);
     }
 
     /** Starts a frame, and returns the buffer to which the caller appends its payload. */
@@ -57,11 +64,12 @@ final class FrameWriter {
     }
 
     /** Writes zeros to the blocks from {@code startOffset} to {@code endOffset}. Discards the current frame. */
-    void writeZeros(FileChannel channel, long startOffset, long endOffset) throws IOException {
-        output.setZero(0, Frame.TARGET_PAYLOAD_BYTES);
+    void writeZeros(FileChannel channel, long startOffset, long endOffset, WriteListener listener) throws IOException {
+        output.setZero(0, WritePacer.CHUNK_BYTES);
         for (long offset = startOffset; offset < endOffset; ) {
-            int length = (int) Math.min(Frame.TARGET_PAYLOAD_BYTES, endOffset - offset);
+            int length = (int) Math.min(WritePacer.CHUNK_BYTES, endOffset - offset);
             offset = writeFully(channel, buffer.slice(0, length), offset);
+            listener.handleWrite(length);
         }
     }
 

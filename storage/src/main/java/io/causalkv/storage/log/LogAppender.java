@@ -4,6 +4,7 @@ import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.storage.StorageConfig;
 import io.causalkv.storage.io.Disk;
 import io.causalkv.storage.io.StorageRuntime;
+import io.causalkv.storage.io.WritePacer;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.channels.FileChannel;
@@ -15,12 +16,14 @@ final class LogAppender implements AutoCloseable {
     private final Segments segments;
     private final long salt;
     private final StorageConfig config;
+    private final StorageRuntime runtime;
     private final Disk disk;
     private final StorageRuntime.Worker segmentWorker;
     private final FrameWriter writer;
     private LogPosition position;
     private FileChannel channel;
     private long segmentBytes;
+    private volatile boolean nextSegmentUrgent;
 
     LogAppender(
             Segments segments, long salt, LogPosition end, StorageConfig config, StorageRuntime runtime, Arena arena)
@@ -28,6 +31,7 @@ final class LogAppender implements AutoCloseable {
         this.segments = segments;
         this.salt = salt;
         this.config = config;
+        this.runtime = runtime;
         this.disk = runtime.getDisk();
         this.segmentWorker = runtime.createWorker("log-segment", 1);
         this.writer = new FrameWriter(arena);
@@ -52,6 +56,7 @@ final class LogAppender implements AutoCloseable {
             byteCount += writer.getFrameSize();
             LogPosition next = position.advancePosition(position.offset() + writer.getFrameSize(), segmentBytes);
             boolean endsSegment = next.segmentIndex() != position.segmentIndex();
+            nextSegmentUrgent = endsSegment || next.offset() > segmentBytes / 4 * 3;
             // A segment's last frame is written only once its successor exists, so replay can detect a missing file.
             while (endsSegment && !segments.hasSegment(next.segmentIndex())) {
                 disk.pauseThread();
@@ -79,6 +84,7 @@ final class LogAppender implements AutoCloseable {
     }
 
     private void openSegment() throws IOException {
+        nextSegmentUrgent = false;
         segmentBytes = segments.getSize(position.segmentIndex());
         channel = FrameWriter.openFile(segments.getPath(position.segmentIndex()));
         long nextIndex = position.segmentIndex() + 1;
@@ -91,7 +97,8 @@ final class LogAppender implements AutoCloseable {
         if (!segments.hasSegment(index)) {
             try (Arena arena = Arena.ofConfined()) {
                 var segmentWriter = new FrameWriter(arena);
-                disk.performWrite(() -> segments.createSegment(index, config.segmentBytes(), segmentWriter));
+                var pacer = new WritePacer(runtime, () -> nextSegmentUrgent);
+                disk.performWrite(() -> segments.createSegment(index, config.segmentBytes(), segmentWriter, pacer));
             }
         }
     }

@@ -9,6 +9,8 @@ import io.causalkv.storage.io.Disk;
 import io.causalkv.storage.io.Metrics;
 import io.causalkv.storage.io.NativeMemory;
 import io.causalkv.storage.io.StorageRuntime;
+import io.causalkv.storage.io.WriteListener;
+import io.causalkv.storage.io.WritePacer;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -64,9 +66,13 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
         try (Arena arena = Arena.ofConfined()) {
             var writer = new FrameWriter(arena);
             new Segments(directory, salt)
-                    .createSegment(LogPosition.START.segmentIndex(), config.segmentBytes(), writer);
+                    .createSegment(LogPosition.START.segmentIndex(), config.segmentBytes(), writer, WriteListener.NONE);
             new CheckpointFile(directory)
-                    .writeCheckpoint(new CheckpointFile.Header(salt, LogPosition.START, 0), List.of(), writer);
+                    .writeCheckpoint(
+                            new CheckpointFile.Header(salt, LogPosition.START, 0),
+                            List.of(),
+                            writer,
+                            WriteListener.NONE);
         }
     }
 
@@ -165,7 +171,8 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
     private void writeCheckpoint(Disk disk, CheckpointFile.Header header, List<LogRecord> snapshot) throws IOException {
         try (Arena checkpointArena = Arena.ofConfined()) {
             var writer = new FrameWriter(checkpointArena);
-            disk.performWrite(() -> checkpointFile.writeCheckpoint(header, snapshot, writer));
+            var pacer = new WritePacer(runtime, () -> false);
+            disk.performWrite(() -> checkpointFile.writeCheckpoint(header, snapshot, writer, pacer));
         }
     }
 

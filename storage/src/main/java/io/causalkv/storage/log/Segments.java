@@ -2,6 +2,7 @@ package io.causalkv.storage.log;
 
 import io.causalkv.storage.CorruptStorageException;
 import io.causalkv.storage.io.Disk;
+import io.causalkv.storage.io.WriteListener;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -70,13 +71,14 @@ final class Segments {
         return sizeByIndex.tailMap(index, false).keySet();
     }
 
-    void createSegment(long index, long byteCount, FrameWriter writer) throws IOException {
+    void createSegment(long index, long byteCount, FrameWriter writer, WriteListener listener) throws IOException {
         long size = byteCount + (-byteCount & (Frame.BLOCK_BYTES - 1));
         Path temporaryFile = Disk.getTemporaryPath(directory.resolve("segment"));
         Files.deleteIfExists(temporaryFile);
-        try (FileChannel channel = FrameWriter.openFile(temporaryFile)) {
+        try (FileChannel channel = FrameWriter.openUnsyncedFile(temporaryFile)) {
             writer.beginFrame().writeLong(size);
-            writer.writeZeros(channel, writer.writeFrame(channel, 0, salt, HEADER_FRAME_NUMBER), size);
+            writer.writeZeros(channel, writer.writeFrame(channel, 0, salt, HEADER_FRAME_NUMBER), size, listener);
+            channel.force(true);
         }
         Disk.renameFile(temporaryFile, getPath(index));
         sizeByIndex.put(index, size);

@@ -13,7 +13,10 @@ import io.causalkv.storage.engine.Engine;
 import io.causalkv.storage.engine.EngineCursor;
 import io.causalkv.storage.io.Metrics;
 import io.causalkv.storage.io.StorageRuntime;
+import io.causalkv.storage.io.WriteListener;
+import io.causalkv.storage.io.WritePacer;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,9 @@ public final class CachedStore implements VersionStore, AutoCloseable {
     private final StorageRuntime.Worker writer;
     /** Separate from the readers, so that a catch-up does not delay clients. */
     private final StorageRuntime.Worker cursorWorker;
+
+    /** The tasks of the writer thread that a catch-up or a read waits for. */
+    private final AtomicInteger urgentTaskCount = new AtomicInteger();
 
     private long trimPosition = Long.MIN_VALUE;
     private @Nullable PurgePolicy purgePolicy;
@@ -88,7 +94,9 @@ public final class CachedStore implements VersionStore, AutoCloseable {
         if (overlay == null) {
             writeGeneration(buffer.freezeRows(), () -> {});
         }
+        urgentTaskCount.incrementAndGet();
         writer.submitTask(() -> {
+            urgentTaskCount.decrementAndGet();
             EngineCursor engineCursor =
                     engine.openCursor(locators, sincePosition, overlay == null ? List.of() : overlay);
             runtime.postCallback(() -> cursor.attachCursor(engineCursor));
@@ -104,7 +112,11 @@ public final class CachedStore implements VersionStore, AutoCloseable {
     @Override
     public void clearRows(LocatorSet locators) {
         reads.handleClearStarted();
-        writeGeneration(buffer.freezeAndClearRows(locators), reads::handleClearFinished);
+        urgentTaskCount.incrementAndGet();
+        writeGeneration(buffer.freezeAndClearRows(locators), () -> {
+            urgentTaskCount.decrementAndGet();
+            reads.handleClearFinished();
+        });
     }
 
     @Override
@@ -141,19 +153,25 @@ public final class CachedStore implements VersionStore, AutoCloseable {
         cache.close();
     }
 
+    /** Thread-safe. */
+    private boolean isFlushUrgent() {
+        return urgentTaskCount.get() > 0 || metrics.getValue(StorageMetric.DIRTY_BYTES) > cache.getCapacity() / 10 * 7;
+    }
+
     private void writeGeneration(WriteBuffer.FrozenRows rows, Runnable onDurable) {
         long position = trimPosition;
         writer.submitTask(() -> {
             List<EncodedRow> cachedRows = rows.cachedRows().sortRows();
             if (!cachedRows.isEmpty()) {
-                engine.writeRows(cachedRows, position);
+                engine.writeRows(cachedRows, position, new WritePacer(runtime, this::isFlushUrgent));
             }
             if (!rows.spilledRows().isEmpty()) {
                 engine.writeRows(
                         () -> rows.spilledRows().stream()
                                 .map(EncodedRow::encodeUnverified)
                                 .iterator(),
-                        position);
+                        position,
+                        WriteListener.NONE);
             }
             if (rows.clearedLocators() != null) {
                 engine.clearRows(rows.clearedLocators());
