@@ -30,7 +30,7 @@ final class CommandTable {
         addCommand("HKEYS", 2, 2, 1, new Command.Deferred(ScanCommands::runHkeys));
         addCommand("HVALS", 2, 2, 1, new Command.Deferred(ScanCommands::runHvals));
         addCommand("HLEN", 2, 2, 1, new Command.Deferred(ScanCommands::runHlen));
-        addCommand("HSCAN", 3, UNLIMITED, 1, new Command.Deferred(ScanCommands::runHscan));
+        addCommand("HSCAN", 3, UNLIMITED, 1, new Command.Deferred(HashScan::runHscan));
         addCommand("SET", 3, UNLIMITED, 1, new Command.Deferred(WriteCommands::runSet));
         addCommand("MSET", 3, UNLIMITED, 2, new Command.Deferred(WriteCommands::runMset));
         addCommand("DEL", 2, UNLIMITED, 1, new Command.Deferred(WriteCommands::runDel));

@@ -30,6 +30,7 @@ final class RespServer {
     private final NodeContext node;
     private final Node self;
     private final Set<RespConnection> connections = new LinkedHashSet<>();
+    private final ScanCursors scanCursors = new ScanCursors();
     private @Nullable ClientEngine engine;
     private long bufferedBytes;
     private long acceptedCount;
@@ -41,6 +42,10 @@ final class RespServer {
 
     NodeSecurity getSecurity() {
         return node.getSecurity();
+    }
+
+    ScanCursors getScanCursors() {
+        return scanCursors;
     }
 
     int getConnectionCount() {

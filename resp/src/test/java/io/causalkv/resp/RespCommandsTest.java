@@ -120,9 +120,38 @@ class RespCommandsTest {
         assertThat(firstPage).endsWith("[f10000, v, f10001, v]]");
         try (var other = new RawClient(TestClusters.getPort(cluster, "b"))) {
             other.runCommand("SESSION", "IMPORT", client.runCommand("SESSION", "EXPORT"));
-            String cursor = firstPage.substring(1, firstPage.indexOf(','));
+            String cursor = readCursor(firstPage);
             assertThat(other.runCommand("HSCAN", "wide", cursor, "COUNT", "10", "MATCH", "*[0-2]", "NOVALUES"))
                     .endsWith("[f10002, f10010, f10011]]");
+        }
+    }
+
+    @Test
+    void issuesCursorsThatADoubleRepresentsExactly() throws IOException {
+        String prefix = "f".repeat(1000);
+        client.runCommand("HSET", "long", prefix + "1", "v", prefix + "2", "v", prefix + "3", "v");
+
+        String cursor = "0";
+        for (int index = 1; index <= 3; index++) {
+            String page = client.runCommand("HSCAN", "long", cursor, "COUNT", "1", "NOVALUES");
+            assertThat(page).endsWith(", [" + prefix + index + "]]");
+            cursor = readCursor(page);
+            assertThat(Long.parseLong(cursor)).isLessThan(1L << 53);
+        }
+        assertThat(cursor).isEqualTo("0");
+    }
+
+    @Test
+    void skipsNoFieldIfTheCursorsFieldIsDeleted() throws IOException {
+        client.runCommand("HSET", "shrinking", "a", "v", "b", "v", "c", "v");
+        String cursor = readCursor(client.runCommand("HSCAN", "shrinking", "0", "COUNT", "2"));
+        client.runCommand("HDEL", "shrinking", "b");
+
+        assertThat(client.runCommand("HSCAN", "shrinking", cursor, "NOVALUES")).isEqualTo("[0, [c]]");
+        try (var other = new RawClient(TestClusters.getPort(cluster, "b"))) {
+            other.runCommand("SESSION", "IMPORT", client.runCommand("SESSION", "EXPORT"));
+            assertThat(other.runCommand("HSCAN", "shrinking", cursor, "NOVALUES"))
+                    .isEqualTo("[0, [a, c]]");
         }
     }
 
@@ -282,5 +311,9 @@ class RespCommandsTest {
         StockClients.verifyLettuce(
                 RedisURI.create("localhost", port),
                 ClientOptions.builder().protocolVersion(ProtocolVersion.RESP2).build());
+    }
+
+    private static String readCursor(String page) {
+        return page.substring(1, page.indexOf(','));
     }
 }

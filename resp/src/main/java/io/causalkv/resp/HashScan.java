@@ -1,0 +1,140 @@
+package io.causalkv.resp;
+
+import io.causalkv.client.model.ReadResult;
+import io.causalkv.client.model.ScanPage;
+import io.causalkv.core.Key;
+import io.causalkv.core.KeyRange;
+import io.causalkv.core.Limits;
+import io.causalkv.core.wire.Fields;
+import io.causalkv.server.security.Right;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One HSCAN command. */
+final class HashScan {
+    private static final int DEFAULT_SCAN_COUNT = 100;
+
+    private final RespConnection connection;
+    private final ScanCursors cursors;
+    private final KeyRange allFields;
+    private final ScanOptions options;
+
+    private HashScan(RespConnection connection, List<byte[]> arguments) {
+        this.connection = connection;
+        cursors = connection.getServer().getScanCursors();
+        allFields = RedisKeys.toFieldRange(arguments.get(1));
+        options = ScanOptions.parseOptions(arguments);
+    }
+
+    static void runHscan(RespConnection connection, List<byte[]> arguments) {
+        new HashScan(connection, arguments).startScan(ScanCursors.parseCursor(arguments.get(2)));
+    }
+
+    private void startScan(long cursor) {
+        connection.checkRight(allFields.start(), Right.READ);
+        Key lastField = cursors.findField(allFields.start(), cursor);
+        if (lastField != null || cursor == ScanCursors.NONE) {
+            readFieldsAfter(lastField);
+        } else {
+            searchCursor(allFields, cursor);
+        }
+    }
+
+    /**
+     * Finds the field of a cursor that is not cached. If it has been deleted, the scan starts again, since HSCAN may
+     * repeat fields but must not skip any.
+     */
+    private void searchCursor(KeyRange range, long cursor) {
+        scanPage(range, Limits.MAX_SCAN_ITEMS, page -> {
+            Key lastField = page.items().stream()
+                    .map(ReadResult::key)
+                    .filter(field -> cursors.computeCursor(field) == cursor)
+                    .findFirst()
+                    .orElse(null);
+            if (lastField != null || page.remainingRange() == null) {
+                readFieldsAfter(lastField);
+            } else {
+                searchCursor(page.remainingRange(), cursor);
+            }
+        });
+    }
+
+    /** The range includes {@code lastField}, because a key of the maximum length has no successor to start at. */
+    private void readFieldsAfter(@Nullable Key lastField) {
+        readFields(lastField == null ? allFields : new KeyRange(lastField, null), lastField);
+    }
+
+    private void readFields(KeyRange range, @Nullable Key lastField) {
+        int limit = Math.min(options.count() + (lastField == null ? 0 : 1), Limits.MAX_SCAN_ITEMS);
+        scanPage(range, limit, page -> {
+            List<ReadResult> items = page.items().stream()
+                    .filter(item -> !item.key().equals(lastField))
+                    .toList();
+            if (page.remainingRange() == null) {
+                writeReply(ScanCursors.NONE, items);
+            } else if (items.isEmpty()) {
+                readFields(page.remainingRange(), null);
+            } else {
+                writeReply(cursors.issueCursor(items.getLast().key()), items);
+            }
+        });
+    }
+
+    private void scanPage(KeyRange range, int limit, Consumer<ScanPage> step) {
+        connection.getEngine().scanRange(connection.getSession(), range, limit, connection.continueWith(step));
+    }
+
+    private void writeReply(long nextCursor, List<ReadResult> items) {
+        connection.checkReplyMemory(ReadCommands.countValueBytes(items));
+        List<ReadResult> matches = items.stream()
+                .filter(item ->
+                        Glob.matchesPattern(options.pattern(), item.key().getSortKey()))
+                .toList();
+        connection.finishWith(writer -> {
+            writer.startArray(2);
+            writer.writeText(Long.toString(nextCursor));
+            writer.startArray(matches.size() * (options.withValues() ? 2 : 1));
+            ScanCommands.writeFields(writer, matches, options.withValues());
+        });
+    }
+
+    private record ScanOptions(byte[] pattern, int count, boolean withValues) {
+        private static final int MAX_PATTERN_BYTES = 64;
+
+        static ScanOptions parseOptions(List<byte[]> arguments) {
+            byte[] pattern = {'*'};
+            int count = DEFAULT_SCAN_COUNT;
+            boolean withValues = true;
+            Iterator<byte[]> options = arguments.listIterator(3);
+            while (options.hasNext()) {
+                byte[] option = options.next();
+                String name = CommandTable.toName(option);
+                if (name.equals("NOVALUES")) {
+                    withValues = false;
+                } else if (name.equals("MATCH") && options.hasNext()) {
+                    pattern = options.next();
+                } else if (name.equals("COUNT") && options.hasNext()) {
+                    count = parseCount(options.next());
+                } else {
+                    throw Fields.createMalformed("syntax error at " + RespErrors.quoteArgument(option));
+                }
+            }
+            if (pattern.length > MAX_PATTERN_BYTES) {
+                throw Fields.createMalformed(
+                        "MATCH pattern has %d bytes; the limit is %d".formatted(pattern.length, MAX_PATTERN_BYTES));
+            }
+            return new ScanOptions(pattern, count, withValues);
+        }
+
+        private static int parseCount(byte[] argument) {
+            String digits = CommandTable.toName(argument);
+            if (!digits.matches("[1-9][0-9]{0,17}")) {
+                throw Fields.createMalformed(
+                        "COUNT " + RespErrors.quoteArgument(argument) + " is not a positive integer");
+            }
+            return Math.clamp(Long.parseLong(digits), 1, Limits.MAX_SCAN_ITEMS);
+        }
+    }
+}
