@@ -10,6 +10,7 @@ import io.causalkv.client.model.CausalKvException;
 import io.causalkv.client.model.Mutation;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.client.model.WriteOutcome;
+import io.causalkv.client.token.TokenKey;
 import io.causalkv.cluster.ClusterOptions;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.core.ErrorCode;
@@ -18,8 +19,10 @@ import io.causalkv.core.Limits;
 import io.causalkv.core.Version;
 import io.causalkv.topology.TopologyReader;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -111,6 +114,50 @@ class ClientTest {
         assertFailure(() -> closed.openSession().getValue(Key.of("listings", "42")), ErrorCode.CLOSED);
         assertFailure(() -> builder.setSite("mars").connect(), ErrorCode.INVALID_REQUEST);
         assertFailure(() -> client.resumeSession("not a token"), ErrorCode.TOKEN_INVALID);
+    }
+
+    @Test
+    void acceptsOnlyTokensThatOneOfItsKeysSigned() throws IOException {
+        var oldKey = new TokenKey("o".repeat(32).getBytes(StandardCharsets.UTF_8));
+        var newKey = new TokenKey("n".repeat(32).getBytes(StandardCharsets.UTF_8));
+        Key key = Key.of("listings", "signed");
+
+        try (CausalKvClient before =
+                        createBuilder().setTokenKeys(List.of(oldKey)).connect();
+                CausalKvClient after =
+                        createBuilder().setTokenKeys(List.of(newKey, oldKey)).connect()) {
+            Session session = before.openSession();
+            session.putText(key, "bicycle");
+            Session resumed = after.resumeSession(session.exportToken());
+
+            assertThat(resumed.getText(key)).contains("bicycle");
+            assertFailure(() -> before.resumeSession(resumed.exportToken()), ErrorCode.TOKEN_INVALID);
+            assertFailure(() -> after.resumeSession(client.openSession().exportToken()), ErrorCode.TOKEN_INVALID);
+        }
+    }
+
+    @Test
+    void refusesOperationsBeyondItsLimit() throws IOException {
+        Key key = Key.of("listings", "42");
+        try (CausalKvClient limited = createBuilder().setMaxOperations(1).connect()) {
+            Session session = limited.openSession();
+            // The callback of a write runs on the I/O thread, so the first read cannot end before the second starts.
+            List<CompletableFuture<ReadResult>> reads = session.putValueAsync(key, new byte[1])
+                    .thenApply(_ -> List.of(session.getValueAsync(key), session.getValueAsync(key)))
+                    .join();
+
+            assertThat(reads.getFirst().join().isFound()).isTrue();
+            assertThatThrownBy(reads.getLast()::join).hasMessageContaining("OVERLOADED");
+        }
+    }
+
+    @Test
+    void rejectsOptionsOutOfRange() throws IOException {
+        ClientBuilder builder = createBuilder().setReturnPeriod(Duration.ZERO);
+
+        assertThatThrownBy(() -> builder.setMaxOperations(0)).hasMessageContaining("maxOperations=0");
+        assertThatThrownBy(() -> builder.setReturnPeriod(Duration.ofSeconds(-2)))
+                .hasMessageContaining("returnPeriodMicros=-2000000");
     }
 
     @Test

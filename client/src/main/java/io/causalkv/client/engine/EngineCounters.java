@@ -1,13 +1,10 @@
 package io.causalkv.client.engine;
 
-import io.causalkv.core.ErrorCode;
-
 /** Totals since an engine started. Only the engine's thread may read them. */
 public final class EngineCounters {
     long attemptCount;
     long hedgeCount;
     long rebindCount;
-    private final long[] failureCounts = new long[ErrorCode.values().length];
 
     EngineCounters() {}
 
@@ -24,16 +21,5 @@ public final class EngineCounters {
     /** Returns the moves away from an unavailable site. */
     public long getRebindCount() {
         return rebindCount;
-    }
-
-    /** Returns the attempts that failed with {@code code}, whether or not a retry succeeded. */
-    @SuppressWarnings("EnumOrdinal")
-    public long getFailedAttemptCount(ErrorCode code) {
-        return failureCounts[code.ordinal()];
-    }
-
-    @SuppressWarnings("EnumOrdinal")
-    void recordFailedAttempt(ErrorCode code) {
-        failureCounts[code.ordinal()]++;
     }
 }

@@ -46,6 +46,7 @@ abstract class Operation {
     private boolean budgetRequired;
     private boolean replicaBehind;
     private boolean lastResort;
+    private boolean refusedPermanently;
     private long backoffMicros = MIN_BACKOFF_MICROS;
     private @Nullable NodeLink queueLink;
     private long queuedMicros;
@@ -151,22 +152,25 @@ abstract class Operation {
 
     final void handleAttemptFailure(
             Attempt attempt, ErrorCode code, String message, boolean mayHaveRun, long nowMicros) {
-        dispatcher.counters.recordFailedAttempt(code);
         if (slot == INACTIVE) {
             return;
         }
         boolean wasLatest = attempt == latestAttempt;
         unlinkAttempt(attempt);
         // A node's refusal explains more than a lost connection does.
-        if (code != ErrorCode.UNREACHABLE || lastFailure == null) {
+        if (lastFailure == null || (code != ErrorCode.UNREACHABLE && !refusedPermanently)) {
             lastFailure = new Failure(code, describeNode(attempt.link) + ": " + message);
         }
         replicaBehind |= code == ErrorCode.REPLICA_BEHIND;
+        refusedPermanently |= !code.isRetryable();
         recordAttemptFailure(code, mayHaveRun);
-        if (slot == INACTIVE || (code.isRetryable() && !wasLatest)) {
+        if (slot == INACTIVE || (!refusedPermanently && !wasLatest)) {
             return;
         }
-        if (!code.isRetryable() || nowMicros >= deadlineMicros) {
+        if (refusedPermanently && isWrite() && latestAttempt != null) {
+            // Until the other attempts end, the write is indeterminate. No further one is sent.
+            setTimer(deadlineMicros);
+        } else if (refusedPermanently || nowMicros >= deadlineMicros) {
             failWithLastCause();
         } else if (code == ErrorCode.TOO_MANY_DEPENDENCIES) {
             triedMask = 0;

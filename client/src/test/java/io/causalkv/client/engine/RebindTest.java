@@ -108,6 +108,19 @@ class RebindTest extends EngineFixture {
     }
 
     @Test
+    void stretchesTheReturnOverTheConfiguredPeriod() {
+        restartEngine(CONFIG.withReturnPeriodMicros(60_000_000));
+        cluster.nodes.get(0).mode = Mode.SILENT;
+        cluster.runFor(10_000_000);
+        cluster.nodes.get(0).mode = Mode.UP;
+
+        cluster.runFor(60_000_000);
+        assertThat(getBoundSite()).isEqualTo("s1");
+        cluster.runFor(60_000_000);
+        assertThat(getBoundSite()).isEqualTo("s0");
+    }
+
+    @Test
     void sendsOnlyAFewPingsToOneNodeWhileIdle() {
         runPut().getResult();
         cluster.received.clear();

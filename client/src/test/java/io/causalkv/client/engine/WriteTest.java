@@ -76,6 +76,26 @@ class WriteTest extends EngineFixture {
     }
 
     @Test
+    void isRejectedIfItsHedgeIsAlsoRefusedPermanently() {
+        refuseEverywhere(ErrorCode.FORBIDDEN);
+        cluster.nodes.get(0).extraDelayMicros = 100_000;
+
+        Failure failure = runPut().getFailure();
+
+        assertThat(cluster.listReceivers(Request.Write.class)).containsExactly(0, 1);
+        assertThat(failure.code()).isEqualTo(ErrorCode.FORBIDDEN);
+        assertThat(failure.isIndeterminate()).isFalse();
+    }
+
+    @Test
+    void succeedsIfItsHedgeDoesAfterAPermanentRefusal() {
+        cluster.refuseRequests(0, ErrorCode.FORBIDDEN);
+        cluster.nodes.get(0).extraDelayMicros = 100_000;
+
+        assertThat(runPut().getResult()).isNotNull();
+    }
+
+    @Test
     void isIndeterminateIfOneAttemptHadNoReply() {
         refuseEverywhere(ErrorCode.STORAGE_UNAVAILABLE);
         cluster.nodes.get(1).mode = Mode.SILENT;
