@@ -4,6 +4,7 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.storage.io.Disk;
 import java.io.File;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -91,7 +92,11 @@ final class ControlStateMachine extends BaseStateMachine {
         File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
         // Ratis's AtomicFileOutputStream installs a partial file after a failed write, and syncs no directory.
         Disk.replaceFile(file.toPath(), ControlCodec.STATE.encode(current));
-        MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file);
+        MD5Hash digest = MD5FileUtil.computeMd5ForFile(file);
+        // The same holds for the digest file, and a single partial one makes Ratis ignore every snapshot.
+        Disk.replaceFile(
+                MD5FileUtil.getDigestFileForFile(file).toPath(),
+                "%s *%s\n".formatted(digest, file.getName()).getBytes(StandardCharsets.UTF_8));
         storage.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), position));
         return position.getIndex();
     }

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,6 +81,7 @@ final class Coordinator implements AutoCloseable {
             ready = false;
             return MIN_ROUND_INTERVAL;
         }
+        removeWipedVoters(reports);
         runStep(state, reports);
         updateVoters(state, reports);
         if (getStatus().complete()) {
@@ -175,7 +175,22 @@ final class Coordinator implements AutoCloseable {
         waitReasons = step instanceof Step.Wait(List<Step.Reason> reasons) ? reasons : List.of();
     }
 
-    /** Restarts the Raft server of a voter that lost its disk, and replaces the voters that the target rules out. */
+    /**
+     * Removes the voters that have lost their Raft state, so that {@link #updateVoters} adds them as new ones. Ratis
+     * would let such a voter vote with part of the log, and would send it none until the next entry is appended.
+     */
+    private void removeWipedVoters(Map<Integer, NodeReport> reports) throws IOException {
+        List<Integer> wipedIds = raft.getVoterIds().stream()
+                .filter(nodeId ->
+                        reports.containsKey(nodeId) && reports.get(nodeId).generation() < generation)
+                .toList();
+        if (!wipedIds.isEmpty()) {
+            raft.removeVoters(wipedIds);
+            LOGGER.info("event=voters_changed voters={} wiped={}", raft.getVoterIds(), wipedIds);
+        }
+    }
+
+    /** Starts the voters' Raft servers, adds the missing voters, and removes those that the target rules out. */
     private void updateVoters(ControlState state, Map<Integer, NodeReport> reports) throws IOException {
         ClusterMap placement = state.target().placement();
         List<Node> voters = Voters.selectVoters(placement, raft.getVoterIds(), reports::containsKey);
@@ -195,7 +210,10 @@ final class Coordinator implements AutoCloseable {
             raft.addVoter(missing.get());
         } else if (!areVotersFinal(state)
                 && voters.size() == selectFinalVoterIds(state).size()) {
-            raft.retainVoters(voters);
+            List<Integer> finalIds = voters.stream().map(Node::id).toList();
+            raft.removeVoters(currentIds.stream()
+                    .filter(nodeId -> !finalIds.contains(nodeId))
+                    .toList());
         } else {
             return;
         }
@@ -203,7 +221,7 @@ final class Coordinator implements AutoCloseable {
     }
 
     private boolean areVotersFinal(ControlState state) {
-        return Set.copyOf(selectFinalVoterIds(state)).equals(Set.copyOf(raft.getVoterIds()));
+        return raft.hasCommittedVoters(selectFinalVoterIds(state));
     }
 
     private List<Integer> selectFinalVoterIds(ControlState state) {

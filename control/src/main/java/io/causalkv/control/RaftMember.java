@@ -8,12 +8,15 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -24,6 +27,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -98,9 +102,23 @@ final class RaftMember implements Closeable {
 
     List<Integer> getVoterIds() {
         return division.getRaftConf().getCurrentPeers().stream()
-                .map(peer -> Integer.valueOf(peer.getId().toString()))
+                .map(RaftMember::toNodeId)
                 .sorted()
                 .toList();
+    }
+
+    /**
+     * Returns whether {@code voterIds} are the committed voters. {@link #getVoterIds} returns new voters as soon as
+     * their entry is appended, while the group still needs a majority of the previous ones too.
+     */
+    boolean hasCommittedVoters(Collection<Integer> voterIds) {
+        RaftConfiguration configuration = division.getRaftConf();
+        return configuration.getPreviousPeers().isEmpty()
+                && configuration.getLogEntryIndex() <= division.getRaftLog().getLastCommittedIndex()
+                && configuration.getCurrentPeers().stream()
+                        .map(RaftMember::toNodeId)
+                        .collect(Collectors.toSet())
+                        .equals(Set.copyOf(voterIds));
     }
 
     /** Commits {@code state}. After an {@link IOException} it may or may not take effect. */
@@ -124,9 +142,11 @@ final class RaftMember implements Closeable {
                 .toList());
     }
 
-    /** Removes all voters but {@code voters}. If this node is not among them, it stops leading. */
-    void retainVoters(List<Node> voters) throws IOException {
-        setPeers(toPeers(voters));
+    /** If this node is among {@code nodeIds}, it stops leading. */
+    void removeVoters(List<Integer> nodeIds) throws IOException {
+        setPeers(division.getRaftConf().getCurrentPeers().stream()
+                .filter(peer -> !nodeIds.contains(toNodeId(peer)))
+                .toList());
     }
 
     @Override
@@ -161,6 +181,10 @@ final class RaftMember implements Closeable {
                         .setAddress(new Address(node.host(), node.controlPort()).toString())
                         .build())
                 .toList();
+    }
+
+    private static int toNodeId(RaftPeer peer) {
+        return Integer.parseInt(peer.getId().toString());
     }
 
     private static RaftPeerId toPeerId(Node node) {

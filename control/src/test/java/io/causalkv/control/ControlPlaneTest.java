@@ -130,15 +130,29 @@ class ControlPlaneTest {
             Files.move(cluster.getControlDirectory(wipedId), directory.resolve("lost"));
             cluster.startNode(wipedId);
             createKeyspace(cluster, "second");
-            // The voter has no vote until it has the log, and the directory exists before that.
-            await().atMost(TIMEOUT)
-                    .ignoreExceptions()
-                    .until(() -> containsText(cluster.getControlDirectory(wipedId), "second"));
+            assertThat(containsText(cluster.getControlDirectory(wipedId), "second"))
+                    .isTrue();
             cluster.stopNode(status.voterIds().get(2));
 
             assertThat(createKeyspace(cluster, "third").map().getKeyspaces())
                     .extracting(Keyspace::name)
                     .containsExactly("", "first", "second", "third");
+        }
+    }
+
+    @Test
+    void restoresAVoterThatLostItsLogWhileNoChangeRuns(@TempDir Path directory) throws IOException {
+        try (var cluster = new InProcessCluster(directory, null)) {
+            int wipedId = createKeyspace(cluster, "first").voterIds().get(1);
+
+            cluster.stopNode(wipedId);
+            Files.move(cluster.getControlDirectory(wipedId), directory.resolve("lost"));
+            cluster.startNode(wipedId);
+
+            await().atMost(TIMEOUT)
+                    .ignoreExceptions()
+                    .until(() -> containsText(cluster.getControlDirectory(wipedId), "first"));
+            assertThat(cluster.waitUntilComplete().voterIds()).containsExactlyInAnyOrder(0, 1, 2);
         }
     }
 
