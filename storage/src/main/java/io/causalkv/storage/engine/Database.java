@@ -204,9 +204,24 @@ final class Database implements AutoCloseable {
             try {
                 write.applyTo(database);
             } catch (RocksDBException e) {
-                throw translateError(e);
+                throw translateWriteError(e, incomingFile);
             }
         });
+    }
+
+    /**
+     * RocksDB recovers from a failed background write only if the cause was ENOSPC. After any other, an exceeded quota
+     * included, it fails every write with that error until it is reopened. An error in {@code incomingFile} does not
+     * affect it.
+     */
+    static IOException translateWriteError(RocksDBException error, Path incomingFile) {
+        IOException translated = translateError(error);
+        Status status = error.getStatus();
+        boolean repeatable = (status != null && status.getSubCode() == Status.SubCode.NoSpace)
+                || String.valueOf(error.getMessage()).contains(incomingFile.toString());
+        return repeatable || translated instanceof CorruptStorageException
+                ? translated
+                : new Disk.PermanentWriteException(translated);
     }
 
     private static ReadOptions createReadOptions(@Nullable Snapshot snapshot) {

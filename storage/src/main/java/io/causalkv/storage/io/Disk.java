@@ -29,6 +29,15 @@ public final class Disk {
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final int POLLS_PER_RETRY = 100;
 
+    /** A failure that {@link #performWrite} does not repeat, even if its cause was a lack of space. */
+    public static final class PermanentWriteException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        public PermanentWriteException(IOException cause) {
+            super(cause.getMessage(), cause);
+        }
+    }
+
     private final FileStore volume;
     private final long minFreeBytes;
     private final Supplier<DiskFault> faults;
@@ -118,7 +127,7 @@ public final class Disk {
                 }
                 return;
             } catch (IOException e) {
-                if (!isOutOfSpace(e)) {
+                if (e instanceof PermanentWriteException || !isOutOfSpace(e)) {
                     throw e;
                 }
                 if (attemptCount == 0) {
