@@ -73,6 +73,22 @@ class GateTest {
     }
 
     @Test
+    void hidesWriteThatDependsOnMoreOfACappedStreamThanTheViewHas() {
+        Entry write = createWrite(700, Context.of(0, 600));
+        state.applyRecord(new PeerMessage.Append(
+                0,
+                0,
+                new Watermarks(ORIGIN, 500, 499),
+                new Watermarks(ORIGIN, 700, 700),
+                List.of(write),
+                List.of(500L)));
+        Context frontier = Context.of(0, 800, List.of(new Cap(550, NodeSet.of(OTHER_ORIGIN))));
+
+        assertThat(selectPosition(Context.EMPTY, frontier, true)).isEqualTo(300);
+        assertThat(selectPosition(Context.of(0, 600), frontier, false)).isEqualTo(700);
+    }
+
+    @Test
     void showsUndecidedWriteOnlyToContextThatListsIt() {
         Context listing = Context.EMPTY.addDot(new Dot(ORIGIN, 500, KEY.getLocator()));
 
