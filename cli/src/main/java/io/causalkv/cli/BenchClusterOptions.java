@@ -12,7 +12,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.IDefaultValueProvider;
 import picocli.CommandLine.Mixin;
@@ -78,14 +77,22 @@ final class BenchClusterOptions {
         return connection.hasCluster();
     }
 
-    /** Opens the cluster. {@code checkInput} gets a map of a temporary cluster before any node is started. */
-    OpenCluster openCluster(OutputOptions output, Consumer<ClusterMap> checkInput) throws IOException {
+    /** Returns the map of the running cluster, or the placement that a temporary one will have. Starts no node. */
+    ClusterMap readMap() throws IOException {
+        if (usesRunningCluster()) {
+            checkNoNewClusterOption();
+            return SeedSelector.fetchMap(connection);
+        }
+        Topology topology = TopologyReader.readFile(topologyOptions.getTopologyFile());
+        return Placement.createMap(topology, topologyOptions.getNodesPerSite(), 1, AddressAllocator.NONE);
+    }
+
+    OpenCluster openCluster(OutputOptions output) throws IOException {
         if (usesRunningCluster()) {
             return connectRunningCluster();
         }
         Topology topology = TopologyReader.readFile(topologyOptions.getTopologyFile());
         int nodesPerSite = topologyOptions.getNodesPerSite();
-        checkInput.accept(Placement.createMap(topology, nodesPerSite, 1, AddressAllocator.NONE));
         output.printProgress("starting %d nodes at %d sites"
                 .formatted(
                         topology.sites().size() * nodesPerSite, topology.sites().size()));
@@ -101,13 +108,17 @@ final class BenchClusterOptions {
         }
     }
 
-    private OpenCluster connectRunningCluster() throws IOException {
+    private void checkNoNewClusterOption() {
         for (String option : NEW_CLUSTER_OPTIONS) {
             if (command.commandLine().getParseResult().hasMatchedOption(option)) {
                 throw new IllegalArgumentException(
                         option + " describes a new cluster; omit it with --directory or --seed");
             }
         }
+    }
+
+    private OpenCluster connectRunningCluster() throws IOException {
+        checkNoNewClusterOption();
         var access =
                 new ClusterAccess(connection.getSeedAddresses(), connection.readCredentials(), connection.getTimeout());
         Path directory = connection.getDirectory();

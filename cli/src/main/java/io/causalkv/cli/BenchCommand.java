@@ -86,6 +86,9 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--html", paramLabel = "FILE", description = "Write the report as a self-contained page.")
     private @Nullable Path htmlFile;
 
+    @Option(names = "--dry-run", description = "Check the options, the topology and the workload, and run nothing.")
+    private boolean dryRun;
+
     @Mixin
     private OutputOptions output;
 
@@ -95,7 +98,13 @@ final class BenchCommand implements Callable<Integer> {
         var options = new GeneratorOptions(share, threadCount, tickMicros);
         Address collector = Address.parseText(collectorAddress);
         checkOptions();
-        try (OpenCluster cluster = clusterOptions.openCluster(output, workloadOptions::createPlan);
+        if (dryRun || !clusterOptions.usesRunningCluster()) {
+            workloadOptions.createPlan(clusterOptions.readMap());
+        }
+        if (dryRun) {
+            return ExitStatus.SUCCESS;
+        }
+        try (OpenCluster cluster = clusterOptions.openCluster(output);
                 var history = new History()) {
             RunPlan plan = workloadOptions.createPlan(cluster.target().getMap());
             if (generatorShare != null) {

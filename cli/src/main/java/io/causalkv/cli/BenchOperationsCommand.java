@@ -67,7 +67,7 @@ final class BenchOperationsCommand implements Callable<Integer> {
         var options = new OperationMatrix.Options(
                 valueSizes.stream().sorted().distinct().toList(), maxKeyCount, Duration.ofMillis(cellMillis), seed);
         List<MatrixCell> cells;
-        try (OpenCluster cluster = clusterOptions.openCluster(output, map -> {})) {
+        try (OpenCluster cluster = clusterOptions.openCluster(output)) {
             TargetCluster target = cluster.target();
             int nodeId = target.getMap().getNodes().getFirst().id();
             try (CausalKvClient client = target.getAccess()

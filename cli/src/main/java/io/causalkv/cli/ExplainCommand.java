@@ -11,6 +11,7 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
@@ -25,6 +26,8 @@ import io.causalkv.server.admin.AdminException;
 import io.causalkv.server.admin.DumpEntry;
 import io.causalkv.server.admin.Json;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -43,6 +46,9 @@ import picocli.CommandLine.Parameters;
             "Exits with status 1 if no replica would answer a read."
         })
 final class ExplainCommand implements Callable<Integer> {
+    /** A replica that is not live is probably down, but may also be cut off from its peers or catching up. */
+    private static final Duration NOT_LIVE_TIMEOUT = Duration.ofSeconds(2);
+
     @Parameters(paramLabel = "KEY", description = SessionCommand.KEY_DESCRIPTION)
     private String keyText;
 
@@ -78,7 +84,12 @@ final class ExplainCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Key key = KeyText.parseKey(keyText);
         Optional<TokenContents> token = tokenOptions.decodeToken(tokenText);
-        ClusterMap map = SeedSelector.fetchMap(connection);
+        ClusterMap map;
+        NodeSet liveNodes;
+        try (NodeConnection seed = SeedSelector.connectToBestSeed(connection)) {
+            map = seed.fetchMap().join();
+            liveNodes = seed.fetchState().join().liveNodes();
+        }
         if (token.isPresent() && token.get().clusterId() != map.getClusterId()) {
             throw new IOException("every replica refuses the token (%s): it is from cluster %08x, and this is %08x"
                     .formatted(ErrorCode.FOREIGN_CLUSTER, token.get().clusterId(), map.getClusterId()));
@@ -90,7 +101,8 @@ final class ExplainCommand implements Callable<Integer> {
         var query = new Query(key, token.map(TokenContents::context).orElse(Context.EMPTY));
         List<CompletableFuture<ReplicaReport>> requests = shard.members().stream()
                 .map(member -> CompletableFuture.supplyAsync(
-                        () -> queryReplica(map, member, query), Thread::startVirtualThread))
+                        () -> queryReplica(map, member, liveNodes.contains(member.nodeId()), query),
+                        Thread::startVirtualThread))
                 .toList();
         List<ReplicaReport> replicas =
                 requests.stream().map(CompletableFuture::join).toList();
@@ -101,9 +113,12 @@ final class ExplainCommand implements Callable<Integer> {
         return readable ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
     }
 
-    private ReplicaReport queryReplica(ClusterMap map, Member member, Query query) {
+    private ReplicaReport queryReplica(ClusterMap map, Member member, boolean live, Query query) {
         String name = formatNode(map, member.nodeId());
-        try (NodeConnection node = connection.connectToNode(Address.of(map.getNode(member.nodeId())));
+        Duration timeout =
+                live ? connection.getTimeout() : Collections.min(List.of(connection.getTimeout(), NOT_LIVE_TIMEOUT));
+        try (NodeConnection node =
+                        connection.readCredentials().openConnection(Address.of(map.getNode(member.nodeId())), timeout);
                 AdminClient client = AdminClient.connect(node)) {
             byte[] json = client.executeCommand(ReplicaExplanation.COMMAND, query.toBytes());
             Newest newest = client.fetchEntries(List.of(query.key())).stream()

@@ -44,6 +44,7 @@ class CausalKvCommandTest {
                 "cluster fault --directory DIR kil site:na1|kill",
                 "cluster configure --directory DIR --hosts DIR/absent --insecure|absent: no such file",
                 "cluster configure --directory DIR --hosts DIR/absent|--security-directory",
+                "bench --dry-run --workload DIR/absent.yaml|absent.yaml",
                 "status|--seed",
                 "token decode garbage|token"
             })
@@ -55,6 +56,15 @@ class CausalKvCommandTest {
         assertThat(result.exitStatus()).isEqualTo(ExitStatus.BAD_INPUT);
         assertThat(result.parseOutput().get("error").asString()).contains(expectedMessage);
         assertThat(result.errors()).contains("causalkv: ").doesNotContain("\tat ");
+    }
+
+    @Test
+    void startsNoNodeInADryRunOfABenchmark() {
+        CommandResult result = runCommand(
+                "bench", "--dry-run", "--workload=" + TopologyOptions.getBundledWorkloadFile("marketplace.yaml"));
+
+        assertThat(result.exitStatus()).isEqualTo(ExitStatus.SUCCESS);
+        assertThat(result.output() + result.errors()).isEmpty();
     }
 
     @Test

@@ -44,6 +44,16 @@ class OperatorCommandsTest {
                 CommandResult.runCommand("token", "decode", tokenFile, "--json").parseOutput();
         assertThat(token.get("cluster_id")).isEqualTo(runJson(0, "status").get("cluster_id"));
 
+        runJson(0, "cluster", "fault", "pause", "site:site3");
+        // The first runs may come before the frontier has left site3 out.
+        assertThat(Stream.generate(() -> runJson(0, "explain", "carts/alice"))
+                        .limit(12)
+                        .map(report -> report.at("/replicas/2/explanation/refusal/message")
+                                .asString())
+                        .anyMatch(message -> message.contains("within 2000 ms")))
+                .isTrue();
+        runJson(0, "cluster", "heal", "pause", "site:site3");
+
         nodes = runJson(0, "cluster", "fault", "kill", "site:site1", "node:site2/0")
                 .get("nodes");
         assertThat(nodes.findValuesAsString("state")).containsExactly("stopped", "stopped", "running");
