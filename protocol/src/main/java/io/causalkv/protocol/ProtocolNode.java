@@ -27,6 +27,7 @@ import io.causalkv.protocol.recovery.DiskVerifier;
 import io.causalkv.protocol.recovery.GarbageCollector;
 import io.causalkv.protocol.recovery.StreamCollector;
 import io.causalkv.protocol.recovery.TransferSource;
+import io.causalkv.protocol.replication.SplitRouter;
 import io.causalkv.protocol.replication.Streams;
 import io.causalkv.protocol.request.GetService;
 import io.causalkv.protocol.request.ParkedRequests;
@@ -60,6 +61,7 @@ public final class ProtocolNode {
     private final MapExchange maps;
     private final PeerMonitor peers;
     private final Streams streams;
+    private final SplitRouter splitRouter;
     private final FrontierTracker frontier;
     private final DiskVerifier verifier;
     private final CatchUp catchUp;
@@ -94,6 +96,7 @@ public final class ProtocolNode {
         maps = new MapExchange(node);
         peers = new PeerMonitor(node);
         streams = new Streams(node);
+        splitRouter = new SplitRouter(node, this::handleShardMessage);
         frontier = new FrontierTracker(node, peers);
         verifier = new DiskVerifier(node, peers);
         catchUp = new CatchUp(node, peers, streams);
@@ -155,6 +158,11 @@ public final class ProtocolNode {
 
     public void handleMessage(int senderId, PeerMessage message) {
         switch (message) {
+            case PeerMessage.Append append -> {
+                maps.observeEpoch(senderId, append.rangeEpoch());
+                splitRouter.routeMessage(senderId, append);
+            }
+            case PeerMessage.Acknowledge acknowledge -> splitRouter.routeMessage(senderId, acknowledge);
             case PeerMessage.ShardMessage shardMessage -> handleShardMessage(senderId, shardMessage);
             case PeerMessage.Status status -> handleStatus(senderId, status);
             case PeerMessage.FrontierMessage frontierMessage -> {
@@ -208,7 +216,9 @@ public final class ProtocolNode {
                     readAdmission.hasRecentSnapshotReads() ? node.getTimeoutMicros() : 0,
                     backup == null ? Long.MAX_VALUE : backup.getSettleLimit());
         }
-        maps.stagePendingMap();
+        if (maps.stagePendingMap()) {
+            splitRouter.handleMapStaged();
+        }
         node.commits().startBatch(this::handleBatchApplied);
     }
 
@@ -322,6 +332,11 @@ public final class ProtocolNode {
             peers.handleNonPeerStatus(senderId, status);
             return;
         }
+        if (peers.isNewIncarnation(senderId, status)) {
+            // The echo of this incarnation promises that nothing more is accepted from earlier ones.
+            splitRouter.discardMessages(senderId);
+            streams.discardBacklogs(senderId);
+        }
         peers.handleStatus(senderId, status);
         verifier.handleStatus(status);
         if (verifier.isVerified()) {
@@ -332,6 +347,7 @@ public final class ProtocolNode {
     private void handleBatchApplied() {
         streams.handleBatchApplied();
         followReplicaChanges();
+        splitRouter.handleBatchApplied();
         if (!node.host().store().isFull() && settler.settleWrites(MAX_SETTLED_PER_BATCH)) {
             node.commits().requestFlush();
         }

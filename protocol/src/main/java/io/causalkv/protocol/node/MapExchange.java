@@ -28,8 +28,11 @@ public final class MapExchange {
         }
     }
 
-    /** Stages the queued map. It must be the last record of its batch, since the others refer to the current map. */
-    public void stagePendingMap() {
+    /**
+     * Stages the queued map, and returns whether there was one. It must be the last record of its batch, since the
+     * others refer to the current map.
+     */
+    public boolean stagePendingMap() {
         ClusterMap map = pendingMap;
         if (map != null) {
             pendingMap = null;
@@ -39,6 +42,7 @@ public final class MapExchange {
                             NodeEvent.Type.MAP_INSTALLED,
                             "epoch=" + node.getMap().getEpoch()));
         }
+        return map != null;
     }
 
     public void observeEpoch(int senderId, int epoch) {

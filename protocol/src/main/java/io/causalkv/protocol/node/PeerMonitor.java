@@ -44,6 +44,12 @@ public final class PeerMonitor {
         statuses.keySet().retainAll(replicasByPeer.keySet());
     }
 
+    /** Returns whether {@code status} is the first from this start of its sender. */
+    public boolean isNewIncarnation(int senderId, PeerMessage.Status status) {
+        ReceivedStatus received = statuses.get(senderId);
+        return received == null || received.status.incarnation() != status.incarnation();
+    }
+
     public void handleStatus(int senderId, PeerMessage.Status status) {
         if (replicasByPeer.containsKey(senderId)) {
             statuses.put(senderId, new ReceivedStatus(status, node.getMonotonicMicros()));

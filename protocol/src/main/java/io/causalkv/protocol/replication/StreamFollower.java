@@ -10,6 +10,8 @@ import java.util.ArrayDeque;
 
 /** Accepts the appends of another origin's stream in order, and holds back those that follow a gap. */
 public final class StreamFollower {
+    static final int MESSAGE_OVERHEAD_BYTES = 128;
+
     private final LocalNode node;
     private final Replica replica;
     private final OriginStream stream;
@@ -59,6 +61,11 @@ public final class StreamFollower {
         }
     }
 
+    void discardBacklog() {
+        backlog.clear();
+        backlogBytes = 0;
+    }
+
     void handleBatchApplied() {
         if (acknowledgmentDue) {
             acknowledgmentDue = staged.received() > stream.getReceived();
@@ -104,8 +111,8 @@ public final class StreamFollower {
                 : fitsInBatch && node.state().getUnsettledBytes() <= 3 * maxBytes;
     }
 
-    private static long countBytes(PeerMessage.Append append) {
-        long byteCount = 128;
+    static long countBytes(PeerMessage.Append append) {
+        long byteCount = MESSAGE_OVERHEAD_BYTES;
         for (Entry entry : append.entries()) {
             byteCount += entry.getByteCount();
         }

@@ -70,6 +70,14 @@ public final class Streams {
         }
     }
 
+    /** Drops the appends of {@code origin} that wait behind a gap. */
+    public void discardBacklogs(int origin) {
+        followers.values().stream()
+                .flatMap(List::stream)
+                .filter(follower -> follower.getOrigin() == origin)
+                .forEach(StreamFollower::discardBacklog);
+    }
+
     public void handleAcknowledgment(Replica replica, int senderId, long received) {
         StreamWriter writer = writers.get(replica);
         if (writer != null) {
