@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 /** Prints the progress of a run as plain lines. */
 public final class ProgressPrinter implements RunListener {
     private static final long PRELOAD_INTERVAL_NANOS = 2_000_000_000;
+    private static final double MIN_REPORTED_DELAY_MILLIS = 100;
 
     private final Consumer<String> output;
     private long nextPreloadNanos = System.nanoTime();
@@ -34,7 +35,11 @@ public final class ProgressPrinter implements RunListener {
 
     @Override
     public void handleSecond(TimelinePoint point) {
-        output.accept(ReportSummary.formatPoint(point));
+        output.accept(ReportSummary.formatPoint(point)
+                + (point.errors().isEmpty() ? "" : " " + point.errors())
+                + (point.startDelayP99() < MIN_REPORTED_DELAY_MILLIS
+                        ? ""
+                        : ReportSummary.formatValues("  generator delay p99 %.0f ms", point.startDelayP99())));
     }
 
     @Override

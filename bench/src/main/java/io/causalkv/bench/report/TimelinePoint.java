@@ -4,6 +4,8 @@ import io.causalkv.bench.admin.NodeMonitor;
 import io.causalkv.bench.measure.Counter;
 import io.causalkv.bench.measure.Sample;
 import io.causalkv.bench.measure.Series;
+import io.causalkv.core.ErrorCode;
+import java.util.Map;
 
 /**
  * One second of a run. Latencies are in milliseconds.
@@ -12,6 +14,7 @@ import io.causalkv.bench.measure.Series;
  * @param p99 of all successful operations
  * @param refusals refused and indeterminate operations
  * @param avoidableRefusals known only after the run
+ * @param startDelayP99 from the scheduled time of an arrival until the generator started it
  * @param replayedSessions the workload's displaced sessions that sent their request in this second
  * @param serverResidentBytes the sum over the nodes that answered
  */
@@ -20,11 +23,13 @@ public record TimelinePoint(
         long throughput,
         double p99,
         long refusals,
+        Map<ErrorCode, Long> errors,
         long avoidableRefusals,
         double withinBudgetFraction,
         double localReadP99,
         double remoteReadP99,
         double writeP99,
+        double startDelayP99,
         double visibilityMaxMs,
         double tokenBytesP99,
         long replayedSessions,
@@ -39,11 +44,13 @@ public record TimelinePoint(
                 sample.getCount(Counter.OK),
                 Percentiles.ofMicros(sample.combineLatencies()).p99(),
                 sample.countFailures(),
+                sample.getErrorCounts(),
                 avoidableRefusals,
                 sample.computeWithinBudgetFraction(),
                 Percentiles.ofMicros(sample.getHistogram(Series.LOCAL_READ)).p99(),
                 Percentiles.ofMicros(sample.getHistogram(Series.REMOTE_READ)).p99(),
                 Percentiles.ofMicros(sample.getHistogram(Series.WRITE)).p99(),
+                Percentiles.ofMicros(sample.getHistogram(Series.START_DELAY)).p99(),
                 Percentiles.ofMicros(sample.getHistogram(Series.VISIBILITY)).max(),
                 Percentiles.of(sample.getHistogram(Series.TOKEN_BYTES), 1).p99(),
                 sample.getCount(Counter.REPLAYED_SESSIONS),
