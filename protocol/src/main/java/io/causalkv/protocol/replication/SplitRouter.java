@@ -99,7 +99,8 @@ public final class SplitRouter {
     private void recordParents() {
         for (Replica replica : node.state().getReplicas()) {
             Shard predecessor = replica.getPredecessorShard();
-            if (predecessor != null && predecessor.rangeEpoch() != replica.getShard().rangeEpoch()) {
+            if (predecessor != null
+                    && predecessor.rangeEpoch() != replica.getShard().rangeEpoch()) {
                 parentsByShardId.put(replica.getShard().id(), predecessor);
             }
         }

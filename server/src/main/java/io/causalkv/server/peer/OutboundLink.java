@@ -48,7 +48,8 @@ final class OutboundLink {
             if (lastUseNanos < nextAttemptNanos) {
                 return false;
             }
-            long maxHeldBytes = Math.min(environment.bufferBytes(), failing ? MAX_HELD_BYTES_AFTER_FAILURE : Long.MAX_VALUE);
+            long maxHeldBytes =
+                    Math.min(environment.bufferBytes(), failing ? MAX_HELD_BYTES_AFTER_FAILURE : Long.MAX_VALUE);
             connection = new OutboundConnection(environment, helloSupplier.get(), address, maxHeldBytes);
         }
         return connection.sendMessage(message);
