@@ -10,8 +10,10 @@ import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request.ReadMode;
+import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.simulator.ScriptedCluster.Session;
+import io.causalkv.simulator.host.MessageFilter;
 import io.causalkv.simulator.oracle.WriteRecord;
 import io.causalkv.simulator.scenario.Fault.Direction;
 import io.causalkv.simulator.scenario.Fault.LinkAction;
@@ -19,7 +21,9 @@ import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.Scope;
 import io.causalkv.simulator.scenario.Workload;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +81,35 @@ class RecoveryTest {
 
         assertThat(replies).hasSizeGreaterThan(1);
         assertThat(((Reply.Value) replies.getLast()).version()).isEqualTo(version);
+    }
+
+    @Test
+    void detectsAnOldDiskDespiteStatusesThatWereSentToItsEarlierProcess() {
+        var cluster = ScriptedCluster.startCluster();
+        var oldStatuses = new HashMap<Integer, PeerMessage>();
+        var repeatsOldStatuses = new AtomicBoolean();
+        cluster.getCluster().setFilter(new MessageFilter() {
+            @Override
+            public PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
+                if (receiverId != 0 || !(message instanceof PeerMessage.Status)) {
+                    return message;
+                }
+                PeerMessage oldStatus = oldStatuses.computeIfAbsent(senderId, _ -> message);
+                return repeatsOldStatuses.get() ? oldStatus : message;
+            }
+        });
+        cluster.runFor(SECOND);
+        cluster.getNode(0).takeBackup();
+        Version version = cluster.openSession(0).putValue(KEY);
+
+        repeatsOldStatuses.set(true);
+        cluster.injectFault(NodeAction.OLD_DISK, MILLISECOND, 0);
+        cluster.runFor(SECOND);
+        repeatsOldStatuses.set(false);
+        cluster.awaitConvergence();
+
+        assertThat(cluster.getCount("event.rollback_detected")).isEqualTo(1);
+        assertThat(cluster.getNode(0).findRow(KEY)).extracting(Row::version).isEqualTo(version);
     }
 
     @Test

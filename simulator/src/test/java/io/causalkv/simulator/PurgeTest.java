@@ -1,0 +1,116 @@
+package io.causalkv.simulator;
+
+import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.core.Key;
+import io.causalkv.core.Version;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request.ReadMode;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.Row;
+import io.causalkv.protocol.message.SettledRows;
+import io.causalkv.simulator.ScriptedCluster.Session;
+import io.causalkv.simulator.host.MessageFilter;
+import io.causalkv.simulator.scenario.Fault.Direction;
+import io.causalkv.simulator.scenario.Fault.LinkAction;
+import io.causalkv.simulator.scenario.Fault.NodeAction;
+import io.causalkv.simulator.scenario.Scope;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The rules that make purging tombstones safe. Random seeds rarely reach the states that need them. */
+class PurgeTest {
+    private static final Key KEY = ScriptedCluster.getKeys(0).getFirst();
+    private static final Key OTHER_KEY = ScriptedCluster.getKeys(0).getLast();
+
+    private final ScriptedCluster cluster =
+            ScriptedCluster.startCluster(ScriptedCluster.MAP, ScriptedCluster.createConfig(SECOND, 1 << 16, 4));
+    private final Session writer = cluster.openSession(0);
+
+    @Test
+    void makesAReaderOfAnAbsentKeyDependOnItsPurgedDelete() {
+        writer.putValue(KEY);
+        cluster.awaitConvergence();
+        cluster.getNode(2).takeBackup();
+        writer.deleteValue(KEY);
+        waitUntilPurged();
+        var absence = (Reply.Value) cluster.sendGet(0, KEY, Context.EMPTY, ReadMode.LATEST);
+        // With no peer to reveal the rollback, node 2 answers every context that its old disk covers.
+        cluster.cutLinks(60 * SECOND, 2, 0, 1, 3, 4, 5);
+        cluster.injectFault(NodeAction.OLD_DISK, MILLISECOND, 2);
+        cluster.runFor(5 * SECOND);
+
+        assertThat(absence.version()).isNull();
+        assertThat(cluster.sendGet(2, KEY, Context.EMPTY, ReadMode.LATEST))
+                .isInstanceOfSatisfying(
+                        Reply.Value.class, old -> assertThat(old.value()).isNotNull());
+        assertThat(cluster.sendGet(2, KEY, absence.context(), ReadMode.LATEST)).isInstanceOf(Reply.Failure.class);
+    }
+
+    @Test
+    void keepsATombstoneUntilAReplicaThatIsLeftOutHasIt() {
+        writer.putValue(KEY);
+        cluster.awaitConvergence();
+        // The stream of node 2 goes on, so only its status shows the others that it lacks the delete.
+        cluster.injectFault(LinkAction.dropMessages(Scope.EVERYTHING, Direction.INBOUND), 60 * SECOND, 2);
+        Version version = writer.deleteValue(KEY);
+
+        cluster.runFor(59 * SECOND);
+
+        assertThat(cluster.getNode(0).findRow(KEY)).extracting(Row::version).isEqualTo(version);
+        waitUntilPurged();
+        assertThat(cluster.getCount("event.shard_cleared")).isZero();
+    }
+
+    @Test
+    void ignoresATransferredRowThatAPurgedTombstoneHadDeleted() {
+        writer.putValue(KEY);
+        cluster.awaitConvergence();
+        Row deletedRow = Objects.requireNonNull(cluster.getNode(0).findRow(KEY));
+        writer.deleteValue(KEY);
+        waitUntilPurged();
+        // A source that has been rolled back, or is still being rebuilt, can hold such a row.
+        cluster.getCluster().setFilter(new MessageFilter() {
+            @Override
+            public PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
+                return message instanceof PeerMessage.TransferChunk chunk ? addRow(chunk, deletedRow) : message;
+            }
+        });
+
+        cluster.cutLinks(5 * SECOND, 2, 0, 1, 3, 4, 5);
+        writer.putValue(OTHER_KEY);
+        cluster.runUntil(() -> cluster.getNode(2).findRow(OTHER_KEY) != null, 20 * SECOND);
+
+        assertThat(cluster.getNode(2).findRow(KEY)).isNull();
+    }
+
+    private void waitUntilPurged() {
+        cluster.runFor(2 * SECOND);
+        cluster.runUntil(
+                () -> Stream.of(0, 1, 2)
+                        .allMatch(nodeId -> cluster.getNode(nodeId).findRow(KEY) == null),
+                120 * SECOND);
+    }
+
+    private static PeerMessage addRow(PeerMessage.TransferChunk chunk, Row row) {
+        SettledRows settled = chunk.settled();
+        if (settled == null) {
+            return chunk;
+        }
+        List<Row> rows = Stream.concat(settled.rows().stream(), Stream.of(row)).toList();
+        return new PeerMessage.TransferChunk(
+                chunk.shardId(),
+                chunk.rangeEpoch(),
+                chunk.transferId(),
+                chunk.sequence(),
+                chunk.clearFirst(),
+                new SettledRows(settled.frontier(), settled.bounds(), rows),
+                chunk.entries(),
+                chunk.end());
+    }
+}
