@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.OptionalInt;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -15,9 +17,9 @@ public final class NodePorts {
     public static final int PORTS_PER_NODE = 4;
     public static final int DEFAULT_BASE_PORT = 7400;
 
-    // Below the ephemeral range, in which an outgoing connection could take the port of a node that is down.
-    private static final int FIRST_PORT = 20_000;
-    private static final int END_PORT = 32_768;
+    private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+    private static final int DEFAULT_END_PORT = 32_768;
+    private static final int MIN_END_PORT = 4096;
     private static final int MAX_ATTEMPTS = 200;
 
     private NodePorts() {}
@@ -29,14 +31,24 @@ public final class NodePorts {
 
     /** Returns the first port of an unused range. It is random, so that concurrent callers rarely collide. */
     static int findFreeRange(int nodeCount) throws IOException {
-        int endBasePort = END_PORT - nodeCount * PORTS_PER_NODE;
-        for (int attempt = 0; attempt < MAX_ATTEMPTS && endBasePort > FIRST_PORT; attempt++) {
-            int basePort = ThreadLocalRandom.current().nextInt(FIRST_PORT, endBasePort);
+        int endPort = Files.isReadable(EPHEMERAL_RANGE_FILE)
+                ? computeEndPort(Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst())
+                : DEFAULT_END_PORT;
+        int firstPort = endPort * 5 / 8;
+        int endBasePort = endPort - nodeCount * PORTS_PER_NODE;
+        for (int attempt = 0; attempt < MAX_ATTEMPTS && endBasePort > firstPort; attempt++) {
+            int basePort = ThreadLocalRandom.current().nextInt(firstPort, endBasePort);
             if (isRangeFree(basePort, nodeCount)) {
                 return basePort;
             }
         }
         throw new IOException("found no free range of ports for %d nodes".formatted(nodeCount));
+    }
+
+    /** Stays below the ephemeral range, in which an outgoing connection could take the port of a node that is down. */
+    static int computeEndPort(String ephemeralRange) {
+        int firstEphemeralPort = Integer.parseInt(ephemeralRange.split("\\s", 2)[0]);
+        return firstEphemeralPort < MIN_END_PORT ? DEFAULT_END_PORT : Math.min(firstEphemeralPort, DEFAULT_END_PORT);
     }
 
     static void checkRangeIsValid(int basePort, int nodeCount) {
