@@ -1,0 +1,132 @@
+package io.causalkv.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.backup.file.BackupDirectory;
+import io.causalkv.client.CausalKvClient;
+import io.causalkv.client.ClientBuilder;
+import io.causalkv.client.Session;
+import io.causalkv.client.token.TokenKey;
+import io.causalkv.control.ControlService;
+import io.causalkv.core.Key;
+import io.causalkv.server.NodeServer;
+import io.causalkv.server.config.NodeConfig;
+import io.causalkv.storage.StorageConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Opens what release 0.1.0 wrote. Never regenerate the archive; add one for each release that changes a format.
+ *
+ * <p>Its three nodes use ports 9460 to 9471. They created the keyspace {@code items}, stored items 100 to 199 and a
+ * cart, deleted item 100, wrote a checkpoint and were backed up. They were killed just after a put of {@code
+ * notes/last}, a delete of item 101 and a put of item 200, which are therefore only in their logs.
+ */
+class CompatibilityTest {
+    private static final String ARCHIVE = "/release-0.1.0.zip";
+    private static final String SEED = "127.0.0.1:9460";
+    private static final Key CART = Key.of("carts", "site1", "alice", "bicycle");
+
+    private final List<NodeServer> nodes = new ArrayList<>();
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void extractArchive() throws IOException {
+        try (var archive = new ZipInputStream(Objects.requireNonNull(getClass().getResourceAsStream(ARCHIVE)))) {
+            for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
+                if (entry.isDirectory()) {
+                    Files.createDirectories(directory.resolve(entry.getName()));
+                } else {
+                    Files.copy(archive, directory.resolve(entry.getName()));
+                }
+            }
+        }
+    }
+
+    @AfterEach
+    void stopNodes() {
+        nodes.parallelStream().forEach(NodeServer::close);
+    }
+
+    @Test
+    void servesTheDataToTheTokensAndKeepsTheControlState() throws IOException {
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            NodeConfig config = NodeConfig.createDefault(
+                            nodeId, directory.resolve("node-" + nodeId), directory.resolve("cluster-map.bin"))
+                    .withStorage(StorageConfig.ofMemoryBytes(32 << 20));
+            nodes.add(NodeServer.start(config, List.of(new ControlService())));
+        }
+        List<TokenKey> tokenKeys = List.of(new TokenKey("k".repeat(32).getBytes(UTF_8)));
+
+        for (String site : List.of("site1", "site2", "site3")) {
+            try (CausalKvClient client =
+                    createBuilder(site).setTokenKeys(tokenKeys).connect()) {
+                Session session = client.resumeSession(readToken("signed-token"));
+                Map<Key, String> items = new HashMap<>();
+                session.streamPartition(getItemKey(100))
+                        .forEach(item -> items.put(item.key(), new String(item.value(), UTF_8)));
+
+                assertThat(items).isEqualTo(createItems(102, 200));
+                assertThat(session.getText(CART)).contains("1");
+            }
+        }
+        try (CausalKvClient client = createBuilder("site1").connect()) {
+            Session session = client.resumeSession(readToken("token"));
+            assertThat(session.getText(Key.of("notes", "last"))).contains("unsettled");
+            session.putText(CART, "2");
+        }
+        JsonNode status = CommandResult.runCommand("topology", "status", "--seed=" + SEED, "--json")
+                .parseOutput();
+        assertThat(status.get("change").asInt()).isEqualTo(1);
+        assertThat(status.get("epoch").asInt()).isEqualTo(1);
+    }
+
+    @Test
+    void readsTheBackup() throws IOException {
+        var backup = new BackupDirectory(directory.resolve("backup"));
+        Map<Key, String> expected = createItems(101, 199);
+        expected.put(CART, "1");
+        Map<Key, String> items = new HashMap<>();
+
+        backup.readItems(backup.readManifest(), item -> items.put(item.key(), new String(item.value(), UTF_8)));
+
+        assertThat(items).isEqualTo(expected);
+    }
+
+    private String readToken(String fileName) throws IOException {
+        return Files.readString(directory.resolve(fileName)).strip();
+    }
+
+    private static ClientBuilder createBuilder(String site) {
+        return CausalKvClient.createBuilder().setSeeds(SEED).setSite(site).setTimeout(Duration.ofMinutes(1));
+    }
+
+    private static Map<Key, String> createItems(int firstNumber, int lastNumber) {
+        Map<Key, String> items = new HashMap<>();
+        IntStream.rangeClosed(firstNumber, lastNumber)
+                .forEach(number -> items.put(getItemKey(number), "value" + number));
+        return items;
+    }
+
+    private static Key getItemKey(int number) {
+        return Key.of("items", null, "list", "item" + number);
+    }
+}
