@@ -43,6 +43,7 @@ final class NodeLink {
     private final Dispatcher dispatcher;
     private final SilenceDetector silence = new SilenceDetector();
     private final ConcurrencyLimit concurrency = new ConcurrencyLimit();
+    private final QueueLimit queueLimit = new QueueLimit();
     private final LinkedHashSet<Operation> queue = new LinkedHashSet<>();
 
     private @Nullable Connection connection;
@@ -117,10 +118,8 @@ final class NodeLink {
             return cost;
         }
         // The wait of the head alone lags: a whole burst would join the queue that happens to be youngest.
-        long drainMicros =
-                queue.size() * 1_000_000L / Math.max(concurrency.getRepliesPerSecond(), 10L * concurrency.getLimit());
         return cost
-                + Math.max(getQueueWaitMicros(nowMicros), drainMicros)
+                + Math.max(getQueueWaitMicros(nowMicros), getQueueDrainMicros())
                 + (isQueueFull(nowMicros) ? FULL_QUEUE_PENALTY_MICROS : 0);
     }
 
@@ -132,10 +131,22 @@ final class NodeLink {
         return inFlightCount >= concurrency.getLimit() || !queue.isEmpty();
     }
 
-    /** Returns whether the queue holds more than the node serves in a second, other than in a short burst. */
+    /** Returns whether the queue is above its limit, other than in a short burst. */
     boolean isQueueFull(long nowMicros) {
-        return queue.size() > concurrency.getRepliesPerSecond()
-                && (concurrency.isCongested() || getQueueWaitMicros(nowMicros) > BURST_WAIT_MICROS);
+        return getQueueDrainMicros() > queueLimit.getLimitMicros()
+                && (concurrency.isCongested()
+                        || queueLimit.isReduced()
+                        || getQueueWaitMicros(nowMicros) > BURST_WAIT_MICROS);
+    }
+
+    /** Records that an operation that this node could have served was refused for lack of room. */
+    void recordQueueOverflow() {
+        queueLimit.recordOverflow();
+    }
+
+    /** The measured rate understates the capacity of a new or lightly used link, so the concurrency limit bounds it. */
+    private long getQueueDrainMicros() {
+        return queue.size() * 1_000_000L / Math.max(concurrency.getRepliesPerSecond(), 10L * concurrency.getLimit());
     }
 
     private long getQueueWaitMicros(long nowMicros) {
@@ -189,6 +200,7 @@ final class NodeLink {
         }
         silence.handleTick(nowMicros, elapsedMicros);
         concurrency.handleTick(elapsedMicros, getRoundTripMicros());
+        queueLimit.handleTick(elapsedMicros);
         if (silence.getSilenceMicros() >= CONNECTION_TIMEOUT_MICROS) {
             failConnection(
                     new Failure(

@@ -112,7 +112,7 @@ abstract class Operation {
             failWithLastCause();
         } else if (queueLink != null) {
             if (nowMicros - queuedMicros > dispatcher.config.timeoutMicros() / 2) {
-                failOverloaded();
+                failOverloaded(queueLink);
             } else {
                 routeAttempt(nowMicros);
             }
@@ -128,6 +128,10 @@ abstract class Operation {
         } else if (!budgetRequired || dispatcher.retryBudget.tryAcquire()) {
             budgetRequired = false;
             routeAttempt(nowMicros);
+        } else if (lastFailure != null
+                && lastFailure.code() == ErrorCode.OVERLOADED
+                && getAgeMicros(nowMicros) > dispatcher.config.timeoutMicros() / 2) {
+            failWithLastCause();
         } else {
             startBackoff(nowMicros);
         }
@@ -178,11 +182,13 @@ abstract class Operation {
         } else if (code != ErrorCode.OVERLOADED
                 // A node that is starting sheds because its code is cold, which says nothing about the cluster's load.
                 || !attempt.link.isAvailable()
-                || hasUncongestedReplica(nowMicros)
+                || !isNextReplicaCongested(nowMicros)
                 || dispatcher.retryBudget.tryAcquire()) {
             routeAttempt(nowMicros);
         } else if (latestAttempt == null) {
-            failWithLastCause();
+            // A burst, such as that of a rebind, empties the budget for less than a second.
+            budgetRequired = true;
+            startBackoff(nowMicros);
         }
     }
 
@@ -273,9 +279,9 @@ abstract class Operation {
     }
 
     /** The retry budget protects overloaded nodes, so a move to a replica with spare capacity does not draw on it. */
-    private boolean hasUncongestedReplica(long nowMicros) {
+    private boolean isNextReplicaCongested(long nowMicros) {
         NodeLink next = selectReplica(Objects.requireNonNull(shard), Objects.requireNonNull(binding), nowMicros);
-        return next != null && !next.isCongested();
+        return next != null && next.isCongested();
     }
 
     /**
@@ -285,7 +291,7 @@ abstract class Operation {
     private void waitForCapacity(NodeLink link, long nowMicros) {
         if (link.isAvailable() && latestAttempt == null && (queueLink == null || !queueLink.isUsable())) {
             if (link.isQueueFull(nowMicros)) {
-                failOverloaded();
+                failOverloaded(link);
                 return;
             }
             leaveQueue();
@@ -304,12 +310,11 @@ abstract class Operation {
             return;
         }
         Failure obstacle = probeReplicas(target, route, nowMicros);
-        long ageMicros = nowMicros - (deadlineMicros - dispatcher.config.timeoutMicros());
         if (obstacle == null || latestAttempt != null) {
             budgetRequired = triedMask != 0;
             triedMask = 0;
             startBackoff(nowMicros);
-        } else if (obstacle.code().isRetryable() && ageMicros < REPLICA_RETURN_WAIT_MICROS) {
+        } else if (obstacle.code().isRetryable() && getAgeMicros(nowMicros) < REPLICA_RETURN_WAIT_MICROS) {
             // The pass stays open, so only a replica that returns gets an attempt.
             lastFailure = obstacle;
             setTimer(nowMicros + 2 * RECHECK_MICROS);
@@ -351,7 +356,17 @@ abstract class Operation {
         return candidateCount == 0 ? lastFailure : null;
     }
 
-    private void failOverloaded() {
+    private long getAgeMicros(long nowMicros) {
+        return nowMicros - (deadlineMicros - dispatcher.config.timeoutMicros());
+    }
+
+    private void failOverloaded(NodeLink link) {
+        for (Member member : Objects.requireNonNull(shard).members()) {
+            // The map may have changed while the operation was queued.
+            if (dispatcher.getMap().findNode(member.nodeId()) != null) {
+                link.binding.getLink(member.nodeId()).recordQueueOverflow();
+            }
+        }
         failOperation(
                 ErrorCode.OVERLOADED, "the key's replicas are saturated, and the client's queue for them is full");
     }

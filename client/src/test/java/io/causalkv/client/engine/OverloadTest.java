@@ -36,6 +36,35 @@ class OverloadTest extends EngineFixture {
     }
 
     @Test
+    void shortensItsQueuesWhileOverloadLasts() {
+        for (FakeCluster.FakeNode node : cluster.nodes) {
+            node.serviceMicros = 500;
+            node.maxQueueMicros = 100_000;
+        }
+        offerReads(3 * CAPACITY_PER_SECOND, 6);
+
+        successCount = 0;
+        maxLatencyMicros = 0;
+        offerReads(3 * CAPACITY_PER_SECOND, 5);
+
+        assertThat(successCount).isGreaterThan(5 * CAPACITY_PER_SECOND * 9 / 10);
+        assertThat(maxLatencyMicros).isLessThan(1_000_000);
+    }
+
+    @Test
+    void refusesNothingWhenAllReplicasShedBriefly() {
+        refuseEverywhere(ErrorCode.OVERLOADED);
+        IntStream.range(0, 3000).forEach(index -> startRead());
+        cluster.runFor(200_000);
+        cluster.nodes.forEach(node -> node.interceptor = request -> null);
+
+        offerReads(20_000, 2);
+        cluster.runFor(1_000_000);
+
+        assertThat(successCount).isEqualTo(43_000);
+    }
+
+    @Test
     void refusesNothingWhileNodesAreSlowButNotSaturated() {
         // Connects to all replicas first, so that their measured round trips do not include the delay.
         refuseEverywhere(ErrorCode.RECOVERING);

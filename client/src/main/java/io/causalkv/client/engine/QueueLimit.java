@@ -1,0 +1,41 @@
+package io.causalkv.client.engine;
+
+/**
+ * How much work may wait in the client for one node, as the time that the node needs for it.
+ *
+ * <p>A long queue absorbs a burst without a refusal. While it keeps overflowing, the excess is refused whatever its
+ * length, and it only adds latency, so the limit shrinks. See journal/client-overload.md.
+ */
+final class QueueLimit {
+    private static final long MAX_LIMIT_MICROS = 1_000_000;
+    private static final long MIN_LIMIT_MICROS = 100_000;
+    private static final long WINDOW_MICROS = 100_000;
+
+    private long limitMicros = MAX_LIMIT_MICROS;
+    private long windowMicros;
+    private boolean overflowed;
+
+    long getLimitMicros() {
+        return limitMicros;
+    }
+
+    /** Returns whether the queue has overflowed recently. */
+    boolean isReduced() {
+        return limitMicros < MAX_LIMIT_MICROS;
+    }
+
+    void recordOverflow() {
+        overflowed = true;
+    }
+
+    void handleTick(long elapsedMicros) {
+        windowMicros += elapsedMicros;
+        if (windowMicros >= WINDOW_MICROS) {
+            limitMicros = overflowed
+                    ? Math.max(MIN_LIMIT_MICROS, limitMicros - limitMicros / 8)
+                    : Math.min(MAX_LIMIT_MICROS, limitMicros + limitMicros / 8);
+            windowMicros = 0;
+            overflowed = false;
+        }
+    }
+}
