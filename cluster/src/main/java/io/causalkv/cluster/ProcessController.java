@@ -113,6 +113,9 @@ final class ProcessController {
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(directory.getLogFile(local).toFile()));
+        // The environment that bin/causalkv gives a node, for callers that it did not start.
+        builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+        builder.environment().put("LANGUAGE", "en");
         try {
             return CompletableFuture.supplyAsync(() -> startProcess(builder), FORKING_THREAD)
                     .join();

@@ -14,6 +14,7 @@ import io.causalkv.core.Version;
 import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.admin.DumpEntry;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -80,6 +81,14 @@ class LocalClusterTest {
         assertThat(getFirstNode().state()).isEqualTo(STOPPED);
         cluster.healFaults(List.of(pause));
         assertThat(getFirstNode().state()).isEqualTo(RUNNING);
+    }
+
+    /** Without the limit, a node's resident memory exceeds the documented sizing by more than 100 MiB. */
+    @Test
+    void limitsMallocArenasOfNodes() throws IOException {
+        Path environment = Path.of("/proc", String.valueOf(getFirstNode().pid()), "environ");
+
+        assertThat(environment).content(StandardCharsets.ISO_8859_1).contains("MALLOC_ARENA_MAX=");
     }
 
     @Test
