@@ -24,8 +24,8 @@ public final class ReadAdmission {
     private final FrontierTracker tracker;
     private final DiskVerifier verifier;
     private final ParkedRequests parked;
+    private final DiskReadQueue diskReads;
 
-    private int diskReadCount;
     private long snapshotsActiveUntilMicros = -1;
 
     public ReadAdmission(LocalNode node, FrontierTracker tracker, DiskVerifier verifier, ParkedRequests parked) {
@@ -33,6 +33,7 @@ public final class ReadAdmission {
         this.tracker = tracker;
         this.verifier = verifier;
         this.parked = parked;
+        diskReads = new DiskReadQueue(node.config().maxPendingReads(), node.getTimeoutMicros() / 2);
     }
 
     /**
@@ -43,7 +44,7 @@ public final class ReadAdmission {
     }
 
     public int getDiskReadCount() {
-        return diskReadCount;
+        return diskReads.getCount();
     }
 
     void recordSnapshotRead() {
@@ -92,16 +93,16 @@ public final class ReadAdmission {
     /** Counts a read that needs the disk, or refuses it. */
     @Nullable
     Refusal beginDiskRead() {
-        if (diskReadCount >= node.config().maxPendingReads()) {
+        if (!diskReads.tryAddRead(node.getMonotonicMicros())) {
             return Refusal.of(
-                    ErrorCode.OVERLOADED, diskReadCount + " reads are waiting for the disk of node " + node.id());
+                    ErrorCode.OVERLOADED,
+                    diskReads.getCount() + " reads are waiting for the disk of node " + node.id());
         }
-        diskReadCount++;
         return null;
     }
 
     void endDiskRead() {
-        diskReadCount--;
+        diskReads.removeRead();
     }
 
     void parkOrRefuse(Refusal refusal, Request request, Consumer<Reply> onReply, long deadlineMicros, Runnable retry) {
