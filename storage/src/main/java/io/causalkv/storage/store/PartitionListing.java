@@ -67,6 +67,18 @@ record PartitionListing(byte[] start, byte @Nullable [] end, List<byte[]> sortKe
                 || (range.end() != null && Arrays.compareUnsigned(range.end().getSortKey(), end) <= 0);
     }
 
+    /** Returns a listing of both ranges, or null if neither contains the start of the other. */
+    @Nullable
+    PartitionListing uniteWith(PartitionListing other) {
+        if (!coversKey(other.start)) {
+            return other.coversKey(start) ? other.uniteWith(this) : null;
+        }
+        boolean endsLater = end == null || (other.end != null && Arrays.compareUnsigned(end, other.end) >= 0);
+        var united = new PartitionListing(start, endsLater ? end : other.end, new ArrayList<>(sortKeys));
+        other.sortKeys.forEach(united::addKey);
+        return united;
+    }
+
     /** Returns the index of the first key that is not below {@code sortKey}. */
     int findCeilingIndex(byte[] sortKey) {
         int index = Collections.binarySearch(sortKeys, sortKey, Arrays::compareUnsigned);

@@ -17,6 +17,8 @@ final class PointRead implements ReadScheduler.Read {
     private final Consumer<Lookup> callback;
     private @Nullable Row bufferedRow;
     private @Nullable Row storedRow;
+    /** Whether the key was cached while the read waited, so that {@code bufferedRow} is the result. */
+    private boolean cached;
 
     PointRead(Engine engine, WriteBuffer buffer, Key key, Consumer<Lookup> callback) {
         this.engine = engine;
@@ -32,12 +34,28 @@ final class PointRead implements ReadScheduler.Read {
 
     @Override
     public void prepareRead() {
-        bufferedRow = buffer.findRow(key);
+        Lookup lookup = buffer.findVerified(key);
+        cached = lookup != null;
+        bufferedRow = lookup != null ? lookup.row() : buffer.findRow(key);
     }
 
     @Override
     public void readEngine() throws IOException {
-        storedRow = engine.readRow(key);
+        if (!cached) {
+            storedRow = engine.readRow(key);
+        }
+    }
+
+    @Override
+    public long getByteCount() {
+        return (bufferedRow == null ? 0L : bufferedRow.getByteCount())
+                + (storedRow == null ? 0 : storedRow.getByteCount());
+    }
+
+    @Override
+    public void releaseRows() {
+        bufferedRow = null;
+        storedRow = null;
     }
 
     @Override
@@ -47,7 +65,7 @@ final class PointRead implements ReadScheduler.Read {
         if (latestRow != null) {
             row = Rows.selectNewer(row, latestRow);
         }
-        if (current) {
+        if (current && !cached) {
             buffer.addStoredRow(key, storedRow);
         }
         callback.accept(row == null ? Lookup.ABSENT : new Lookup(row));

@@ -3,6 +3,7 @@ package io.causalkv.storage.store;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.protocol.host.VersionStore.RowPage;
+import io.causalkv.protocol.message.Row;
 import io.causalkv.storage.engine.Engine;
 import java.io.IOException;
 import java.util.List;
@@ -10,12 +11,14 @@ import java.util.function.Consumer;
 
 /** The read of one page of a scan. */
 final class RangeRead implements ReadScheduler.Read {
+    private static final RowPage EMPTY_PAGE = new RowPage(List.of(), null);
+
     private final Engine engine;
     private final WriteBuffer buffer;
     private final KeyRange range;
     private final int limit;
     private final Consumer<RowPage> callback;
-    private RowPage page = new RowPage(List.of(), null);
+    private RowPage page = EMPTY_PAGE;
 
     RangeRead(Engine engine, WriteBuffer buffer, KeyRange range, int limit, Consumer<RowPage> callback) {
         this.engine = engine;
@@ -38,6 +41,16 @@ final class RangeRead implements ReadScheduler.Read {
     @Override
     public void readEngine() throws IOException {
         page = engine.scanRows(range, limit, page);
+    }
+
+    @Override
+    public long getByteCount() {
+        return page.rows().stream().mapToLong(Row::getByteCount).sum();
+    }
+
+    @Override
+    public void releaseRows() {
+        page = EMPTY_PAGE;
     }
 
     @Override

@@ -3,17 +3,26 @@ package io.causalkv.storage.store;
 import io.causalkv.core.Key;
 import io.causalkv.storage.io.StorageRuntime;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs engine reads on the reader threads. Waking a thread costs as much as a read, so the reads of one iteration of
  * the event loop travel in batches, in both directions.
+ *
+ * <p>Only a read in a batch holds rows, and the batches are bounded in number and in bytes. A backlog behind a slow
+ * disk therefore takes no more heap than its keys.
  */
 final class ReadScheduler {
     /** The reads of a batch run one after another, so this bounds the latency that batching adds. */
     private static final int MAX_BATCH_SIZE = 8;
+    /** A batch ends with the read that takes its rows past this size. */
+    private static final int MAX_BATCH_BYTES = 1 << 20;
+    /** A reader finds its next batch without waiting for the event loop. */
+    private static final int BATCHES_PER_READER = 2;
 
     /** A read of the engine, within one partition. */
     interface Read {
@@ -24,6 +33,12 @@ final class ReadScheduler {
 
         /** Runs on a reader thread. */
         void readEngine() throws IOException;
+
+        /** Returns the size of the rows that the read holds. */
+        long getByteCount();
+
+        /** Drops the rows of a read that will be prepared again. */
+        void releaseRows();
 
         /**
          * Delivers the result on the event loop.
@@ -49,24 +64,25 @@ final class ReadScheduler {
     private final StorageRuntime runtime;
     private final WriteBuffer buffer;
     private final StorageRuntime.Worker readers;
-    private List<Read> pendingReads = new ArrayList<>();
+    private final int maxBatchCount;
+    private final Deque<Read> pendingReads = new ArrayDeque<>();
     private final List<Read> deferredReads = new ArrayList<>();
     private long clearCount;
     private long dispatchedBatchCount;
     private int runningBatchCount;
+    private boolean dispatchScheduled;
     private @Nullable Barrier barrier;
 
     ReadScheduler(StorageRuntime runtime, WriteBuffer buffer, int readerCount) {
         this.runtime = runtime;
         this.buffer = buffer;
         this.readers = runtime.createWorker("store-read", readerCount);
+        this.maxBatchCount = BATCHES_PER_READER * readerCount;
     }
 
     void submitRead(Read read) {
-        if (pendingReads.isEmpty()) {
-            runtime.postCallback(this::dispatchReads);
-        }
         pendingReads.add(read);
+        scheduleDispatch();
     }
 
     /** Makes the reads in flight start again, because they may return cleared rows. */
@@ -87,25 +103,41 @@ final class ReadScheduler {
         }
     }
 
+    private void scheduleDispatch() {
+        if (!dispatchScheduled && canDispatch()) {
+            dispatchScheduled = true;
+            runtime.postCallback(this::dispatchReads);
+        }
+    }
+
+    private boolean canDispatch() {
+        return !pendingReads.isEmpty() && runningBatchCount < maxBatchCount;
+    }
+
     private void dispatchReads() {
-        List<Read> reads = pendingReads;
-        pendingReads = new ArrayList<>();
-        var batch = new ArrayList<Read>();
-        for (Read read : reads) {
+        dispatchScheduled = false;
+        while (canDispatch()) {
+            List<Read> batch = prepareBatch();
+            if (!batch.isEmpty()) {
+                dispatchBatch(batch);
+            }
+        }
+    }
+
+    private List<Read> prepareBatch() {
+        var batch = new ArrayList<Read>(MAX_BATCH_SIZE);
+        long byteCount = 0;
+        while (batch.size() < MAX_BATCH_SIZE && byteCount < MAX_BATCH_BYTES && !pendingReads.isEmpty()) {
+            Read read = pendingReads.removeFirst();
             if (buffer.isClearPending(read.getKey())) {
                 deferredReads.add(read);
-                continue;
-            }
-            read.prepareRead();
-            batch.add(read);
-            if (batch.size() == MAX_BATCH_SIZE) {
-                dispatchBatch(batch);
-                batch = new ArrayList<>();
+            } else {
+                read.prepareRead();
+                byteCount += read.getByteCount();
+                batch.add(read);
             }
         }
-        if (!batch.isEmpty()) {
-            dispatchBatch(batch);
-        }
+        return batch;
     }
 
     private void dispatchBatch(List<Read> batch) {
@@ -114,20 +146,30 @@ final class ReadScheduler {
         long batchNumber = dispatchedBatchCount++;
         runningBatchCount++;
         readers.submitTask(() -> {
-            for (Read read : batch) {
-                read.readEngine();
-            }
+            int readCount = executeReads(batch);
             runtime.postCallback(() -> {
-                for (Read read : batch) {
-                    if (clearCount == expectedClearCount) {
-                        read.completeRead(buffer.getVersion() == bufferVersion);
-                    } else {
-                        submitRead(read);
-                    }
+                int completedCount = 0;
+                while (completedCount < readCount && clearCount == expectedClearCount) {
+                    batch.get(completedCount++).completeRead(buffer.getVersion() == bufferVersion);
+                }
+                for (Read read : batch.subList(completedCount, batch.size()).reversed()) {
+                    read.releaseRows();
+                    pendingReads.addFirst(read);
                 }
                 finishBatch(batchNumber);
+                scheduleDispatch();
             });
         });
+    }
+
+    /** Returns how many of the first reads of {@code batch} were executed before their rows reached the limit. */
+    private static int executeReads(List<Read> batch) throws IOException {
+        int readCount = 0;
+        for (long byteCount = 0; readCount < batch.size() && byteCount < MAX_BATCH_BYTES; readCount++) {
+            batch.get(readCount).readEngine();
+            byteCount += batch.get(readCount).getByteCount();
+        }
+        return readCount;
     }
 
     private void finishBatch(long batchNumber) {

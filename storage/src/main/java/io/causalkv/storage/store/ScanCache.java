@@ -29,8 +29,7 @@ final class ScanCache {
     /** Returns the page if the listing and all of its rows are cached. */
     @Nullable
     RowPage findPage(KeyRange range, int limit) {
-        byte[] encoded = cache.findListing(range.start());
-        PartitionListing listing = encoded == null ? null : PartitionListing.decodeListing(encoded);
+        PartitionListing listing = findListing(range.start());
         byte[] startSortKey = range.start().getSortKey();
         if (listing == null || !listing.coversKey(startSortKey)) {
             return null;
@@ -63,14 +62,18 @@ final class ScanCache {
         return listing.coversEnd(range) ? page.buildPage(null) : null;
     }
 
-    /** Lists a page. {@code findNextChangedKey} steps through the unflushed keys, some of which the page may lack. */
-    void addListing(KeyRange range, RowPage page, Function<Key, @Nullable Key> findNextChangedKey) {
+    /** Lists a page. {@code firstChangedKey} and {@code findNextChangedKey} give the unflushed keys, which the page may lack. */
+    void addListing(
+            KeyRange range,
+            RowPage page,
+            @Nullable Key firstChangedKey,
+            Function<Key, @Nullable Key> findNextChangedKey) {
         PartitionListing listing = PartitionListing.createListing(range, page.nextKey());
         page.rows().forEach(row -> listing.addKey(row.key().getSortKey()));
         if (page.nextKey() != null) {
             listing.addKey(page.nextKey().getSortKey());
         }
-        for (Key key = range.start();
+        for (Key key = firstChangedKey;
                 key != null
                         && range.containsKey(key)
                         && listing.coversKey(key.getSortKey())
@@ -78,16 +81,23 @@ final class ScanCache {
                 key = findNextChangedKey.apply(key)) {
             listing.addKey(key.getSortKey());
         }
-        storeListing(range.start(), listing);
+        // A scan of several pages would otherwise replace its own listing with each page, and never find one.
+        PartitionListing previous = findListing(range.start());
+        PartitionListing united = previous == null ? null : previous.uniteWith(listing);
+        storeListing(range.start(), united != null && united.sortKeys().size() <= MAX_KEY_COUNT ? united : listing);
     }
 
     /** Keeps the partition's listing complete after a merge of {@code key}. */
     void addKey(Key key) {
-        byte[] encoded = cache.findListing(key);
-        PartitionListing listing = encoded == null ? null : PartitionListing.decodeListing(encoded);
+        PartitionListing listing = findListing(key);
         if (listing != null && listing.addKey(key.getSortKey())) {
             storeListing(key, listing);
         }
+    }
+
+    private @Nullable PartitionListing findListing(Key key) {
+        byte[] encoded = cache.findListing(key);
+        return encoded == null ? null : PartitionListing.decodeListing(encoded);
     }
 
     private void storeListing(Key key, PartitionListing listing) {

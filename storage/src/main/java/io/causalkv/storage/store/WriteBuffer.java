@@ -110,7 +110,7 @@ final class WriteBuffer {
             addStoredRow(start, null);
         }
         page.rows().forEach(row -> addStoredRow(row.key(), row));
-        scans.addListing(range, page, this::findHigherKey);
+        scans.addListing(range, page, findRow(start) == null ? findHigherKey(start) : start, this::findHigherKey);
     }
 
     /** Returns the first page of the changed rows of {@code range}. */
@@ -217,6 +217,9 @@ final class WriteBuffer {
     private @Nullable Key findHigherKey(Key key) {
         Key lowest = null;
         for (Generation generation : generations) {
+            if (generation.clearsKey(key)) {
+                break;
+            }
             Key candidate = generation.findHigherKey(key);
             if (candidate != null && (lowest == null || candidate.compareTo(lowest) < 0)) {
                 lowest = candidate;
