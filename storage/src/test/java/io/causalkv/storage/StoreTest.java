@@ -3,6 +3,7 @@ package io.causalkv.storage;
 import static io.causalkv.storage.TestNode.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Locator;
@@ -10,8 +11,11 @@ import io.causalkv.core.map.LocatorSet;
 import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.message.Row;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,6 +59,8 @@ final class StoreTest {
         node.store.mergeRow(createRow(getKey(0), 1, "hot"));
         node.flushStore();
         for (int index = 1; index < 2000; index++) {
+            // A full cache admits a key at its second miss.
+            assertThat(node.readRow(getKey(index))).isNull();
             assertThat(node.readRow(getKey(index))).isNull();
             assertThat(node.store.findCached(getKey(0))).isNotNull();
         }
@@ -172,6 +178,54 @@ final class StoreTest {
     }
 
     @Test
+    void answersRepeatedScanOfSeveralPagesFromCache() throws IOException {
+        var range = new KeyRange(Key.of("carts", "cart"), null);
+        for (String sortKey : List.of("a", "b", "c", "d")) {
+            node.store.mergeRow(createRow(Key.of("carts", null, "cart", sortKey), 1, sortKey));
+        }
+        restartNode();
+        assertThat(countRowsInPagesOfOne(range)).isEqualTo(4);
+
+        node.storage.injectDiskFault(DiskFault.STALLED);
+        assertThat(countRowsInPagesOfOne(range)).isEqualTo(4);
+    }
+
+    @Test
+    void keepsReusedRowsWhileOthersAreReadOnce() throws IOException {
+        String value = "v".repeat(400);
+        IntStream.range(0, 3000).forEach(index -> node.store.mergeRow(createRow(getKey(index), 1, value)));
+        restartNode();
+        IntStream.range(0, 60).forEach(index -> node.readRow(getKey(index % 20)));
+        IntStream.range(20, 3000).forEach(index -> node.readRow(getKey(index)));
+        assertThat(IntStream.range(0, 20)).allMatch(index -> node.store.findCached(getKey(index)) != null);
+    }
+
+    /** Each read once copied its row before it waited for a reader, so a backlog could exhaust the heap. */
+    @Test
+    void copiesFewRowsForReadsBehindStalledDisk() throws IOException {
+        int valueBytes = 200_000;
+        int readCount = 1000;
+        node.close();
+        node = new TestNode(directory, StorageConfig.ofMemoryBytes(32 << 20), UnaryOperator.identity());
+        node.store.mergeRow(createRow(getKey(1), 1, "v".repeat(valueBytes)));
+        node.storage.injectDiskFault(DiskFault.STALLED);
+        var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        var rowCount = new AtomicInteger();
+        for (int count = 0; count < readCount; count++) {
+            node.store.scanRows(
+                    new KeyRange(getKey(1), null),
+                    10,
+                    page -> rowCount.addAndGet(page.rows().size()));
+        }
+        node.runReadyCallbacks();
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(readCount / 5L * valueBytes);
+
+        node.storage.injectDiskFault(DiskFault.NONE);
+        node.waitUntil(() -> rowCount.get() == readCount);
+    }
+
+    @Test
     void endsPageAtByteLimit() {
         Key partition = Key.of("items", null, new byte[] {(byte) 0xFF}, new byte[0]);
         for (byte index = 0; index < 3; index++) {
@@ -183,6 +237,12 @@ final class StoreTest {
             assertThat(page.nextKey().getSortKey()).containsExactly(2);
             node.flushStore();
         }
+    }
+
+    private int countRowsInPagesOfOne(KeyRange range) {
+        VersionStore.RowPage page = node.scanRows(range, 1);
+        return page.rows().size()
+                + (page.nextKey() == null ? 0 : countRowsInPagesOfOne(new KeyRange(page.nextKey(), null)));
     }
 
     private void purgeTombstones(long expectedCount) {

@@ -2,7 +2,7 @@ package io.causalkv.storage.cache;
 
 import static io.causalkv.storage.cache.Records.DIRTY;
 import static io.causalkv.storage.cache.Records.LIVE;
-import static io.causalkv.storage.cache.Records.REFERENCED;
+import static io.causalkv.storage.cache.Records.USE;
 import static io.causalkv.storage.cache.Records.VERIFIED;
 
 import io.causalkv.core.map.LocatorSet;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Allocates and indexes records in a circular buffer. Records are appended at the tail and reclaimed at the head, where
- * one that is worth keeping moves to the tail (second-chance eviction). The head never passes an unflushed record.
+ * one that is worth keeping moves to the tail and loses one of its uses (generalized CLOCK eviction). The head never passes an unflushed record.
  *
  * <p>An <em>address</em> grows without wrapping; an <em>offset</em> is an address modulo the capacity.
  */
@@ -88,6 +88,11 @@ final class RecordRing {
 
     long getMutableBytes() {
         return Math.max(0, tail - mutableRange.getStartAddress());
+    }
+
+    /** Returns whether so much of the ring is free or garbage that even an unused record displaces nothing. */
+    boolean hasSpareCapacity() {
+        return liveBytes < capacity / 10 * 7;
     }
 
     DirtyRange getMutableRange() {
@@ -184,8 +189,7 @@ final class RecordRing {
         int size = records.getSize(offset);
         int flags = records.getFlags(offset);
         if ((flags & LIVE) != 0) {
-            // While much of the ring is garbage, even a record that nobody has read displaces nothing.
-            boolean worthKeeping = (flags & REFERENCED) != 0 || liveBytes < capacity / 10 * 7;
+            boolean worthKeeping = flags >= USE || hasSpareCapacity();
             if (mayKeep
                     && worthKeeping
                     && getFreeBytes() >= 2L * size
@@ -193,7 +197,7 @@ final class RecordRing {
                     && !isObsolete(offset)) {
                 long newOffset = allocateRecord(size);
                 records.copyRecord(offset, newOffset);
-                records.setFlags(newOffset, flags & ~(DIRTY | REFERENCED));
+                records.setFlags(newOffset, (flags >= USE ? flags - USE : flags) & ~DIRTY);
                 index.moveRecord(records.getHash(offset), offset, newOffset);
             } else {
                 if (records.hasRow(offset)) {

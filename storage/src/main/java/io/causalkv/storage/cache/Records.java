@@ -24,8 +24,10 @@ final class Records {
     static final int DIRTY = 2;
     /** The engine holds no newer version of the key. */
     static final int VERIFIED = 4;
-    /** The record was read since it was appended. */
-    static final int REFERENCED = 8;
+    /** One unit of the use count, which occupies the flags from this bit up. */
+    static final int USE = 8;
+
+    private static final int MAX_USE_COUNT = 7;
 
     /** Every size is a multiple of this, so a gap at the end of the ring can hold a header. */
     static final int ALIGNMENT = 16;
@@ -52,6 +54,11 @@ final class Records {
     static int computeSize(byte[] encodedKey, @Nullable Row row) {
         int length = HEADER_BYTES + encodedKey.length + (row == null ? 0 : RowCodec.computeLength(row));
         return Math.max(MIN_SIZE, (length + ALIGNMENT - 1) & -ALIGNMENT);
+    }
+
+    /** Returns {@code flags} with one more use, unless the count is at its maximum. */
+    static int addUse(int flags) {
+        return flags < MAX_USE_COUNT * USE ? flags + USE : flags;
     }
 
     static long readWord(byte[] bytes, int index) {

@@ -2,7 +2,6 @@ package io.causalkv.storage.cache;
 
 import static io.causalkv.storage.cache.RecordIndex.NOT_FOUND;
 import static io.causalkv.storage.cache.Records.DIRTY;
-import static io.causalkv.storage.cache.Records.REFERENCED;
 import static io.causalkv.storage.cache.Records.VERIFIED;
 
 import io.causalkv.core.Key;
@@ -46,6 +45,7 @@ public final class RowCache implements AutoCloseable {
     private final RecordRing ring;
     private final RecordIndex index;
     private final Records records;
+    private final AdmissionFilter admission;
     private final int[] prefetchHashes = new int[MAX_PREFETCH_COUNT];
     private final long[] prefetchEntries = new long[MAX_PREFETCH_COUNT + 1];
 
@@ -54,6 +54,7 @@ public final class RowCache implements AutoCloseable {
         this.ring = new RecordRing(arena, byteCount, maxStoredTimestamp, pageCommitter);
         this.index = ring.getIndex();
         this.records = ring.getRecords();
+        this.admission = new AdmissionFilter(byteCount);
     }
 
     public long getCapacity() {
@@ -126,7 +127,7 @@ public final class RowCache implements AutoCloseable {
             if (!isNewerThanRecord(row, offset)) {
                 return MergeResult.IGNORED;
             }
-            flags |= records.getFlags(offset);
+            flags |= Records.addUse(records.getFlags(offset));
             coalesced = ring.isMutable(offset);
             if (coalesced && Records.computeSize(key, row) <= records.getSize(offset)) {
                 records.writeRow(offset, row);
@@ -142,7 +143,7 @@ public final class RowCache implements AutoCloseable {
         return coalesced ? MergeResult.COALESCED : MergeResult.ADDED;
     }
 
-    /** Caches {@code storedRow}, which is the key's current state in the engine, unless the cache has a newer row. */
+    /** Caches {@code storedRow}, which is the key's current state in the engine, unless the cache has a newer row or does not admit it. */
     public void addStoredRow(Key rowKey, @Nullable Row storedRow) {
         byte[] key = rowKey.getEncoded();
         int hash = index.computeHash(key);
@@ -150,10 +151,12 @@ public final class RowCache implements AutoCloseable {
         if (offset != NOT_FOUND) {
             int flags = records.getFlags(offset);
             if ((flags & VERIFIED) != 0 || storedRow == null || !isNewerThanRecord(storedRow, offset)) {
-                records.setFlags(offset, flags | VERIFIED | REFERENCED);
+                records.setFlags(offset, Records.addUse(flags) | VERIFIED);
                 return;
             }
             ring.removeRecord(offset);
+        } else if (!ring.hasSpareCapacity() && !admission.recordMiss(hash)) {
+            return;
         }
         ring.appendRecord(key, hash, storedRow, VERIFIED);
     }
@@ -196,8 +199,8 @@ public final class RowCache implements AutoCloseable {
         if ((flags & VERIFIED) == 0) {
             return NOT_FOUND;
         }
-        if ((flags & REFERENCED) == 0) {
-            records.setFlags(offset, flags | REFERENCED);
+        if (Records.addUse(flags) != flags) {
+            records.setFlags(offset, Records.addUse(flags));
         }
         return offset;
     }
