@@ -54,6 +54,13 @@ final class BenchCommand implements Callable<Integer> {
             description = "Microseconds between batches of arrivals (default: ${DEFAULT-VALUE}).")
     private int tickMicros = GeneratorOptions.DEFAULT.tickMicros();
 
+    @Option(
+            names = "--max-operations",
+            paramLabel = "N",
+            description =
+                    "Operations in progress for each thread and site; more are refused (default: ${DEFAULT-VALUE}).")
+    private int maxOperations = GeneratorOptions.DEFAULT.maxOperations();
+
     @Option(names = "--generators", paramLabel = "COUNT", description = "Collect the load of this many generators.")
     private @Nullable Integer generatorCount;
 
@@ -95,7 +102,7 @@ final class BenchCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         GeneratorShare share = generatorShare == null ? GeneratorShare.WHOLE : GeneratorShare.parseText(generatorShare);
-        var options = new GeneratorOptions(share, threadCount, tickMicros);
+        var options = new GeneratorOptions(share, threadCount, tickMicros, maxOperations);
         Address collector = Address.parseText(collectorAddress);
         checkOptions();
         if (dryRun || !clusterOptions.usesRunningCluster()) {

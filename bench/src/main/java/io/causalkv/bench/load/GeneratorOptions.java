@@ -1,14 +1,16 @@
 package io.causalkv.bench.load;
 
 import io.causalkv.bench.plan.GeneratorShare;
+import io.causalkv.client.engine.EngineConfig;
 
 /**
  * How one process generates its load.
  *
  * @param threadCount event loops, or 0 to derive the number from the rate and the machine
  * @param tickMicros how often an event loop starts the arrivals that are due; latencies include this wait
+ * @param maxOperations the bound on the operations in progress of each client, of which a thread has one for each site
  */
-public record GeneratorOptions(GeneratorShare share, int threadCount, int tickMicros) {
+public record GeneratorOptions(GeneratorShare share, int threadCount, int tickMicros, int maxOperations) {
     public static final GeneratorOptions DEFAULT = new GeneratorOptions(GeneratorShare.WHOLE, 0, 1000);
 
     private static final int MAX_THREADS = 256;
@@ -23,5 +25,13 @@ public record GeneratorOptions(GeneratorShare share, int threadCount, int tickMi
             throw new IllegalArgumentException(
                     "tick is %d microseconds, but must be from 1 to %d".formatted(tickMicros, MAX_TICK_MICROS));
         }
+        if (maxOperations < 1) {
+            throw new IllegalArgumentException("maxOperations is %d, but must be positive".formatted(maxOperations));
+        }
+    }
+
+    /** Creates options with the client's default bound on operations. */
+    public GeneratorOptions(GeneratorShare share, int threadCount, int tickMicros) {
+        this(share, threadCount, tickMicros, EngineConfig.DEFAULT.maxOperations());
     }
 }

@@ -30,6 +30,7 @@ final class SiteDriver implements Completion {
     /** Lets the event loop read replies between the batches of a backlog. */
     private static final int MAX_STARTS_PER_BATCH = 1024;
 
+    private static final long BATCH_INTERVAL_MICROS = 1_000;
     private static final int MAX_WAITING_READERS = 1024;
 
     private final Worker worker;
@@ -45,6 +46,7 @@ final class SiteDriver implements Completion {
     private int sessionCount;
     private boolean starting;
     private boolean stopped;
+    private boolean batchScheduled;
 
     /** Creates the sessions of {@code range}, each with {@code startContext}, which covers the preload. */
     SiteDriver(Worker worker, SessionRange range, ClientEngine engine, Context startContext) {
@@ -147,12 +149,28 @@ final class SiteDriver implements Completion {
             if (startMicros < expiryMicros) {
                 sample.incrementCount(Counter.REFUSED);
                 sample.incrementCount(Counter.NOT_STARTED);
-            } else if (idleSessions.isEmpty() || startCount++ == MAX_STARTS_PER_BATCH) {
+            } else if (idleSessions.isEmpty()) {
+                return;
+            } else if (startCount++ == MAX_STARTS_PER_BATCH) {
+                scheduleNextBatch();
                 return;
             } else {
                 sample.recordValue(Series.START_DELAY, nowMicros - startMicros);
                 startArrival(takeIdleSession(), startMicros);
             }
+        }
+    }
+
+    /** Waiting for the next tick would limit the rate to one batch a tick. */
+    private void scheduleNextBatch() {
+        if (!batchScheduled) {
+            batchScheduled = true;
+            worker.scheduleTask(
+                    () -> {
+                        batchScheduled = false;
+                        startOperations(worker.getMicros());
+                    },
+                    BATCH_INTERVAL_MICROS);
         }
     }
 

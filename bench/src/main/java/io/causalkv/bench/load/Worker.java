@@ -52,8 +52,8 @@ final class Worker {
     /** Returns a client at {@code site} that accepts at least {@code minOperations} operations at a time. */
     ClientEngine startEngine(Site site, int minOperations) {
         EngineConfig config = shared.access.createEngineConfig();
-        ClientEngine engine = host.startEngine(
-                config.withSite(site.name()).withMaxOperations(Math.max(config.maxOperations(), minOperations)));
+        ClientEngine engine = host.startEngine(config.withSite(site.name())
+                .withMaxOperations(Math.max(shared.options.maxOperations(), minOperations)));
         engine.installMap(shared.plan.map());
         engines.add(engine);
         return engine;
