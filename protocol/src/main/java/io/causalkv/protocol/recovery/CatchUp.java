@@ -76,11 +76,16 @@ public final class CatchUp {
                 abandonedAtMicrosByPeerId.put(transfer.getSourceId(), node.getMonotonicMicros());
             }
             transfersByShardId.remove(shardId);
-            int sourceId = selectSource(replica);
+            int sourceId = hasMemoryForTransfer() ? selectSource(replica) : -1;
             if (sourceId >= 0) {
                 transfersByShardId.put(shardId, new IncomingTransfer(node, replica, sourceId));
             }
         }
+    }
+
+    /** A transfer may pass the limit on appends, because it can let writes settle. With a full store it cannot. */
+    private boolean hasMemoryForTransfer() {
+        return !node.state().exceedsReplicationLimit(0) || !node.host().store().isFull();
     }
 
     private boolean shouldAbandon(IncomingTransfer transfer, Replica replica) {

@@ -108,7 +108,8 @@ public final class StreamFollower {
         // A heartbeat lets writes settle, which frees memory, so only a stalled log holds it back.
         return append.entries().isEmpty()
                 ? fitsInBatch || node.commits().getBatchAgeMicros() <= node.getTimeoutMicros()
-                : fitsInBatch && node.state().getUnsettledBytes() <= 3 * maxBytes;
+                : fitsInBatch
+                        && !node.state().exceedsReplicationLimit(node.commits().getStagedBytes());
     }
 
     static long countBytes(PeerMessage.Append append) {

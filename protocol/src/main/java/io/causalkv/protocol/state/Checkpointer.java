@@ -38,6 +38,7 @@ public final class Checkpointer {
                 replicas.stream().mapToLong(Replica::getSettledThrough).toArray();
         store.flush(() -> checkpoint.commit(snapshot, () -> {
             inFlight = false;
+            state.releaseSnapshot();
             for (int index = 0; index < settledThrough.length; index++) {
                 replicas.get(index).setCheckpointedPosition(settledThrough[index]);
             }

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DurableState {
     private static final long SNAPSHOT_TRANSFER_ID = 0;
+    /** Several origins may each fill their own table with writes that they send to this node. */
+    private static final int REPLICATION_LIMIT_RATIO = 3;
 
     private final int nodeId;
     private final ProtocolConfig config;
@@ -41,6 +43,10 @@ public final class DurableState {
     private @Nullable Replica[] replicasByShardId = {};
     private Context frontier = Context.EMPTY;
     private Context settleFrontier = Context.EMPTY;
+    /** The unsettled writes in the snapshot of the checkpoint in flight, or 0. */
+    private long snapshotBytes;
+    /** A bound on those that have settled since, which the snapshot keeps on the heap. */
+    private long retainedBytes;
 
     public DurableState(int nodeId, ClusterMap initialMap, ProtocolConfig config, VersionStore store) {
         this.nodeId = nodeId;
@@ -100,6 +106,21 @@ public final class DurableState {
         return byteCount;
     }
 
+    /** Returns whether the writes on the heap, and {@code stagedBytes} more, exceed what replication may add to. */
+    public boolean exceedsReplicationLimit(long stagedBytes) {
+        return getUnsettledBytes() + retainedBytes + stagedBytes > REPLICATION_LIMIT_RATIO * config.maxUnsettledBytes();
+    }
+
+    void countSettledBytes(int byteCount) {
+        retainedBytes = Math.min(snapshotBytes, retainedBytes + byteCount);
+    }
+
+    /** Declares that the result of {@link #createSnapshot} is no longer referenced. */
+    void releaseSnapshot() {
+        snapshotBytes = 0;
+        retainedBytes = 0;
+    }
+
     public void applyRecord(LogRecord record) {
         switch (record) {
             case PeerMessage.Append append -> {
@@ -135,6 +156,7 @@ public final class DurableState {
 
     /** Returns records that recreate this state, given a version store with everything that is settled now. */
     List<LogRecord> createSnapshot() {
+        snapshotBytes = getUnsettledBytes();
         var records = new ArrayList<LogRecord>();
         records.add(new PeerMessage.MapUpdate(map));
         records.add(new LogRecord.FrontierAdvanced(frontier, settleFrontier));

@@ -50,6 +50,7 @@ public final class Settler {
     private boolean trySettle(UnsettledWrite write) {
         Context frontier = state.getSettleFrontier();
         if (isSuperseded(write, frontier)) {
+            state.countSettledBytes(write.getByteCount());
             return true;
         }
         Entry.Write entry = write.getEntry();
@@ -75,6 +76,7 @@ public final class Settler {
         }
         if (covered) {
             store.mergeRow(new Row(entry.key(), entry.version(), entry.value(), position, residualDots));
+            state.countSettledBytes(write.getByteCount());
         }
         return covered;
     }

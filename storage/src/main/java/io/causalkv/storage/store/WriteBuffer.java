@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 /** The changes that may not have reached the engine: the cache's dirty rows, and the generations that describe them. */
 final class WriteBuffer {
     private static final long MIN_HEAP_BUDGET_BYTES = 256 << 10;
-    private static final long MAX_HEAP_BUDGET_BYTES = 64 << 20;
+    /** The buffer is full at three budgets, which is at most an eighth of the heap. */
+    private static final long MAX_HEAP_BUDGET_BYTES =
+            Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 24);
+
     private static final long MAX_COPY_BYTES = 4 << 20;
 
     /**
