@@ -3,7 +3,7 @@
 A model that had written none of the code read `storage`, `server`, `control`, `resp`, `client.transport` and `protocol`
 against the contracts in `protocol.host` and against what Netty, Ratis, RocksDB, Redis and Linux do. Netty's
 `AbstractBootstrap` and Ratis's `AtomicFileOutputStream` were read in source. The rest was checked from knowledge of the
-libraries, with no experiment.
+libraries, with no experiment. A [second review](#second-review-against-the-sources) read the sources and ran experiments.
 
 ## Faults
 
@@ -42,7 +42,6 @@ was not reproduced. The test now waits for the log.
   nearly full could therefore exhaust its heap under sustained writes. Not measured. A lower limit also limits throughput.
 - A context may have 4,096 caps of 8 KiB each in memory, from about 32 KiB on the wire. Writes are now charged for
   that, but parked reads are limited only by their number.
-- `topology status` reports a change as complete while a wiped voter still lacks the log.
 
 ## Design
 
@@ -58,3 +57,71 @@ time budget and the client has them pushed. Both are on the hot path, so they we
 
 The changed wait in `ControlPlaneTest` was checked by someone other than its author: the final assertion is unchanged,
 and still needs the restored voter's vote. Local clusters now set `max_unsettled_bytes` to at most a sixth of the heap.
+
+## Second review, against the sources
+
+Another model that had written none of the code read it against these sources.
+
+| Source | Parts |
+| --- | --- |
+| RocksDB, tag v11.8.1 (the version in use) | `db/external_sst_file_ingestion_job.cc`, `db/error_handler.cc`, the ingestion path of `db/db_impl/db_impl.cc`, `file/sst_file_manager_impl.cc`, `IOError` in `env/io_posix.cc`, `utilities/merge_operators/max.cc`, the status mapping in `java/rocksjni/portal.h` |
+| Ratis 3.3.0, source jars | `RaftServerImpl`, `VoteContext`, `LeaderStateImpl`, `FollowerInfoImpl`, `LogAppenderBase`, `GrpcLogAppender`, `RaftLogBase`, `SegmentedRaftLog`, `SimpleStateMachineStorage`, `MD5FileUtil`, `AtomicFileOutputStream` |
+| Netty 4.2.21, source jar | `SingleThreadIoEventLoop`, `ServerBootstrap` |
+| Netty 4.2.8-SNAPSHOT, since the other jars' sources were not available | `EpollIoHandler`, `SingleThreadEventExecutor`, `ByteToMessageDecoder`, `SslContextBuilder` |
+| Linux | Debian 12's `open(2)`, `fsync(2)` and `fcntl(2)`, and a full ext4 volume |
+| Redis clients, run against a node | the table below |
+
+### Mismatches
+
+| Assumption | What is true | Effect | Fix | Test |
+| --- | --- | --- | --- | --- |
+| Clients treat an `HSCAN` cursor as text | Many parse it as a 64-bit integer or a double | Three of six client libraries could not scan a hash with fields of 14 bytes | `ScanCursors` | `RespCommandsTest` |
+| A Raft leader sends the log to a voter that restarts empty | After a refused heartbeat it stays at the old match index, and goes back only when a new entry is refused. The voter then votes as soon as it has the first entry | A wiped voter had no log after 2 idle minutes, so the group tolerated one failure less than it reported | The leader removes it and adds it as a new voter | `ControlPlaneTest`, which failed before |
+| `getCurrentPeers` returns committed voters | It returns the new ones once the joint configuration is appended | A change was complete while the group still needed the previous voters. Stopping one then left it with no leader | `RaftMember.hasCommittedVoters` | `ControlPlaneTest`, which failed with only the previous fix |
+| A snapshot's digest file is written atomically | It goes through `AtomicFileOutputStream` too, and one unreadable digest makes Ratis ignore all snapshots | After a full disk, a voter starts without its snapshot | `Disk.replaceFile` | only that the file loads |
+| RocksDB resumes after any lack of space | Only after ENOSPC. EDQUOT in the background is fatal, and each later ingestion returns its text | The node repeats the flush for good, even after the quota is raised | The node stops | `WriteErrorTest`, with a constructed error; no real quota was used |
+| The ephemeral ports start at 32768 | The range is a kernel setting | A local cluster's stopped node lost its port | `NodePorts` reads the range | `NodePortsTest` |
+
+| Client | Before: a scan of 300 fields | After |
+| --- | --- | --- |
+| go-redis 5 | `strconv.ParseUint: value out of range` | all fields |
+| node-redis 4.7.1 | `ERR invalid cursor`, since it rounded the cursor | all fields |
+| phpredis 5.3.7 | the first page only | all fields |
+| node-redis 5.12.5 (RESP2 and RESP3), ioredis 6.2.0, redis-py 4.3.4, Lettuce 7.9 (two fields) | all fields | all fields |
+
+A cursor cannot hold a field, so three designs were considered. A prefix of the field needs no state, but a page could
+end only where the prefix changes, which makes one page of a hash such as `message:000123`. A table on each connection
+breaks pools. A digest of the last field, with a cache on each node and a search on a miss, works anywhere. The cache
+holds the last field and not the next one: another scan may have cached a next field before which one was inserted.
+
+### Confirmed
+
+- Ingestion links the file, syncs it and syncs the directory before it edits the manifest, and refuses while a
+  background error stops the database. It needs no WAL. Repeating it is harmless, since the same rows are merged again.
+- `max` compares operands as unsigned bytes, which `RowCodec` makes the order of `Version.compareTo`, and returns the
+  existing value on a tie. No loop seeks again after an iterator became invalid, so `status()` still has its error.
+- After ENOSPC RocksDB retries every 5 s, once 4 MiB are free, or the size of the failed compaction.
+- A node under 2,500 writes a second on an ext4 volume that was filled to the last block, during a topology change,
+  waited for 34 s and rejoined 1.1 s after space returned. The change completed meanwhile.
+- `O_DSYNC` covers the metadata that a read needs, and every rename is followed by an fsync of the directory. The log
+  does not use `fallocate`.
+- `NodeLoop.run` has the steps of Netty's loop, and its deadline is in the ticker's time base. A failed `accept` pauses
+  the port for 1 s and does not spin. `MERGE_CUMULATOR` takes ownership of both buffers.
+
+### Left as it is
+
+- A process that opens its own data directory twice loses the `fcntl` lock when the second attempt closes its
+  descriptor. A node opens it once; only tests do that.
+- Ratis syncs no directory after it replaces its term and vote, and a voter on an old disk votes with its old log. A
+  new leader therefore compares its state with every node's map before it commits anything.
+- Ratis refuses an entry above 4 MiB, and an entry is the whole state.
+
+### Design
+
+`duplicates` lists 236 pairs. The 12 with identical lines are picocli fields and constructors, and the others that were
+opened are runs of field declarations. Reading found the deletion of a directory tree and the atomic replacement of a
+file written twice; each now exists once. One public method had no caller, and 15 had names of one word. `HSCAN` has its
+own file.
+
+`CompatibilityTest` opens the data directories, Raft log, tokens and backup of a cluster that release 0.1.0 wrote and
+that was killed with writes only in its logs. Its clock was set back by 1,000 days, so the tokens are never in the future.

@@ -28,6 +28,10 @@ The systemd unit and the Dockerfile were not run.
 | A short `import` or `backup` printed "0 of 2 items" above its result, if standard error was not a terminal | each phase drew its bar at once | the first bar appears after one interval |
 | The README's links to `examples/` and `journal/` were broken in the archive | neither was packaged | both are |
 
-Three things were left as they are. `bench` still touches its heap before it reports a typo in a workload, because the JVM
-does that before any code runs. `explain` waits for `--timeout-ms` if a replica has lost power. A `FORBIDDEN` write is
-reported as indeterminate if a hedged attempt is still in flight, since that node's `users.yaml` may differ.
+Three more were fixed later.
+
+| finding | cause | change |
+| --- | --- | --- |
+| `bench` touched its heap before it reported a typo in a workload | the JVM does that before any code runs | the launcher first runs `bench --dry-run` in a small JVM, which takes about 2 s on a busy machine |
+| `explain` waited 10 s for a replica that had lost power | one timeout served all replicas | a replica that is not live gets 2 s |
+| A `FORBIDDEN` write was indeterminate | a hedge was in flight, and that node's `users.yaml` may differ | the write waits for its other attempts |

@@ -93,7 +93,15 @@ Rules were removed from the protocol one at a time, and seeds run until three fa
 | the gate checks the limits of dependencies | none |
 
 Three of the five undetected rules concern purging, so a quarter of the schedules were then stretched threefold and a
-version age of 0.6 s was added.
+version age of 0.6 s was added. Each of the five now has a test that fails when the rule is removed:
+
+| Rule | Test | What the seeds lacked |
+| --- | --- | --- |
+| "not found" adds the purge horizon | `PurgeTest` | a reader of a purged key who then reaches an isolated replica on a disk from before the delete |
+| the horizon waits for all replicas | `PurgeTest` | a replica that sends but does not receive. One that is down stops its stream, which holds the others' checkpointed position back without this rule. The test checks the tombstone, since a replica below the horizon would clear its shard and still answer correctly |
+| old rows in a transfer are ignored | `PurgeTest` | a source with a row that the receiver has deleted and purged; the test inserts it into a chunk |
+| only statuses that echo this incarnation count | `RecoveryTest` | statuses from before a write that reach the node after its restart on an old disk |
+| the gate checks the limits of dependencies | `GateTest` | nothing: a reader inherits the dependencies, so without the rule it is refused later and never gets a wrong answer |
 
 The first generator could not find a missing requirement in 400 seeds, because a relay closes every gap within a round
 trip. Three additions made such faults reachable: dropping a single message type, such as transfer chunks; a motif in
