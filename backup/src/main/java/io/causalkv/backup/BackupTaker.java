@@ -194,7 +194,7 @@ public final class BackupTaker {
         // Each merge has dozens of files open.
         List<Manifest.Part> parts =
                 ParallelTasks.runTasks(merges, Math.min(8, Runtime.getRuntime().availableProcessors()));
-        Manifest manifest = Manifest.create(map.getClusterId(), cutPosition, parts);
+        Manifest manifest = Manifest.createManifest(map.getClusterId(), cutPosition, parts);
         directory.writeManifest(manifest);
         return manifest;
     }

@@ -20,9 +20,10 @@ final class FaultOptions {
     private long skewMillis;
 
     List<Fault> createFaults(String action, List<String> targets) {
-        List<FaultTarget> otherSide = from.stream().map(FaultTarget::parse).toList();
+        List<FaultTarget> otherSide = from.stream().map(FaultTarget::parseText).toList();
         return targets.stream()
-                .map(target -> new Fault(FaultAction.parse(action), FaultTarget.parse(target), otherSide, skewMillis))
+                .map(target ->
+                        new Fault(FaultAction.parseName(action), FaultTarget.parseText(target), otherSide, skewMillis))
                 .toList();
     }
 }

@@ -100,7 +100,7 @@ abstract class TopologyChangeCommand implements Callable<Integer> {
 
     /** Returns the id of the node {@code SITE/INDEX}, which is to be removed. */
     final int selectNode(ClusterMap map, String name) {
-        FaultTarget target = FaultTarget.parse(name.startsWith("node:") ? name : "node:" + name);
+        FaultTarget target = FaultTarget.parseText(name.startsWith("node:") ? name : "node:" + name);
         selectedNodeIds.add(target.findNodes(map).getFirst().id());
         return selectedNodeIds.getLast();
     }

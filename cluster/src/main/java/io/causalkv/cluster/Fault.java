@@ -33,8 +33,8 @@ public record Fault(FaultAction action, FaultTarget target, List<FaultTarget> fr
 
     public static Fault of(FaultAction action, String target, String... from) {
         List<FaultTarget> otherSide =
-                Arrays.stream(from).map(FaultTarget::parse).toList();
-        return new Fault(action, FaultTarget.parse(target), otherSide, 0);
+                Arrays.stream(from).map(FaultTarget::parseText).toList();
+        return new Fault(action, FaultTarget.parseText(target), otherSide, 0);
     }
 
     /** Returns the part of {@code faults} that the nodes emulate themselves. Partitions and skews add up. */

@@ -31,7 +31,7 @@ public enum FaultAction {
     DISK_FAILURE;
 
     /** Returns the action whose {@link #getName name} is {@code name}. */
-    public static FaultAction parse(String name) {
+    public static FaultAction parseName(String name) {
         List<String> names = Arrays.stream(values()).map(FaultAction::getName).toList();
         if (!names.contains(name)) {
             throw new IllegalArgumentException(Suggestions.describeUnknown("action", name, names));

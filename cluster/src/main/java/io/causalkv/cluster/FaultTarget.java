@@ -32,7 +32,7 @@ public record FaultTarget(Kind kind, String name, int nodeIndex) {
     }
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-    public static FaultTarget parse(String text) {
+    public static FaultTarget parseText(String text) {
         Matcher matcher = SYNTAX.matcher(text);
         if (!matcher.matches()) {
             throw new IllegalArgumentException(

@@ -1,5 +1,6 @@
 package io.causalkv.cluster;
 
+import io.causalkv.storage.io.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,8 +13,8 @@ public final class FileTrees {
 
     /** Deletes {@code root} and its contents, if it exists. */
     public static void deleteTree(Path root) throws IOException {
-        for (Path path : listTree(root).reversed()) {
-            Files.delete(path);
+        if (Files.exists(root)) {
+            Disk.deleteRecursively(root);
         }
     }
 

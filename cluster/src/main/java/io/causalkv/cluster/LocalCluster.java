@@ -47,14 +47,15 @@ public final class LocalCluster implements Closeable {
     /** Creates a cluster in {@code directory}, and returns when all its nodes are available. */
     public static LocalCluster start(Path directory, ClusterOptions options) throws IOException {
         Files.createDirectories(directory);
-        return new LocalCluster(directory, options.detached ? Ownership.NOTHING : Ownership.PROCESSES).create(options);
+        return new LocalCluster(directory, options.detached ? Ownership.NOTHING : Ownership.PROCESSES)
+                .createNodes(options);
     }
 
     /** As {@link #start}, in a temporary directory that is deleted on {@link #close} and when the JVM shuts down. */
     public static LocalCluster startTemporary(ClusterOptions options) throws IOException {
         var cluster = new LocalCluster(Files.createTempDirectory("causalkv-"), Ownership.PROCESSES_AND_DIRECTORY);
         Runtime.getRuntime().addShutdownHook(new Thread(cluster::closeAtShutdown, "cluster-shutdown"));
-        return cluster.create(options);
+        return cluster.createNodes(options);
     }
 
     /** Returns the existing cluster in {@code directory}. Nodes that this instance starts outlive the process. */
@@ -235,7 +236,7 @@ public final class LocalCluster implements Closeable {
         }
     }
 
-    private LocalCluster create(ClusterOptions options) throws IOException {
+    private LocalCluster createNodes(ClusterOptions options) throws IOException {
         updateState(state -> {
             if (!state.nodes().isEmpty()) {
                 throw new IllegalArgumentException("%s already contains a cluster".formatted(directory.getRoot()));

@@ -20,7 +20,7 @@ record NodeSizing(long heapBytes, long storageMemoryBytes, int tickMultiplier) {
 
     static NodeSizing computeForThisMachine(int nodeCount, ClusterOptions options) {
         var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-        NodeSizing sizing = compute(nodeCount, system.getAvailableProcessors(), system.getTotalMemorySize());
+        NodeSizing sizing = computeSizing(nodeCount, system.getAvailableProcessors(), system.getTotalMemorySize());
         return new NodeSizing(
                 options.heapBytes > 0 ? options.heapBytes : sizing.heapBytes,
                 options.storageMemoryBytes > 0 ? options.storageMemoryBytes : sizing.storageMemoryBytes,
@@ -28,7 +28,7 @@ record NodeSizing(long heapBytes, long storageMemoryBytes, int tickMultiplier) {
     }
 
     /** Gives the nodes half of the memory. The rest is for the JVMs themselves, the page cache and a load generator. */
-    static NodeSizing compute(int nodeCount, int coreCount, long memoryBytes) {
+    static NodeSizing computeSizing(int nodeCount, int coreCount, long memoryBytes) {
         long shareBytes = memoryBytes / 2 / nodeCount;
         return new NodeSizing(
                 Math.clamp(shareBytes * 6 / 10, 192 * MIB, 1536 * MIB),

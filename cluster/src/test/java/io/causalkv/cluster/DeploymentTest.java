@@ -27,7 +27,7 @@ class DeploymentTest {
 
     @Test
     void givesNodesOfOneHostSeparatePorts() throws IOException {
-        List<ConfiguredNode> nodes = configure(
+        List<ConfiguredNode> nodes = configureHosts(
                 "\uFEFF# hosts\r\nb h2 # rack 4\r\na h1\r\na h1\r\n\r\nb h3:9000\r\nc [::1]:8000\r\nc [::1]\r\n");
 
         assertThat(nodes)
@@ -46,16 +46,16 @@ class DeploymentTest {
 
     @Test
     void acceptsSitesOfDifferentSizes() throws IOException {
-        assertThat(configure("a h1\na h2\na h3\nb h4\nc h5"))
+        assertThat(configureHosts("a h1\na h2\na h3\nb h4\nc h5"))
                 .extracting(ConfiguredNode::site)
                 .containsExactly("a", "a", "a", "b", "c");
     }
 
     @Test
     void keepsAnExistingMap() throws IOException {
-        configure("a h1\nb h2\nc h3");
+        configureHosts("a h1\nb h2\nc h3");
 
-        assertThatThrownBy(() -> configure("a h4\nb h5\nc h6")).isInstanceOf(FileAlreadyExistsException.class);
+        assertThatThrownBy(() -> configureHosts("a h4\nb h5\nc h6")).isInstanceOf(FileAlreadyExistsException.class);
         assertThat(directory.resolve("output/nodes.tsv")).content().contains("h1");
     }
 
@@ -71,11 +71,11 @@ class DeploymentTest {
             })
     void explainsInvalidHostsFile(String lines, String expectedMessage) {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> configure(lines.replace(';', '\n')))
+                .isThrownBy(() -> configureHosts(lines.replace(';', '\n')))
                 .withMessageContaining(expectedMessage);
     }
 
-    private List<ConfiguredNode> configure(String hostsText) throws IOException {
+    private List<ConfiguredNode> configureHosts(String hostsText) throws IOException {
         HostList hosts = HostList.readFile(Files.writeString(directory.resolve("hosts"), hostsText), TOPOLOGY, 7400);
         return new Deployment(hosts, 1)
                 .writeFiles(

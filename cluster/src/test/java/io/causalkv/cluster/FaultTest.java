@@ -21,7 +21,7 @@ class FaultTest {
     @ParameterizedTest
     @CsvSource({"group:power-na,6", "group:sa1,2", "site:eu3,2", "node:ap1/1,1"})
     void resolvesTarget(String text, int nodeCount) {
-        FaultTarget target = FaultTarget.parse(text);
+        FaultTarget target = FaultTarget.parseText(text);
 
         assertThat(target.findNodes(MAP)).hasSize(nodeCount);
         assertThat(target).hasToString(text);
@@ -38,7 +38,7 @@ class FaultTest {
     })
     void explainsInvalidTarget(String text, String expectedMessage) {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> FaultTarget.parse(text).findNodes(MAP))
+                .isThrownBy(() -> FaultTarget.parseText(text).findNodes(MAP))
                 .withMessageContaining(expectedMessage);
     }
 
@@ -69,11 +69,11 @@ class FaultTest {
 
     @Test
     void addsUpClockSkews() {
-        FaultTarget node = FaultTarget.parse("node:na1/0");
+        FaultTarget node = FaultTarget.parseText("node:na1/0");
 
         EmulationRules rules = createRules(
                 new Fault(FaultAction.CLOCK_SKEW, node, List.of(), 500),
-                new Fault(FaultAction.CLOCK_SKEW, FaultTarget.parse("site:na1"), List.of(), -200));
+                new Fault(FaultAction.CLOCK_SKEW, FaultTarget.parseText("site:na1"), List.of(), -200));
 
         assertThat(rules.clockSkewMillis())
                 .hasSize(2)

@@ -13,7 +13,7 @@ class NodeSizingTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 12, 24, 36})
     void leavesHalfOfTheMemory(int nodeCount) {
-        NodeSizing sizing = NodeSizing.compute(nodeCount, 2, MEMORY_BYTES);
+        NodeSizing sizing = NodeSizing.computeSizing(nodeCount, 2, MEMORY_BYTES);
 
         assertThat(nodeCount * (sizing.heapBytes() + sizing.storageMemoryBytes()))
                 .isLessThanOrEqualTo(MEMORY_BYTES / 2);
@@ -23,7 +23,7 @@ class NodeSizingTest {
     @Test
     void replacesTheCollectorAndPutsOverridesLast() {
         List<String> options =
-                NodeSizing.compute(12, 32, MEMORY_BYTES).createJvmOptions(true, List.of("-XX:+UseZGC", "-Xmx3g"));
+                NodeSizing.computeSizing(12, 32, MEMORY_BYTES).createJvmOptions(true, List.of("-XX:+UseZGC", "-Xmx3g"));
 
         assertThat(options).doesNotContain("-XX:+UseSerialGC").endsWith("-XX:+UseZGC", "-Xmx3g");
     }

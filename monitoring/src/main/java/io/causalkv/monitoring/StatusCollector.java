@@ -84,7 +84,8 @@ final class StatusCollector {
         Collection<List<Node>> sites = map.getNodes().stream()
                 .collect(Collectors.groupingBy(Node::siteId))
                 .values();
-        return concatenate(sites.stream().map(site -> fetchSite(site, observer)).toList())
+        return concatenateLists(
+                        sites.stream().map(site -> fetchSite(site, observer)).toList())
                 .thenApplyAsync(summaries -> new StatusBuilder(map, observer, summaries).createStatus(), executor);
     }
 
@@ -113,7 +114,7 @@ final class StatusCollector {
     private CompletableFuture<List<NodeSummary>> fetchLocalSite() {
         ClusterMap map = node.getMap();
         Node self = map.findNode(node.getConfig().nodeId());
-        return concatenate(map.getNodes().stream()
+        return concatenateLists(map.getNodes().stream()
                 .filter(peer -> self != null && peer.siteId() == self.siteId())
                 .map(peer -> isLocal(peer) ? fetchLocalNode() : fetchPeer(peer))
                 .toList());
@@ -147,7 +148,7 @@ final class StatusCollector {
         return candidate.id() == node.getConfig().nodeId();
     }
 
-    private static <T> CompletableFuture<List<T>> concatenate(List<CompletableFuture<List<T>>> parts) {
+    private static <T> CompletableFuture<List<T>> concatenateLists(List<CompletableFuture<List<T>>> parts) {
         return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ ->
                         parts.stream().flatMap(part -> part.join().stream()).toList());

@@ -30,7 +30,7 @@ class StatusBuilderTest {
                 .toList();
 
         ClusterStatus status =
-                new StatusBuilder(map, createObserver(true, survivors), summarize(survivors)).createStatus();
+                new StatusBuilder(map, createObserver(true, survivors), summarizeNodes(survivors)).createStatus();
 
         assertThat(status.health()).isEqualTo(Health.DEGRADED);
         assertThat(status.failureGroups()).extracting(GroupStatus::health).containsExactly(Health.DOWN, Health.DOWN);
@@ -59,8 +59,8 @@ class StatusBuilderTest {
         List<Node> others = MAP.getNodes().subList(1, 12);
         var catchUp = new CatchUp(3, 9, 500);
         var recovering = new NodeSummary(0, NodeState.CATCHING_UP, new Load(0, 0, 60_000), catchUp);
-        List<NodeSummary> summaries =
-                Stream.concat(Stream.of(recovering), summarize(others).stream()).toList();
+        List<NodeSummary> summaries = Stream.concat(Stream.of(recovering), summarizeNodes(others).stream())
+                .toList();
 
         ClusterStatus status = new StatusBuilder(MAP, createObserver(true, others), summaries).createStatus();
 
@@ -74,7 +74,7 @@ class StatusBuilderTest {
         return Placement.createMap(TopologyReader.readDefault(), nodesPerSite, 1, AddressAllocator.NONE);
     }
 
-    private static List<NodeSummary> summarize(List<Node> nodes) {
+    private static List<NodeSummary> summarizeNodes(List<Node> nodes) {
         return nodes.stream()
                 .map(node -> new NodeSummary(node.id(), NodeState.SERVING, new Load(100, 0, 300), null))
                 .toList();

@@ -62,7 +62,7 @@ public final class NodeServer implements NodeContext, AutoCloseable {
         this.config = config;
         this.resources = resources;
         ClusterMap initialMap = readInitialMap(config);
-        security = NodeSecurity.load(config);
+        security = NodeSecurity.loadSecurity(config);
         loop = new NodeLoop("causalkv-node-" + config.nodeId(), EventLoops.createHandlerFactory());
         resources.addResource(loop::stopLoop);
         storage = NodeStorage.open(

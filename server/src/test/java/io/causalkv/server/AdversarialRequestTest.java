@@ -36,7 +36,7 @@ class AdversarialRequestTest {
         try (var cluster = TestCluster.startCluster(directory, UnaryOperator.identity());
                 var connection = RawConnection.connectClient(cluster.getAddress(0), "")) {
             for (int batch = 0; batch < BATCH_COUNT; batch++) {
-                timeMicros = ((Reply.NodeState) connection.exchange(new Request.Ping(0))).timeMicros();
+                timeMicros = ((Reply.NodeState) connection.exchangeMessages(new Request.Ping(0))).timeMicros();
                 for (int id = 1; id <= BATCH_SIZE; id++) {
                     connection.sendBytes(createFrame(id));
                 }
@@ -76,17 +76,17 @@ class AdversarialRequestTest {
         Key key = createKey();
         Context context = createContext();
         return switch (random.nextInt(4)) {
-            case 0 -> new Request.Get(id, key, context, choose(Request.ReadMode.values()), random.nextBoolean());
+            case 0 -> new Request.Get(id, key, context, chooseValue(Request.ReadMode.values()), random.nextBoolean());
             case 1 ->
                 new Request.Scan(
                         id,
                         new KeyRange(key, random.nextBoolean() ? null : key.withSortKey(new byte[random.nextInt(2)])),
-                        choose(0, 1, Limits.MAX_SCAN_ITEMS),
+                        chooseValue(0, 1, Limits.MAX_SCAN_ITEMS),
                         context,
                         random.nextBoolean());
             case 2 -> new Request.Compact(id, context);
             default -> {
-                long timestamp = choose(timeMicros, timeMicros, createPosition(), Long.MIN_VALUE, Long.MAX_VALUE);
+                long timestamp = chooseValue(timeMicros, timeMicros, createPosition(), Long.MIN_VALUE, Long.MAX_VALUE);
                 byte[] value = random.nextBoolean() ? null : new byte[random.nextInt(3)];
                 yield new Request.Write(id, key, value, new Version(timestamp, random.nextInt(3)), context);
             }
@@ -94,7 +94,8 @@ class AdversarialRequestTest {
     }
 
     private Key createKey() {
-        return Key.of("items", choose(null, null, null, "site1", "nowhere"), "partition", "sort" + random.nextInt(4));
+        return Key.of(
+                "items", chooseValue(null, null, null, "site1", "nowhere"), "partition", "sort" + random.nextInt(4));
     }
 
     private Context createContext() {
@@ -102,12 +103,12 @@ class AdversarialRequestTest {
         List<Cap> caps = timestamp > 0 && random.nextInt(4) == 0
                 ? List.of(new Cap(Math.min(timestamp - 1, createPosition()), NodeSet.of(createNodeId())))
                 : List.of();
-        Context context = Context.of(choose(0, 0, 0, 0, 1, Integer.MAX_VALUE), timestamp, caps);
-        for (int count = choose(0, 0, 1, 2, 40); count > 0; count--) {
-            long locator = choose(createKey().getLocator(), random.nextLong(), 0L, Long.MAX_VALUE);
+        Context context = Context.of(chooseValue(0, 0, 0, 0, 1, Integer.MAX_VALUE), timestamp, caps);
+        for (int count = chooseValue(0, 0, 1, 2, 40); count > 0; count--) {
+            long locator = chooseValue(createKey().getLocator(), random.nextLong(), 0L, Long.MAX_VALUE);
             context = context.addDot(
                     random.nextInt(8) == 0
-                            ? Dot.forShard(createNodeId(), createPosition(), choose(0, 1, 1_000_000))
+                            ? Dot.forShard(createNodeId(), createPosition(), chooseValue(0, 1, 1_000_000))
                             : new Dot(createNodeId(), createPosition(), locator));
         }
         return context;
@@ -115,16 +116,16 @@ class AdversarialRequestTest {
 
     private long createPosition() {
         return random.nextInt(32) == 0
-                ? choose(timeMicros + 500_000, MAX_POSITION)
-                : choose(0L, 1L, timeMicros - random.nextInt(2_000_000), timeMicros - random.nextInt(1000));
+                ? chooseValue(timeMicros + 500_000, MAX_POSITION)
+                : chooseValue(0L, 1L, timeMicros - random.nextInt(2_000_000), timeMicros - random.nextInt(1000));
     }
 
     private int createNodeId() {
-        return choose(0, 1, 2, 3, Limits.MAX_NODE_ID);
+        return chooseValue(0, 1, 2, 3, Limits.MAX_NODE_ID);
     }
 
     @SafeVarargs
-    private <T> T choose(T... choices) {
+    private <T> T chooseValue(T... choices) {
         return choices[random.nextInt(choices.length)];
     }
 }

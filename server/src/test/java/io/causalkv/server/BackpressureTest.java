@@ -66,7 +66,7 @@ class BackpressureTest {
         try (RawConnection bystander = connectClient()) {
             waitUntil("all stalled clients are closed or answered", () -> {
                 assertThat(cluster.readMetric(0, "client_buffered_bytes")).isLessThan(2 * CLIENT_BUFFER_BYTES);
-                assertThat(bystander.exchange(createGet(1, SMALL_KEY))).isInstanceOf(Reply.Value.class);
+                assertThat(bystander.exchangeMessages(createGet(1, SMALL_KEY))).isInstanceOf(Reply.Value.class);
                 return cluster.readMetric(0, "stalled_connections_total") > stalledBefore
                         && cluster.readMetric(0, "client_buffered_bytes") == 0;
             });
@@ -112,14 +112,14 @@ class BackpressureTest {
             second.sendBytes(frame);
 
             second.expectFailure(5, ErrorCode.OVERLOADED);
-            assertThat(second.exchange(createGet(6, SMALL_KEY))).isInstanceOf(Reply.Value.class);
+            assertThat(second.exchangeMessages(createGet(6, SMALL_KEY))).isInstanceOf(Reply.Value.class);
         }
     }
 
     @Test
     void refusesRequestsBeyondTheLimitInFlight() throws Exception {
         try (RawConnection connection = connectClient()) {
-            long timeMicros = ((Reply.NodeState) connection.exchange(new Request.Ping(0))).timeMicros();
+            long timeMicros = ((Reply.NodeState) connection.exchangeMessages(new Request.Ping(0))).timeMicros();
             var frames = new ByteArrayOutputStream();
             for (int id = 1; id <= MAX_REQUESTS_IN_FLIGHT; id++) {
                 frames.write(RawConnection.encodeFrame(

@@ -45,7 +45,7 @@ class BadInputTest {
 
     @AfterEach
     void checkOtherConnectionStillWorks() throws Exception {
-        assertThat(bystander.exchange(new Request.Ping(1))).isInstanceOf(Reply.NodeState.class);
+        assertThat(bystander.exchangeMessages(new Request.Ping(1))).isInstanceOf(Reply.NodeState.class);
         TestCluster.waitUntil("connections are released", () -> cluster.readMetric(0, "client_connections") == 1);
         assertThat(cluster.readMetric(0, "client_buffered_bytes")).isZero();
     }
@@ -129,7 +129,7 @@ class BadInputTest {
             connection.sendRequest(new Request.Write(6, Key.of("a", "b"), value, new Version(1, 1), Context.EMPTY));
             connection.expectFailure(6, ErrorCode.VALUE_TOO_LARGE);
 
-            assertThat(connection.exchange(new Request.Ping(7)).id()).isEqualTo(7);
+            assertThat(connection.exchangeMessages(new Request.Ping(7)).id()).isEqualTo(7);
         }
     }
 

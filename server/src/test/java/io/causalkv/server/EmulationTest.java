@@ -37,7 +37,7 @@ class EmulationTest {
                 CausalKvClient local = cluster.createClientBuilder(0).connect()) {
             for (int index = 0; index < 3; index++) {
                 long startNanos = System.nanoTime();
-                remote.exchange(new Request.Ping(1));
+                remote.exchangeMessages(new Request.Ping(1));
                 long pingEndNanos = System.nanoTime();
                 local.openSession().putText(Key.of("items", "key"), "value");
 
@@ -65,7 +65,7 @@ class EmulationTest {
 
                 assertThat(RawConnection.wrapSocket(cutOff.socket()).waitUntilClosed())
                         .isZero();
-                assertThat(unaffected.exchange(new Request.Ping(1))).isInstanceOf(Reply.NodeState.class);
+                assertThat(unaffected.exchangeMessages(new Request.Ping(1))).isInstanceOf(Reply.NodeState.class);
             }
         }
     }

@@ -38,7 +38,7 @@ record RawConnection(Socket socket) implements AutoCloseable {
 
     static RawConnection connectClient(Address address, String site) throws IOException {
         RawConnection connection = connect(address);
-        assertThat(connection.exchange(new Request.Hello(0, RequestCodec.WIRE_VERSION, 0, site, "", "")))
+        assertThat(connection.exchangeMessages(new Request.Hello(0, RequestCodec.WIRE_VERSION, 0, site, "", "")))
                 .isInstanceOf(Reply.NodeState.class);
         return connection;
     }
@@ -72,7 +72,7 @@ record RawConnection(Socket socket) implements AutoCloseable {
         return readFrame(ReplyCodec::readReply);
     }
 
-    Reply exchange(Request request) throws IOException {
+    Reply exchangeMessages(Request request) throws IOException {
         sendRequest(request);
         return readReply();
     }

@@ -67,7 +67,7 @@ public record ExternalFault(
             throw new IllegalArgumentException("expected BEGIN <= COMPLETE <= HEAL");
         }
         List<FaultTarget> targets = Arrays.stream(fields, TIME_FIELD_COUNT, fields.length)
-                .map(FaultTarget::parse)
+                .map(FaultTarget::parseText)
                 .toList();
         if (targets.stream().anyMatch(target -> target.kind() == FaultTarget.Kind.NODE)) {
             throw new IllegalArgumentException("a TARGET is a group or a site; name none for the fault of one node");

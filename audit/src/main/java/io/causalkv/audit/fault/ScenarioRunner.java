@@ -137,7 +137,7 @@ final class ScenarioRunner {
     private void runClockSkew() throws IOException, InterruptedException {
         String target = "site:" + chooseNode().site();
         long skewMillis = chooseElement(SKEW_MILLIS) * (random.nextBoolean() ? 1 : -1);
-        holdFaults(List.of(new Fault(FaultAction.CLOCK_SKEW, FaultTarget.parse(target), List.of(), skewMillis)));
+        holdFaults(List.of(new Fault(FaultAction.CLOCK_SKEW, FaultTarget.parseText(target), List.of(), skewMillis)));
         if (random.nextBoolean()) {
             List<Fault> kill = List.of(Fault.of(FaultAction.KILL, target));
             control.injectFaults(kill);

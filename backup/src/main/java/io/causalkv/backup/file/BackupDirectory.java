@@ -1,12 +1,11 @@
 package io.causalkv.backup.file;
 
+import io.causalkv.storage.io.Disk;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
@@ -48,12 +47,9 @@ public record BackupDirectory(Path path) {
 
     /** Completes the backup. The parts must be durable. */
     public void writeManifest(Manifest manifest) throws IOException {
-        Path temporaryFile = Files.write(path.resolve(MANIFEST_NAME + ".tmp"), MAPPER.writeValueAsBytes(manifest));
-        forceToDisk(temporaryFile);
-        forceToDisk(path);
-        Files.move(temporaryFile, path.resolve(MANIFEST_NAME), StandardCopyOption.ATOMIC_MOVE);
-        forceToDisk(path);
-        forceToDisk(path.toRealPath().resolve(".."));
+        Disk.syncDirectory(path);
+        Disk.replaceFile(path.resolve(MANIFEST_NAME), MAPPER.writeValueAsBytes(manifest));
+        Disk.syncDirectory(path.toRealPath().resolve(".."));
     }
 
     /** Deletes the files of a complete or incomplete backup, and nothing else. */
@@ -110,12 +106,6 @@ public record BackupDirectory(Path path) {
             if (itemCount != part.itemCount()) {
                 throw new IOException("%s has %d items; expected %d".formatted(file, itemCount, part.itemCount()));
             }
-        }
-    }
-
-    static void forceToDisk(Path fileOrDirectory) throws IOException {
-        try (FileChannel channel = FileChannel.open(fileOrDirectory)) {
-            channel.force(true);
         }
     }
 

@@ -18,7 +18,7 @@ public record Manifest(int formatVersion, String clusterId, long cutPosition, lo
      */
     public record Part(String name, long itemCount, long byteCount, String sha256, List<String> homes) {}
 
-    public static Manifest create(int clusterId, long cutPosition, List<Part> parts) {
+    public static Manifest createManifest(int clusterId, long cutPosition, List<Part> parts) {
         return new Manifest(FORMAT_VERSION, formatClusterId(clusterId), cutPosition, sumItemCounts(parts), parts);
     }
 

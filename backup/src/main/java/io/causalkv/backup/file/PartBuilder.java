@@ -1,6 +1,7 @@
 package io.causalkv.backup.file;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,7 +35,9 @@ public final class PartBuilder {
             });
             writer.finishFile();
         }
-        BackupDirectory.forceToDisk(file);
+        try (FileChannel channel = FileChannel.open(file)) {
+            channel.force(true);
+        }
         return new Manifest.Part(
                 file.getFileName().toString(),
                 itemCount,

@@ -99,7 +99,7 @@ class BackupDirectoryTest {
         for (Item item : items) {
             part.addItem(item);
         }
-        directory.writeManifest(Manifest.create(1, 100, List.of(part.finishPart())));
+        directory.writeManifest(Manifest.createManifest(1, 100, List.of(part.finishPart())));
     }
 
     private List<Item> readBackup() throws IOException {

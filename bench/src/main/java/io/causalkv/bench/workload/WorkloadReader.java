@@ -226,7 +226,7 @@ public final class WorkloadReader {
 
     private FaultTarget readTarget(YamlValue value) {
         String text = value.asString();
-        FaultTarget target = locateErrors(value, () -> FaultTarget.parse(text));
+        FaultTarget target = locateErrors(value, () -> FaultTarget.parseText(text));
         locateErrors(value, () -> target.findNodes(map));
         return target;
     }

@@ -45,7 +45,7 @@ record CertificateAuthority(X509CertificateHolder certificate, PrivateKey privat
 
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    static CertificateAuthority create() throws IOException {
+    static CertificateAuthority createAuthority() throws IOException {
         KeyPair keys = generateKeyPair();
         var name = new X500Name("CN=causalkv authority " + Long.toHexString(RANDOM.nextLong()));
         X509v3CertificateBuilder builder = startCertificate(name, name, getPublicKey(keys), AUTHORITY_LIFETIME)
@@ -54,7 +54,7 @@ record CertificateAuthority(X509CertificateHolder certificate, PrivateKey privat
         return new CertificateAuthority(signCertificate(builder, keys.getPrivate()), keys.getPrivate());
     }
 
-    static CertificateAuthority read(Path certificateFile, Path privateKeyFile) throws IOException {
+    static CertificateAuthority readFiles(Path certificateFile, Path privateKeyFile) throws IOException {
         return new CertificateAuthority(
                 readCertificate(certificateFile),
                 new JcaPEMKeyConverter().getPrivateKey(readPem(privateKeyFile, PrivateKeyInfo.class)));

@@ -36,7 +36,7 @@ public final class NodeSecurity {
      *
      * @throws IllegalArgumentException if the node would be reachable from other machines with no security by accident
      */
-    public static NodeSecurity load(NodeConfig config) throws IOException {
+    public static NodeSecurity loadSecurity(NodeConfig config) throws IOException {
         Path directory = config.security().directory();
         if (directory == null
                 && !config.security().insecure()

@@ -43,7 +43,7 @@ public record SecurityStore(Path directory) {
         if (Files.exists(store.getAuthorityKeyFile()) || Files.exists(files.directory())) {
             throw new IllegalArgumentException(directory + " already contains a cluster's secrets");
         }
-        var authority = CertificateAuthority.create();
+        var authority = CertificateAuthority.createAuthority();
         KeyPair nodeKeys = CertificateAuthority.generateKeyPair();
         store.writeCertificate(authority, CertificateAuthority.getPublicKey(nodeKeys), hosts, certificateLifetime);
         writeSecret(files.getPrivateKeyFile(), CertificateAuthority.formatPem(nodeKeys.getPrivate()));
@@ -138,7 +138,7 @@ public record SecurityStore(Path directory) {
     public void renewCertificate(Collection<String> hosts, Duration lifetime) throws IOException {
         SecurityFiles files = getNodeFiles();
         writeCertificate(
-                CertificateAuthority.read(files.getAuthorityFile(), getAuthorityKeyFile()),
+                CertificateAuthority.readFiles(files.getAuthorityFile(), getAuthorityKeyFile()),
                 CertificateAuthority.readCertificate(files.getCertificateFile()).getSubjectPublicKeyInfo(),
                 hosts,
                 lifetime);
