@@ -120,7 +120,7 @@ holds the last field and not the next one: another scan may have cached a next f
 
 `duplicates` lists 236 pairs. The 12 with identical lines are picocli fields and constructors, and the others that were
 opened are runs of field declarations. Reading found the deletion of a directory tree and the atomic replacement of a
-file written twice; each now exists once. One public method had no caller, and 15 had names of one word. `HSCAN` has its
+file written twice; each now exists once. One public method had no caller, and 13 with names of one word were renamed. `HSCAN` has its
 own file.
 
 `CompatibilityTest` opens the data directories, Raft log, tokens and backup of a cluster that release 0.1.0 wrote and

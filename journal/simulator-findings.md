@@ -95,7 +95,7 @@ Rules were removed from the protocol one at a time, and seeds run until three fa
 Three of the five undetected rules concern purging, so a quarter of the schedules were then stretched threefold and a
 version age of 0.6 s was added. Each of the five now has a test that fails when the rule is removed:
 
-| Rule | Test | What the seeds lacked |
+| Rule | Test | What the seeds probably lacked |
 | --- | --- | --- |
 | "not found" adds the purge horizon | `PurgeTest` | a reader of a purged key who then reaches an isolated replica on a disk from before the delete |
 | the horizon waits for all replicas | `PurgeTest` | a replica that sends but does not receive. One that is down stops its stream, which holds the others' checkpointed position back without this rule. The test checks the tombstone, since a replica below the horizon would clear its shard and still answer correctly |
