@@ -39,6 +39,12 @@ final class Sources {
             sourcesByRow[writes.getRow(write)] = outcome == Outcome.REJECTED ? NONE : write;
             effectiveWrites[write] |= outcome == Outcome.OK;
         }
+        new DeleteInference(rows, writes, clockErrorMicros, sourcesByRow).inferDeletes();
+        rows.forEachRowInParallel(row -> {
+            if (rows.getType(row) == RowType.READ_ABSENT) {
+                markEffective(sourcesByRow[row]);
+            }
+        });
     }
 
     int getSourceCount() {
@@ -82,9 +88,8 @@ final class Sources {
 
     private int resolveSource(int row) {
         return switch (rows.getType(row)) {
-            case PRELOAD, PUT, DELETE, READ_REFUSED -> NONE;
+            case PRELOAD, PUT, DELETE, READ_ABSENT, READ_REFUSED -> NONE;
             case READ_VALUE, READ_TOMBSTONE -> markEffective(resolveVersion(row));
-            case READ_ABSENT -> markEffective(inferDelete(row));
             case REPLICA_VALUE, REPLICA_TOMBSTONE -> resolveVersion(row);
             case EXPORT, IMPORT -> resolveToken(row);
         };
@@ -125,17 +130,5 @@ final class Sources {
                     ViolationType.WRONG_VALUE, row, "the value differs from the written one", () -> chain);
         }
         return write;
-    }
-
-    /**
-     * A preloaded key is absent only after a delete. If a single delete can explain it, that is the source. Choosing
-     * among several is NP-hard, so then the read inherits nothing.
-     */
-    private int inferDelete(int row) {
-        int key = rows.getKey(row);
-        int delete = writes.getOldestDelete(key);
-        boolean isOnlyExplanation =
-                delete != NONE && writes.getPreload(key) != NONE && findFirstContradictingAbsence(row) == delete + 1;
-        return isOnlyExplanation ? delete : NONE;
     }
 }

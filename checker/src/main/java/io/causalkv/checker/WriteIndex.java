@@ -25,7 +25,6 @@ final class WriteIndex {
     private final long[] earliestDeleteStarts;
 
     private final int[] newestPreloads;
-    private final int[] oldestDeletes;
 
     WriteIndex(Rows rows, int keyCount, Findings findings) {
         this.rows = rows;
@@ -36,7 +35,6 @@ final class WriteIndex {
         versionIds = new long[writeRows.length];
         earliestDeleteStarts = new long[writeRows.length];
         newestPreloads = new int[keyCount];
-        oldestDeletes = new int[keyCount];
         IntStream.range(0, keyCount).parallel().forEach(key -> {
             sortByVersion(key);
             indexKey(key, findings);
@@ -72,9 +70,9 @@ final class WriteIndex {
         return newestPreloads[key];
     }
 
-    /** Returns the oldest delete of {@code key} that was not rejected, or {@link #NONE}. */
-    int getOldestDelete(int key) {
-        return oldestDeletes[key];
+    /** Returns whether {@code key} has a delete that was not rejected. */
+    boolean hasDelete(int key) {
+        return getStart(key) < getEnd(key) && earliestDeleteStarts[getStart(key)] != Long.MAX_VALUE;
     }
 
     /** Returns the write with this version, or {@link #NONE}. Among duplicates, it prefers one that took effect. */
@@ -143,14 +141,12 @@ final class WriteIndex {
 
     private void indexKey(int key, Findings findings) {
         newestPreloads[key] = NONE;
-        oldestDeletes[key] = NONE;
         long earliestDeleteStart = Long.MAX_VALUE;
         for (int write = getEnd(key) - 1; write >= getStart(key); write--) {
             int row = writeRows[write];
             if (!isRejected(write)) {
                 if (rows.getType(row) == RowType.DELETE) {
                     earliestDeleteStart = Math.min(earliestDeleteStart, rows.getStartMicros(row));
-                    oldestDeletes[key] = write;
                 } else if (rows.getType(row) == RowType.PRELOAD && newestPreloads[key] == NONE) {
                     newestPreloads[key] = write;
                 }

@@ -125,6 +125,40 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void inheritsDependenciesOfOnlyDeleteThatIsNewerThanKnownValue() {
+        beginOperation(CAROL).recordDelete(LISTING, 5, 0, OK);
+        recordPut(CAROL, LISTING, 6);
+        recordRead(BOB, LISTING, 6);
+        recordPut(ALICE, MESSAGE, 10);
+        beginOperation(ALICE).recordDelete(LISTING, 20, 0, OK);
+        beginOperation(BOB).recordAbsentRead(LISTING);
+        beginOperation(BOB).recordAbsentRead(MESSAGE);
+        assertOneViolation(ViolationType.STALE_READ);
+    }
+
+    @Test
+    void findsValueThatReappearsAfterOneOfSeveralDeletesOfOneSession() {
+        recordPut(ALICE, LISTING, 10);
+        recordRead(BOB, LISTING, 10);
+        beginOperation(ALICE).recordDelete(LISTING, 20, 0, OK);
+        beginOperation(ALICE).recordDelete(LISTING, 30, 0, OK);
+        beginOperation(BOB).recordAbsentRead(LISTING);
+        recordRead(BOB, LISTING, 10);
+        assertOneViolation(ViolationType.STALE_READ);
+    }
+
+    @Test
+    void inheritsNothingFromOneOfTwoConcurrentDeletes() {
+        recorder.recordPreload(LISTING, 1, 0, 0);
+        recordPut(ALICE, MESSAGE, 10);
+        beginOperation(ALICE).recordDelete(LISTING, 20, 0, OK);
+        beginOperation(CAROL).recordDelete(LISTING, 30, 0, OK);
+        beginOperation(BOB).recordAbsentRead(LISTING);
+        beginOperation(BOB).recordAbsentRead(MESSAGE);
+        assertNoViolation();
+    }
+
+    @Test
     void findsFracturedSnapshotThatSeparateGetsMayReturn() {
         recordPut(ALICE, MESSAGE, 10);
         recordPut(ALICE, LISTING, 20);

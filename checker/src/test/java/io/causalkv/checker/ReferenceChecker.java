@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The rules of docs/history-format.md, applied literally to the transitive closure of causality. */
 final class ReferenceChecker {
@@ -78,29 +79,55 @@ final class ReferenceChecker {
                 && operations.get(other).session() == operation.session()
                 && getType(other) != RowType.PRELOAD
                 && operations.get(other).outcome() == Outcome.OK);
-        IntStream sources = operation.items().stream().flatMapToInt(item -> findSources(index, item));
+        IntStream sources =
+                IntStream.range(0, operation.items().size()).flatMap(itemIndex -> findSources(index, itemIndex));
         return IntStream.concat(predecessors, sources).toArray();
     }
 
-    private IntStream findSources(int index, Item item) {
+    private IntStream findSources(int index, int itemIndex) {
+        Item item = operations.get(index).items().get(itemIndex);
         return switch (item.type()) {
             case READ_VALUE, READ_TOMBSTONE ->
                 findAll(other -> isPossibleWrite(other) && getItem(other).hasSameVersion(item));
             case IMPORT ->
                 findAll(other ->
                         getType(other) == RowType.EXPORT && getItem(other).id() == item.id());
-            case READ_ABSENT -> {
-                int[] deletes = findBegunDeletes(index, item.key());
-                boolean isPreloaded = findAll(other -> getType(other) == RowType.PRELOAD)
-                        .anyMatch(other -> getItem(other).key() == item.key());
-                boolean isOnlyExplanation = isPreloaded
-                        && deletes.length == 1
-                        && findDeletes(item.key())
-                                .noneMatch(other -> getItem(deletes[0]).isNewerThan(getItem(other)));
-                yield isOnlyExplanation ? IntStream.of(deletes) : IntStream.empty();
-            }
+            case READ_ABSENT -> inferDelete(index, itemIndex, item.key());
             default -> IntStream.empty();
         };
+    }
+
+    private IntStream inferDelete(int index, int itemIndex, int key) {
+        Operation read = operations.get(index);
+        Stream<Item> earlierItems = findAll(other -> getType(other) == RowType.PRELOAD
+                        || (other < index
+                                && operations.get(other).session() == read.session()
+                                && operations.get(other).outcome() == Outcome.OK))
+                .boxed()
+                .flatMap(other -> operations.get(other).items().stream());
+        Item known = Stream.concat(earlierItems, read.items().stream().limit(itemIndex))
+                .filter(item -> item.type().hasKey() && item.type() != RowType.READ_ABSENT && item.key() == key)
+                .reduce((first, second) -> second.isNewerThan(first) ? second : first)
+                .orElse(null);
+        if (known == null || !known.type().hasValue()) {
+            return IntStream.empty();
+        }
+        int[] begunDeletes = findBegunDeletes(index, key);
+        int[] candidates = findDeletes(key)
+                .filter(delete -> getItem(delete).isNewerThan(known)
+                        && IntStream.of(begunDeletes)
+                                .anyMatch(begun -> !getItem(delete).isNewerThan(getItem(begun))))
+                .toArray();
+        return IntStream.of(begunDeletes)
+                .filter(oldest -> getItem(oldest).isNewerThan(known)
+                        && IntStream.of(candidates)
+                                .allMatch(other -> other == oldest || isLaterInSession(other, oldest)));
+    }
+
+    private boolean isLaterInSession(int write, int earlier) {
+        return operations.get(earlier).outcome() == Outcome.OK
+                && operations.get(earlier).session() == operations.get(write).session()
+                && getItem(write).isNewerThan(getItem(earlier));
     }
 
     private int[] findBegunDeletes(int index, int key) {
