@@ -165,8 +165,9 @@ public final class CausalChecker {
 
     /** During an outage, the writes from before it may be on unreachable replicas only. */
     private void checkVisibility(Window window, Operation read, Item item) {
+        long delayMicros = read.protocol() == Operation.Protocol.BACKUP ? 0 : VISIBILITY_MICROS;
         List<Write> acknowledged = getKey(item)
-                .streamAcknowledgedBefore(read.startMicros() - VISIBILITY_MICROS)
+                .streamAcknowledgedBefore(read.startMicros() - delayMicros)
                 .limit(VISIBILITY_WRITE_COUNT)
                 .filter(write -> window.downSites().isEmpty() || window.coversOperation(write.operation))
                 .toList();

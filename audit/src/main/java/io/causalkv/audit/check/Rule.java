@@ -16,7 +16,7 @@ public enum Rule {
     /** A valid request or token got an error that is documented as permanent. */
     PERMANENT_ERROR(true),
     UNEXPECTED_EXIT(true),
-    /** A read missed a write that had been acknowledged more than 3 s earlier. */
+    /** A read missed a write that had been acknowledged more than 3 s earlier, or a backup one from before its start. */
     WRITE_NOT_VISIBLE(false),
     AVOIDABLE_READ_REFUSAL(false),
     AVOIDABLE_WRITE_REFUSAL(false),

@@ -7,6 +7,8 @@ import io.causalkv.audit.history.HistoryFile;
 import io.causalkv.audit.history.Window;
 import io.causalkv.audit.traffic.Traffic;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
@@ -45,6 +47,16 @@ final class EpisodeChecker {
         activity.runActivity();
         windows.appendRecord(new Window(
                 faultMicros, startMicros, HistoryClock.readMicros(), downSites, promisesAvailability, liveCounts));
+    }
+
+    /** Runs {@code export}, which must write {@code exportFile}, and records its result and a window around it. */
+    void recordBackup(Path exportFile, Activity export) throws IOException, InterruptedException {
+        recordWindow(HistoryClock.readMicros(), Set.of(), true, () -> {
+            long startMicros = HistoryClock.readMicros();
+            export.runActivity();
+            traffic.recordBackup(exportFile, startMicros);
+        });
+        Files.delete(exportFile);
     }
 
     /**

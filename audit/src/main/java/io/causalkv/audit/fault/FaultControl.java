@@ -83,9 +83,14 @@ final class FaultControl {
         runTopologyCommand(allArguments.toArray(String[]::new));
     }
 
-    /** Runs {@code causalkv topology} as an operator would, and throws if it fails. */
     void runTopologyCommand(String... arguments) throws IOException, InterruptedException {
-        logEvent("topology " + String.join(" ", arguments));
+        runCommand("topology", arguments);
+    }
+
+    /** Runs the command {@code name} of {@code causalkv} as an operator would, and throws if it fails. */
+    void runCommand(String name, String... arguments) throws IOException, InterruptedException {
+        String description = name + " " + String.join(" ", arguments);
+        logEvent(description);
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "@" + Path.of(System.getProperty("causalkv.home"), "bin", "jvm.options"),
@@ -94,18 +99,17 @@ final class FaultControl {
                 "-cp",
                 System.getProperty("java.class.path"),
                 "io.causalkv.cli.CausalKvCommand",
-                "topology"));
+                name));
         command.addAll(List.of(arguments));
         command.add("--directory=" + cluster.getDirectory());
-        Path logFile = cluster.getDirectory().resolve("topology-commands.log");
+        Path logFile = cluster.getDirectory().resolve("commands.log");
         Process process = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
                 .start();
         try {
             if (!process.waitFor(COMMAND_TIMEOUT) || process.exitValue() != 0) {
-                throw new IOException(
-                        "'topology %s' failed or timed out; see %s".formatted(String.join(" ", arguments), logFile));
+                throw new IOException("'%s' failed or timed out; see %s".formatted(description, logFile));
             }
         } finally {
             process.destroyForcibly();

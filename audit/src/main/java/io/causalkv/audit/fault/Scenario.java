@@ -24,7 +24,11 @@ public enum Scenario {
     /** Faults of all kinds that keep the disk, begun and ended at random, two at a time. */
     OVERLAPPING,
     GRACEFUL_RESTART,
+    /** No fault, but a backup under load. */
+    BACKUP,
     ADD_NODE,
+    /** A site gets a node, and a larger share by a rebalance, and then loses a node. */
+    REBALANCE_AND_REMOVE_NODE,
     REPLACE_NODE,
     REPLACE_DEAD_NODE,
     /** A site is drained, and then gets a new node. */

@@ -8,6 +8,7 @@ import io.causalkv.cluster.LocalCluster;
 import io.causalkv.cluster.NodeInfo;
 import io.causalkv.core.map.Site;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -92,7 +93,9 @@ final class ScenarioRunner {
             case FLAPPING -> runFlapping();
             case OVERLAPPING -> runOverlappingFaults();
             case GRACEFUL_RESTART -> restartNode();
+            case BACKUP -> takeBackup();
             case ADD_NODE -> addNode();
+            case REBALANCE_AND_REMOVE_NODE -> rebalanceAndRemoveNode();
             case REPLACE_NODE -> replaceNode(false);
             case REPLACE_DEAD_NODE -> replaceNode(true);
             case DRAIN_SITE -> drainSite();
@@ -173,6 +176,19 @@ final class ScenarioRunner {
         NodeInfo node = chooseNode();
         FaultControl.logEvent("restart " + formatName(node));
         cluster.restartNodes(List.of(node.id()));
+    }
+
+    private void takeBackup() throws IOException, InterruptedException {
+        Path file = cluster.getDirectory().resolve("export.jsonl");
+        checker.recordBackup(file, () -> control.runCommand("export", file.toString()));
+    }
+
+    private void rebalanceAndRemoveNode() throws IOException, InterruptedException {
+        NodeInfo node = chooseNode();
+        control.runAddingCommand(node.site(), "add-node", node.site());
+        control.runTopologyCommand("rebalance");
+        control.runTopologyCommand("remove-node", formatName(node), "--no-wait");
+        interruptChange();
     }
 
     private void addNode() throws IOException, InterruptedException {

@@ -40,6 +40,8 @@ public record Operation(
     /** How the session reaches the cluster. */
     public enum Protocol {
         JAVA,
-        REDIS
+        REDIS,
+        /** A backup, which counts as one read of all keys. */
+        BACKUP
     }
 }

@@ -1,6 +1,8 @@
 package io.causalkv.audit.traffic;
 
+import io.causalkv.audit.history.HistoryClock;
 import io.causalkv.audit.history.HistoryFile;
+import io.causalkv.audit.history.Operation;
 import io.causalkv.client.CausalKvClient;
 import io.causalkv.core.map.ClusterMap;
 import java.io.Closeable;
@@ -24,6 +26,8 @@ import java.util.stream.IntStream;
 public final class Traffic implements Closeable {
     private static final int MAX_THINK_MILLIS = 20;
     private static final int KEYS_PER_SWEEP_READ = 256;
+    private static final int SWEEP_SESSION = Cohort.SESSION_COUNT;
+    private static final int BACKUP_SESSION = SWEEP_SESSION + 1;
 
     private final Map<String, CausalKvClient> clients = new LinkedHashMap<>();
     private final List<Cohort> cohorts = new ArrayList<>();
@@ -73,6 +77,24 @@ public final class Traffic implements Closeable {
                 .forEach(CompletableFuture::join);
     }
 
+    /** Records the result of an {@code export} that began at {@code startMicros} as a snapshot in each cohort. */
+    public void recordBackup(Path exportFile, long startMicros) throws IOException {
+        long endMicros = HistoryClock.readMicros();
+        var backup = new ExportedBackup(exportFile);
+        for (Cohort cohort : cohorts) {
+            cohort.history.appendRecord(new Operation(
+                    BACKUP_SESSION,
+                    Operation.Kind.READ,
+                    Operation.Protocol.BACKUP,
+                    "",
+                    startMicros,
+                    endMicros,
+                    backup.listResults(cohort.dataset),
+                    0,
+                    null));
+        }
+    }
+
     @Override
     public void close() throws IOException {
         closed = true;
@@ -92,7 +114,7 @@ public final class Traffic implements Closeable {
     }
 
     private void readCohortKeys(Cohort cohort, String site) {
-        try (var session = new RecordedSession(cohort, Cohort.SESSION_COUNT, clients, access, site)) {
+        try (var session = new RecordedSession(cohort, SWEEP_SESSION, clients, access, site)) {
             session.resetSession();
             IntStream.range(0, Dataset.KEY_COUNT)
                     .boxed()

@@ -21,6 +21,7 @@ class CheckerTest {
     private final List<Operation> history = new ArrayList<>();
     private final List<Window> windows = new ArrayList<>();
     private long nowMicros;
+    private Operation.Protocol protocol = Operation.Protocol.JAVA;
 
     @Test
     void detectsAMissedOwnWrite() {
@@ -131,6 +132,16 @@ class CheckerTest {
     }
 
     @Test
+    void detectsABackupThatMissesAWriteAcknowledgedJustBeforeIt() {
+        addWindow(Set.of(), 3, 3);
+        addWrite(0, createPut(MESSAGE, 1));
+        addRead(1, createAbsent(MESSAGE));
+        protocol = Operation.Protocol.BACKUP;
+        addRead(2, createAbsent(MESSAGE));
+        assertLastOperationBreaks(Rule.WRITE_NOT_VISIBLE);
+    }
+
+    @Test
     void detectsAnAcknowledgmentByOneReplica() {
         addWindow(Set.of("b", "c"), 2, 1);
         addWrite(0, createPut(MESSAGE, 1));
@@ -183,7 +194,7 @@ class CheckerTest {
         history.add(new Operation(
                 session,
                 kind,
-                Operation.Protocol.JAVA,
+                protocol,
                 "a",
                 nowMicros - 1,
                 nowMicros,
