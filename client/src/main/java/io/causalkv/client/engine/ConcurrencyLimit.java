@@ -93,7 +93,7 @@ final class ConcurrencyLimit {
         } else {
             uncongestedWindowCount = Math.min(uncongestedWindowCount + 1, RECOVERY_WINDOW_COUNT);
             if (peakInFlightCount >= limit) {
-                limit = Math.min(MAX_LIMIT, limit + limit / 8);
+                limit = Math.min(MAX_LIMIT, limit + limit / 16);
             }
         }
     }

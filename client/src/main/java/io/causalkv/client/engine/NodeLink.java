@@ -118,8 +118,10 @@ final class NodeLink {
             return cost;
         }
         // The wait of the head alone lags: a whole burst would join the queue that happens to be youngest.
+        long drainMicros =
+                queue.size() * 1_000_000L / Math.max(concurrency.getRepliesPerSecond(), 10L * concurrency.getLimit());
         return cost
-                + Math.max(getQueueWaitMicros(nowMicros), getQueueDrainMicros())
+                + Math.max(getQueueWaitMicros(nowMicros), drainMicros)
                 + (isQueueFull(nowMicros) ? FULL_QUEUE_PENALTY_MICROS : 0);
     }
 
@@ -133,20 +135,26 @@ final class NodeLink {
 
     /** Returns whether the queue is above its limit, other than in a short burst. */
     boolean isQueueFull(long nowMicros) {
-        return getQueueDrainMicros() > queueLimit.getLimitMicros()
+        // The measured rate understates the capacity of a new or lightly used link.
+        return queue.size() > concurrency.getLimit()
+                && queue.size() * 1_000_000L > concurrency.getRepliesPerSecond() * queueLimit.getLimitMicros()
                 && (concurrency.isCongested()
                         || queueLimit.isReduced()
                         || getQueueWaitMicros(nowMicros) > BURST_WAIT_MICROS);
     }
 
+    /** Returns whether the queue has overflowed recently. */
+    boolean isOverloaded() {
+        return queueLimit.isReduced();
+    }
+
+    long getMaxQueueWaitMicros() {
+        return queueLimit.scaleWait(dispatcher.config.timeoutMicros() / 2);
+    }
+
     /** Records that an operation that this node could have served was refused for lack of room. */
     void recordQueueOverflow() {
         queueLimit.recordOverflow();
-    }
-
-    /** The measured rate understates the capacity of a new or lightly used link, so the concurrency limit bounds it. */
-    private long getQueueDrainMicros() {
-        return queue.size() * 1_000_000L / Math.max(concurrency.getRepliesPerSecond(), 10L * concurrency.getLimit());
     }
 
     private long getQueueWaitMicros(long nowMicros) {

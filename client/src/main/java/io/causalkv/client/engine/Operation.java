@@ -111,7 +111,7 @@ abstract class Operation {
         if (nowMicros >= deadlineMicros) {
             failWithLastCause();
         } else if (queueLink != null) {
-            if (nowMicros - queuedMicros > dispatcher.config.timeoutMicros() / 2) {
+            if (nowMicros - queuedMicros > queueLink.getMaxQueueWaitMicros()) {
                 failOverloaded(queueLink);
             } else {
                 routeAttempt(nowMicros);
@@ -179,16 +179,11 @@ abstract class Operation {
         } else if (code == ErrorCode.TOO_MANY_DEPENDENCIES) {
             triedMask = 0;
             startBackoff(nowMicros);
-        } else if (code != ErrorCode.OVERLOADED
-                // A node that is starting sheds because its code is cold, which says nothing about the cluster's load.
-                || !attempt.link.isAvailable()
-                || !isNextReplicaCongested(nowMicros)
-                || dispatcher.retryBudget.tryAcquire()) {
+        } else if (code == ErrorCode.OVERLOADED && attempt.link.isAvailable()) {
+            handleShedAttempt(attempt.link, nowMicros);
+        } else {
+            // A node that is starting sheds because its code is cold, which says nothing about the cluster's load.
             routeAttempt(nowMicros);
-        } else if (latestAttempt == null) {
-            // A burst, such as that of a rebind, empties the budget for less than a second.
-            budgetRequired = true;
-            startBackoff(nowMicros);
         }
     }
 
@@ -279,9 +274,22 @@ abstract class Operation {
     }
 
     /** The retry budget protects overloaded nodes, so a move to a replica with spare capacity does not draw on it. */
-    private boolean isNextReplicaCongested(long nowMicros) {
+    private void handleShedAttempt(NodeLink link, long nowMicros) {
         NodeLink next = selectReplica(Objects.requireNonNull(shard), Objects.requireNonNull(binding), nowMicros);
-        return next != null && next.isCongested();
+        if (next != null && !next.isCongested()) {
+            routeAttempt(nowMicros);
+        } else if (link.isOverloaded()) {
+            // A retry would only displace another operation.
+            if (latestAttempt == null) {
+                failWithLastCause();
+            }
+        } else if (next == null || dispatcher.retryBudget.tryAcquire()) {
+            routeAttempt(nowMicros);
+        } else if (latestAttempt == null) {
+            // A burst, such as that of a rebind, empties the budget for less than a second.
+            budgetRequired = true;
+            startBackoff(nowMicros);
+        }
     }
 
     /**

@@ -24,6 +24,11 @@ final class QueueLimit {
         return limitMicros < MAX_LIMIT_MICROS;
     }
 
+    /** Returns {@code maxWaitMicros}, reduced in proportion to the limit. */
+    long scaleWait(long maxWaitMicros) {
+        return (long) ((double) maxWaitMicros * limitMicros / MAX_LIMIT_MICROS);
+    }
+
     void recordOverflow() {
         overflowed = true;
     }
