@@ -112,6 +112,11 @@ public final class RequestCodec {
         return input.readUnsignedByte() == GET ? readKey(input.skipBytes(Long.BYTES)) : null;
     }
 
+    /** Returns whether {@code type}, the first byte of a request, is that of a get, scan, write or compaction. */
+    public static boolean isDataRequest(int type) {
+        return type == GET || type == SCAN || type == WRITE || type == COMPACT;
+    }
+
     private static ByteBuf writeHeader(ByteBuf output, int type, Request request) {
         return output.writeByte(type).writeLong(request.id());
     }

@@ -104,7 +104,7 @@ final class ClientConnection implements ByteStream.Listener, Consumer<Reply> {
         scheduled = false;
         turnReplyBytes = 0;
         try {
-            for (int count = 0; !closed; count++) {
+            for (int count = 0; !closed; ) {
                 blockedByOutput = isOutputFull();
                 if (blockedByOutput) {
                     incompleteSinceNanos = NEVER;
@@ -116,7 +116,11 @@ final class ClientConnection implements ByteStream.Listener, Consumer<Reply> {
                     scheduleTurn();
                     break;
                 }
-                if (count % PREFETCH_REQUEST_COUNT == 0) {
+                incompleteSinceNanos = NEVER;
+                if (tryShedRequest()) {
+                    continue; // The reply's bytes count toward the turn.
+                }
+                if (count++ % PREFETCH_REQUEST_COUNT == 0) {
                     frontend.prefetchRows(requests.peekGetKeys(PREFETCH_REQUEST_COUNT));
                 }
                 serveRequest();
@@ -149,8 +153,22 @@ final class ClientConnection implements ByteStream.Listener, Consumer<Reply> {
         }
     }
 
+    /**
+     * Refuses the next request, without the cost of decoding it, if the node is overloaded. Other requests than those
+     * for data are exempt: the node must not look dead or be out of an operator's reach. Admin commands have their own
+     * limit.
+     */
+    private boolean tryShedRequest() {
+        String overloadCause = frontend.findOverloadCause(requestsInFlight, getArrivalNanos());
+        if (overloadCause == null || !requests.isDataRequest()) {
+            return false;
+        }
+        sendFailure(requests.peekRequestId(), ErrorCode.OVERLOADED, overloadCause);
+        requests.skipRequest();
+        return true;
+    }
+
     private void serveRequest() {
-        incompleteSinceNanos = NEVER;
         long requestId = requests.peekRequestId();
         Request request;
         try {
@@ -160,14 +178,12 @@ final class ClientConnection implements ByteStream.Listener, Consumer<Reply> {
             sendFailure(requestId, e.getCode(), String.valueOf(e.getMessage()));
             return;
         }
-        long arrivalNanos = Math.max(requests.getArrivalNanos(), lastUnblockNanos);
-        String overloadCause = frontend.findOverloadCause(requestsInFlight, arrivalNanos);
-        if (overloadCause != null && !isExemptFromShedding(request)) {
-            sendFailure(requestId, ErrorCode.OVERLOADED, overloadCause);
-        } else {
-            requestsInFlight++;
-            frontend.startRequest(request, principal, arrivalNanos, this);
-        }
+        requestsInFlight++;
+        frontend.startRequest(request, principal, getArrivalNanos(), this);
+    }
+
+    private long getArrivalNanos() {
+        return Math.max(requests.getArrivalNanos(), lastUnblockNanos);
     }
 
     private void handleIncompleteRequest() {
@@ -238,11 +254,6 @@ final class ClientConnection implements ByteStream.Listener, Consumer<Reply> {
     private void close() {
         handleClose();
         output.closeStream();
-    }
-
-    /** An overloaded node must not look dead or be out of an operator's reach. Admin commands have their own limit. */
-    private static boolean isExemptFromShedding(Request request) {
-        return request instanceof Request.Ping || request instanceof Request.Hello || request instanceof Request.Admin;
     }
 
     /** Returns the size of the values in the reply to a read, and 0 for other replies. */

@@ -45,6 +45,18 @@ final class RequestQueue {
         return input.readFrame(RequestCodec::readRequest);
     }
 
+    /** Returns whether the next request is a {@link RequestCodec#isDataRequest data request}, without decoding it. */
+    boolean isDataRequest() {
+        ByteBuf bytes = input.peekInput();
+        return bytes.getInt(bytes.readerIndex()) > 0
+                && RequestCodec.isDataRequest(bytes.getByte(bytes.readerIndex() + Integer.BYTES));
+    }
+
+    /** Consumes the next request without decoding it. */
+    void skipRequest() {
+        input.readFrame(frame -> frame.skipBytes(frame.readableBytes()));
+    }
+
     /** Returns the keys of the gets among the next {@code requestCount} requests, and consumes nothing. */
     List<Key> peekGetKeys(int requestCount) {
         var keys = new ArrayList<Key>(requestCount);

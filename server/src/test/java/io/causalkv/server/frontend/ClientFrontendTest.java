@@ -30,9 +30,10 @@ class ClientFrontendTest {
     private static final long REQUEST_COST_NANOS = 20_000;
     private static final int FLOOD_COUNT = 20_000;
 
+    private long prefetchCount;
     private final NodeLoop loop = new NodeLoop("unused", EventLoops.createHandlerFactory());
-    private final ClientFrontend frontend =
-            new ClientFrontend(loop, ServerLimits.DEFAULT, new ServerMetrics(), this::handleSlowly, _ -> {});
+    private final ClientFrontend frontend = new ClientFrontend(
+            loop, ServerLimits.DEFAULT, new ServerMetrics(), this::handleSlowly, _ -> prefetchCount++);
 
     @AfterEach
     void stopLoop() {
@@ -75,6 +76,21 @@ class ClientFrontendTest {
         client.sendRequests(1, ClientFrontendTest::createRequest);
         runIteration();
         assertThat(client.replies).hasSize(FLOOD_COUNT + 2).last().isInstanceOf(Reply.Done.class);
+    }
+
+    @Test
+    void prefetchesNothingForRequestsThatItSheds() {
+        var client = new TestClient();
+        client.sendRequests(FLOOD_COUNT, ClientFrontendTest::createRequest);
+
+        while (frontend.hasWaitingRequests()) {
+            runIteration();
+        }
+
+        long servedCount =
+                client.replies.stream().filter(Reply.Done.class::isInstance).count();
+        assertThat(servedCount).isLessThan(FLOOD_COUNT);
+        assertThat(prefetchCount).isLessThanOrEqualTo(Math.ceilDiv(servedCount, 16));
     }
 
     @Test
