@@ -99,7 +99,7 @@ public final class ProtocolNode {
         splitRouter = new SplitRouter(node, this::handleShardMessage);
         frontier = new FrontierTracker(node, peers);
         verifier = new DiskVerifier(node, peers);
-        catchUp = new CatchUp(node, peers, streams);
+        catchUp = new CatchUp(node, peers, streams, frontier);
         transferSource = new TransferSource(node);
         collector = new StreamCollector(node, peers);
         garbageCollector = new GarbageCollector(node, peers);
@@ -320,8 +320,10 @@ public final class ProtocolNode {
             case PeerMessage.DigestRequest request -> antiEntropy.handleRequest(replica, senderId, request);
             case PeerMessage.DigestReply reply -> antiEntropy.handleReply(replica, reply);
             case PeerMessage.TransferChunk chunk -> catchUp.handleChunk(senderId, chunk);
-            case PeerMessage.TransferAcknowledge acknowledge ->
+            case PeerMessage.TransferAcknowledge acknowledge -> {
                 transferSource.handleAcknowledgment(senderId, acknowledge);
+                catchUp.handleReceipt(acknowledge);
+            }
         }
     }
 

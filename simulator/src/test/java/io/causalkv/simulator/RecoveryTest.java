@@ -11,6 +11,7 @@ import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request.ReadMode;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.PeerMessage.TransferChunk;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.simulator.ScriptedCluster.Session;
 import io.causalkv.simulator.host.MessageFilter;
@@ -24,7 +25,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -152,6 +155,63 @@ class RecoveryTest {
         cluster.awaitConvergence();
 
         assertThat(cluster.getCount("store.change_cursors")).isEqualTo(earlierCursorCount);
+    }
+
+    @Test
+    void repeatsNeitherTheRequestNorTheWindowWhileChunksAreOnlyDelayed() {
+        var cluster = startClusterWithOneRowPerChunk();
+        List<TransferChunk> chunks = recordChunks(cluster, _ -> true);
+        cluster.injectFault(
+                LinkAction.holdMessages(Scope.ofNodes(1, 2), Direction.INBOUND).restrictToType(TransferChunk.class),
+                5 * SECOND,
+                0);
+        cluster.injectFault(NodeAction.WIPE, MILLISECOND, 0);
+
+        cluster.runFor(5 * SECOND - MILLISECOND);
+
+        assertThat(chunks.stream().map(TransferChunk::transferId).distinct()).hasSize(1);
+        assertThat(chunks).hasSizeLessThan(16);
+        cluster.awaitConvergence();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 20})
+    void resumesATransferAfterTheLossOfOneChunk(int sequence) {
+        var cluster = startClusterWithOneRowPerChunk();
+        var dropped = new AtomicBoolean();
+        List<TransferChunk> chunks =
+                recordChunks(cluster, chunk -> chunk.sequence() != sequence || dropped.getAndSet(true));
+        cluster.injectFault(NodeAction.WIPE, MILLISECOND, 0);
+        cluster.runFor(MILLISECOND);
+
+        cluster.runUntil(() -> cluster.getNode(0).getRows().size() == KEYS.size(), 4 * SECOND);
+
+        assertThat(dropped).isTrue();
+        assertThat(chunks.stream().map(TransferChunk::transferId).distinct()).hasSize(1);
+    }
+
+    private static ScriptedCluster startClusterWithOneRowPerChunk() {
+        var cluster =
+                ScriptedCluster.startCluster(ScriptedCluster.MAP, ScriptedCluster.createConfig(30 * SECOND, 1, 16));
+        KEYS.forEach(cluster.openSession(1)::putValue);
+        cluster.awaitConvergence();
+        return cluster;
+    }
+
+    /** Returns the list that receives each chunk that is sent to node 0. */
+    private static List<TransferChunk> recordChunks(ScriptedCluster cluster, Predicate<TransferChunk> isDelivered) {
+        var chunks = new ArrayList<TransferChunk>();
+        cluster.getCluster().setFilter(new MessageFilter() {
+            @Override
+            public @Nullable PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
+                if (receiverId == 0 && message instanceof TransferChunk chunk) {
+                    chunks.add(chunk);
+                    return isDelivered.test(chunk) ? chunk : null;
+                }
+                return message;
+            }
+        });
+        return chunks;
     }
 
     /** The delays step through the logging, replication, decision, settling and checkpointing of the writes. */

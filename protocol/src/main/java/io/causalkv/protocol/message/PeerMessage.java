@@ -83,7 +83,8 @@ public sealed interface PeerMessage {
             implements ShardMessage {}
 
     /**
-     * Confirms the chunks below {@code nextSequence}.
+     * Confirms the chunks below {@code nextSequence}. From the source of the transfer, it is a receipt for the request,
+     * which does not queue behind chunks.
      *
      * @param resend whether the sender should repeat the chunks from {@code nextSequence}
      */

@@ -1,6 +1,7 @@
 package io.causalkv.protocol.recovery;
 
 import io.causalkv.core.map.Member;
+import io.causalkv.protocol.frontier.FrontierTracker;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.Watermarks;
@@ -25,16 +26,18 @@ public final class CatchUp {
     private final LocalNode node;
     private final PeerMonitor peers;
     private final Streams streams;
+    private final FrontierTracker tracker;
     private final Map<Integer, IncomingTransfer> transfersByShardId = new TreeMap<>();
     /**
      * The peers that have sent no chunk since a transfer from them was abandoned. Requests may not be reaching them.
      */
     private final Map<Integer, Long> abandonedAtMicrosByPeerId = new HashMap<>();
 
-    public CatchUp(LocalNode node, PeerMonitor peers, Streams streams) {
+    public CatchUp(LocalNode node, PeerMonitor peers, Streams streams, FrontierTracker tracker) {
         this.node = node;
         this.peers = peers;
         this.streams = streams;
+        this.tracker = tracker;
     }
 
     /** Returns the peer from which the shard is being transferred, or -1. */
@@ -47,6 +50,14 @@ public final class CatchUp {
     public long getRowCount(int shardId) {
         IncomingTransfer transfer = transfersByShardId.get(shardId);
         return transfer == null ? 0 : transfer.getRowCount();
+    }
+
+    /** Handles a source's receipt for a request, and ignores any other acknowledgment. */
+    public void handleReceipt(PeerMessage.TransferAcknowledge receipt) {
+        IncomingTransfer transfer = transfersByShardId.get(receipt.shardId());
+        if (transfer != null) {
+            transfer.handleReceipt(receipt.transferId());
+        }
     }
 
     public void handleChunk(int senderId, PeerMessage.TransferChunk chunk) {
@@ -98,10 +109,21 @@ public final class CatchUp {
             return true;
         }
         if (responsive) {
-            return transfer.getStalledMicros() > (transfer.hasStarted() ? 3 : 1.5) * node.getTimeoutMicros();
+            return transfer.getStalledMicros() > getStallTimeouts(transfer) * node.getTimeoutMicros();
         }
         transfer.recordProgress(); // The transfer resumes when its source returns.
         return !transfer.hasStarted();
+    }
+
+    /**
+     * Returns for how many failure timeouts a responsive source may send no chunk. A live node must find a relay before
+     * it has to leave the frontier. One that has just started is slow itself, and a second request only adds work.
+     */
+    private double getStallTimeouts(IncomingTransfer transfer) {
+        if (!tracker.isLive() && transfer.isAccepted()) {
+            return 5;
+        }
+        return transfer.hasStarted() ? 3 : 1.5;
     }
 
     /**
@@ -116,6 +138,8 @@ public final class CatchUp {
         for (Member peer : needed.isEmpty() ? List.<Member>of() : replica.listPeers()) {
             ReplicaStatus status = peers.isResponsive(peer.nodeId()) ? peers.findStatus(peer.nodeId(), replica) : null;
             long lead = status == null ? 0 : measureLead(status, needed);
+            // A peer that has returned too leads as far, but only in its own stream, and lacks the outage's rows.
+            lead = tracker.getLiveNodes().contains(peer.nodeId()) ? lead : Math.ceilDiv(lead, 2);
             if (status != null && status.initialized() && !replica.isInitialized()) {
                 lead = Long.MAX_VALUE - node.getRoundTripMicros(peer.nodeId());
             }

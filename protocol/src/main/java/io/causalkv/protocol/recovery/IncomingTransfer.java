@@ -26,9 +26,11 @@ final class IncomingTransfer {
     private int receivedCount;
     private int durableCount;
     private int confirmedCount;
+    private boolean accepted;
     private boolean hasRows;
     private long rowCount;
     private boolean endReceived;
+    private boolean resendRequested;
     private boolean finished;
     private long lastProgressMicros;
     private long lastRetryMicros;
@@ -56,6 +58,15 @@ final class IncomingTransfer {
 
     long getRowCount() {
         return rowCount;
+    }
+
+    /** Returns whether the source has confirmed that it is sending rows. */
+    boolean isAccepted() {
+        return accepted;
+    }
+
+    void handleReceipt(long transferId) {
+        accepted |= transferId == request.transferId();
     }
 
     boolean hasStarted() {
@@ -92,9 +103,17 @@ final class IncomingTransfer {
 
     void handleChunk(PeerMessage.TransferChunk chunk) {
         if (chunk.transferId() != request.transferId()
-                || chunk.sequence() != receivedCount
+                || chunk.sequence() < receivedCount
                 || endReceived
                 || isObsolete()) {
+            return;
+        }
+        if (chunk.sequence() > receivedCount) {
+            // Chunks arrive in order, so an earlier one was lost.
+            if (!resendRequested) {
+                resendRequested = true;
+                node.sendMessage(sourceId, createAcknowledgment(true));
+            }
             return;
         }
         recordProgress();
@@ -127,7 +146,7 @@ final class IncomingTransfer {
         });
     }
 
-    /** Opens the sender's window once the store has room, and asks again for what seems lost. */
+    /** Opens the sender's window once the store has room, and repeats the acknowledgment if nothing arrives. */
     void handleTick() {
         confirmChunks();
         long nowMicros = node.getMonotonicMicros();
@@ -135,9 +154,10 @@ final class IncomingTransfer {
             recordProgress(); // This node delays the confirmation, so the source is not stalled.
         } else if (nowMicros - Math.max(lastProgressMicros, lastRetryMicros) > node.getTimeoutMicros() / 2) {
             lastRetryMicros = nowMicros;
+            resendRequested = false;
             // The request is never repeated: a source that has restarted would answer it from a second snapshot,
             // whose chunks would continue those of the first.
-            node.sendMessage(sourceId, createAcknowledgment(true));
+            node.sendMessage(sourceId, createAcknowledgment(false));
         }
     }
 

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OutgoingTransfer {
     private static final long ALL_ROWS = -1;
+    private static final int INITIAL_WINDOW_CHUNKS = 3;
 
     private final LocalNode node;
     private final Replica replica;
@@ -35,6 +36,7 @@ final class OutgoingTransfer {
     private final ArrayDeque<PeerMessage.TransferChunk> unconfirmedChunks = new ArrayDeque<>();
 
     private int nextSequence;
+    private int confirmedCount;
     private boolean readInFlight;
     private boolean endSent;
     private long lastHeardMicros;
@@ -58,6 +60,11 @@ final class OutgoingTransfer {
         cursor = clearFirst || !request.initialized()
                 ? node.host().store().openCursor(node.state().getLocators(replica), ALL_ROWS)
                 : MissedRows.openCursor(node, replica, completeByOrigin);
+        if (cursor != null) {
+            node.sendMessage(
+                    peerId,
+                    new PeerMessage.TransferAcknowledge(request.shardId(), request.rangeEpoch(), transferId, 0, false));
+        }
     }
 
     long getTransferId() {
@@ -77,23 +84,32 @@ final class OutgoingTransfer {
         }
     }
 
-    void handleAcknowledgment(int confirmedCount, boolean resend) {
+    /**
+     * A repeated acknowledgment means that the peer receives nothing. The chunks may only be queued, so only the last is
+     * sent again. If others were lost, the peer sees the gap and sets {@code resend}.
+     */
+    void handleAcknowledgment(int newConfirmedCount, boolean resend) {
         lastHeardMicros = node.getMonotonicMicros();
+        boolean repeated = newConfirmedCount <= confirmedCount;
+        confirmedCount = Math.max(confirmedCount, newConfirmedCount);
         while (!unconfirmedChunks.isEmpty() && unconfirmedChunks.getFirst().sequence() < confirmedCount) {
             unconfirmedChunks.removeFirst();
         }
-        if (resend && unconfirmedChunks.isEmpty() && !endSent) {
-            sendChunk(List.of(), List.of(), false); // Tells the peer that a slow cursor is still running.
-        } else if (resend) {
+        if (resend) {
             unconfirmedChunks.forEach(chunk -> node.sendMessage(peerId, chunk));
+        } else if (repeated && !unconfirmedChunks.isEmpty()) {
+            node.sendMessage(peerId, unconfirmedChunks.getLast());
+        }
+        if (repeated && unconfirmedChunks.isEmpty() && !endSent) {
+            sendChunk(List.of(), List.of(), false); // Tells the peer that a slow cursor is still running.
         }
         fillWindow();
     }
 
+    /** The window starts small, so that a short transfer does not queue behind the first chunks of long ones. */
     void fillWindow() {
-        while (!endSent
-                && !readInFlight
-                && unconfirmedChunks.size() < node.config().transferWindowChunks()) {
+        int windowChunks = Math.min(node.config().transferWindowChunks(), INITIAL_WINDOW_CHUNKS + confirmedCount);
+        while (!endSent && !readInFlight && unconfirmedChunks.size() < windowChunks) {
             if (cursor == null || !entryBatches.isEmpty()) {
                 List<HeldEntry> entries = entryBatches.isEmpty() ? List.of() : entryBatches.removeFirst();
                 sendChunk(List.of(), entries, cursor == null && entryBatches.isEmpty());

@@ -135,8 +135,11 @@ public final class OriginStream {
     }
 
     void raiseSettledBound(long position) {
-        settledBound = Math.max(settledBound, position);
-        settledKeys.raiseUnlistedBound(position);
+        // A lower bound names no write that this replica has not settled, or does not hold, already.
+        if (position > settledBound) {
+            settledBound = position;
+            settledKeys.raiseUnlistedBound(position);
+        }
     }
 
     /**
