@@ -125,7 +125,14 @@ public final class Context {
 
     /** Returns whether the limit of any origin of {@code cap} is above its position. */
     public boolean exceedsCap(Cap cap) {
-        return timestamp > cap.position() && !getOriginsCappedAt(cap.position()).containsAll(cap.origins());
+        if (timestamp <= cap.position()) {
+            return false;
+        }
+        NodeSet uncapped = cap.origins();
+        for (int index = 0; index < caps.length && caps[index].position() <= cap.position(); index++) {
+            uncapped = uncapped.subtract(caps[index].origins());
+        }
+        return !uncapped.isEmpty();
     }
 
     /** Returns the smallest context that covers both operands; this instance if it already does. */
@@ -177,14 +184,6 @@ public final class Context {
         return newEpoch == epoch ? this : new Context(newEpoch, timestamp, caps, dots);
     }
 
-    private NodeSet getOriginsCappedAt(long maxPosition) {
-        NodeSet origins = NodeSet.EMPTY;
-        for (int index = 0; index < caps.length && caps[index].position() <= maxPosition; index++) {
-            origins = origins.uniteWith(caps[index].origins());
-        }
-        return origins;
-    }
-
     private Context uniteLimits(Context other) {
         Context later = timestamp >= other.timestamp ? this : other;
         Context earlier = timestamp >= other.timestamp ? other : this;
@@ -224,6 +223,9 @@ public final class Context {
             return NO_CAPS;
         }
         Cap[] sorted = caps.toArray(NO_CAPS);
+        if (areNormalized(timestamp, sorted)) {
+            return sorted;
+        }
         Arrays.sort(sorted, Comparator.comparingLong(Cap::position));
         int count = 0;
         NodeSet capped = NodeSet.EMPTY;
@@ -240,6 +242,22 @@ public final class Context {
             sorted[count++] = new Cap(position, origins);
         }
         return Arrays.copyOf(sorted, count);
+    }
+
+    /** Recognizes the caps of a decoded context, of which there is one for each request during an outage. */
+    private static boolean areNormalized(long timestamp, Cap[] caps) {
+        NodeSet capped = NodeSet.EMPTY;
+        for (int index = 0; index < caps.length; index++) {
+            boolean isLast = index == caps.length - 1;
+            NodeSet origins = caps[index].origins();
+            if (caps[index].position() >= (isLast ? timestamp : caps[index + 1].position())
+                    || origins.isEmpty()
+                    || origins.intersects(capped)) {
+                return false;
+            }
+            capped = isLast ? capped : capped.uniteWith(origins);
+        }
+        return true;
     }
 
     @Override

@@ -45,6 +45,15 @@ public final class NodeSet {
         return true;
     }
 
+    public boolean intersects(NodeSet other) {
+        for (int index = 0; index < other.words.length; index++) {
+            if ((other.words[index] & getWord(index)) != 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public boolean isEmpty() {
         return words.length == 0;
     }
@@ -57,16 +66,23 @@ public final class NodeSet {
             return other;
         }
         long[] result = new long[Math.max(words.length, other.words.length)];
-        Arrays.setAll(result, index -> getWord(index) | other.getWord(index));
+        for (int index = 0; index < result.length; index++) {
+            result[index] = getWord(index) | other.getWord(index);
+        }
         return new NodeSet(result);
     }
 
     public NodeSet subtract(NodeSet other) {
-        if (other.isEmpty()) {
+        if (!intersects(other)) {
             return this;
         }
+        if (other.containsAll(this)) {
+            return EMPTY;
+        }
         long[] result = new long[words.length];
-        Arrays.setAll(result, index -> words[index] & ~other.getWord(index));
+        for (int index = 0; index < result.length; index++) {
+            result[index] = words[index] & ~other.getWord(index);
+        }
         return new NodeSet(result);
     }
 
