@@ -72,5 +72,15 @@ They agree on all 20. Plume accepts any arbitration order that fits, so ours is 
 
 ## Limit
 
-A "not found" with no version can have several deletes that explain it. The checker then adds no dependency rather than
-guess one, so it never reports a false violation, but can miss one whose only chain passes through that read.
+A "not found" with no version can have several deletes that explain it. The checker adds a dependency only if every
+explanation implies it, so it never reports a false violation, but can miss one whose only chain passes through that read.
+
+| inference | result |
+| --- | --- |
+| only for a preloaded key with a single delete | the first version. It stops working at a key's second delete, and so for most cart items |
+| from the newest value that the session has written or read, to the oldest newer delete, if one session wrote all candidates in order | chosen (`DeleteInference`). One more pass in time order, and 4 bytes for each row of a key that has both a delete and such a read; not timed |
+| from the newest value in the whole causal past | not built. It needs the reachability sweep, whose result then changes the order: two or more whole checks |
+| trying each of several concurrent deletes | not built: exponential |
+
+With the chosen one, `bench` on `two-group-outage.yaml` and `scans-and-multi-gets.yaml` with `--rate 8000 --users 1500
+--key-scale 0.005 --duration 45` found no violation in 820,000 operations.
