@@ -104,14 +104,21 @@ final class ClusterProbe {
      */
     Optional<String> waitForConvergence(ReplicaComparison comparison, long deadlineMicros)
             throws IOException, InterruptedException {
+        boolean allAvailable = false;
         while (comparison.findDifference().isPresent() && HistoryClock.readMicros() < deadlineMicros) {
             long startMicros = HistoryClock.readMicros();
             try {
+                if (!allAvailable) {
+                    // Until this succeeds, lookups would be discarded, and would slow down the recovering nodes.
+                    fetchReplicas(List.of());
+                    allAvailable = true;
+                }
                 var replicas = fetchReplicas(comparison.getPendingKeys());
                 if (HistoryClock.readMicros() <= deadlineMicros) {
                     comparison.addPoll(replicas);
                 }
             } catch (ExecutionException e) {
+                allAvailable = false;
                 comparison.addFailedPoll(String.valueOf(e.getCause()));
             }
             long pollMillis = (HistoryClock.readMicros() - startMicros) / 1000;
