@@ -28,7 +28,12 @@ final class CausalKvSystem implements MeasuredSystem {
     private final AtomicInteger runCount = new AtomicInteger();
 
     /** The settings that the peers do not have. */
-    record Options(int nodesPerSite, boolean secure, List<String> jvmOptions, List<String> benchOptions) {}
+    record Options(
+            int nodesPerSite,
+            boolean secure,
+            boolean leveledCompaction,
+            List<String> jvmOptions,
+            List<String> benchOptions) {}
 
     CausalKvSystem(Settings settings, Options options) {
         this.settings = settings;
@@ -81,6 +86,8 @@ final class CausalKvSystem implements MeasuredSystem {
                 .setHeapBytes(Math.min(nodeBytes * 3 / 10, 1536L << 20))
                 .setStorageMemoryBytes(nodeBytes * 3 / 10)
                 .setSecure(options.secure())
+                .setConfigCustomizer(config ->
+                        config.withStorage(config.storage().withLeveledCompaction(options.leveledCompaction())))
                 .setPreTouchesHeap(true)
                 .setJvmOptions(options.jvmOptions())
                 .setCpuLists(nodeId -> settings.siteCpuLists().get(nodeId / nodesPerSite));

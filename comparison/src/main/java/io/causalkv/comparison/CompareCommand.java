@@ -88,6 +88,9 @@ public final class CompareCommand implements Callable<Integer> {
     @Option(names = "--secure", description = "TLS and authentication, for causalkv only.")
     private boolean secure;
 
+    @Option(names = "--leveled-compaction", description = "For causalkv, if its data exceeds a third of the disk.")
+    private boolean leveledCompaction;
+
     @Option(names = "--jvm-option", paramLabel = "OPTION", description = "For causalkv's nodes. Repeatable.")
     private List<String> jvmOptions = new ArrayList<>();
 
@@ -198,7 +201,8 @@ public final class CompareCommand implements Callable<Integer> {
                 new PeerSystem(name.toString(), peerSettings, new MongoDbCluster(peerSettings, mongoDbSessionCount));
             case CAUSALKV ->
                 new CausalKvSystem(
-                        settings, new CausalKvSystem.Options(nodesPerSite, secure, jvmOptions, benchOptions));
+                        settings,
+                        new CausalKvSystem.Options(nodesPerSite, secure, leveledCompaction, jvmOptions, benchOptions));
         };
     }
 

@@ -45,6 +45,7 @@ public final class NodeStorage implements AutoCloseable {
         runtime.schedulePeriodicTask("disk-monitor", MONITOR_INTERVAL, () -> {
             runtime.getDisk().measureFreeSpace();
             engine.updateMetrics();
+            engine.closeDeletedTables();
         });
     }
 

@@ -59,6 +59,19 @@ public record StorageConfig(
                 false);
     }
 
+    public StorageConfig withLeveledCompaction(boolean value) {
+        return new StorageConfig(
+                rowCacheBytes,
+                indexCacheBytes,
+                segmentBytes,
+                checkpointBytes,
+                checkpointInterval,
+                changeIndexBytes,
+                minFreeDiskBytes,
+                readerCount,
+                value);
+    }
+
     private static void checkRange(String name, long value, long minValue, long maxValue) {
         if (value < minValue || value > maxValue) {
             throw new IllegalArgumentException("%s=%d is outside [%d, %d]".formatted(name, value, minValue, maxValue));

@@ -67,6 +67,15 @@ final class StoreTest {
         assertThat(node.store.findCached(getKey(1))).isNull();
     }
 
+    /** Fails if an upgrade of RocksDB or a change of its options produces tables that only RocksDB can read. */
+    @Test
+    void readsFlushedRowsInBatches() throws IOException {
+        IntStream.range(0, 100).forEach(index -> node.store.mergeRow(createRow(getKey(index), 1, "value")));
+        restartNode();
+        assertThat(IntStream.range(0, 200)).allMatch(index -> (node.readRow(getKey(index)) != null) == index < 100);
+        assertThat(node.storage.getMetric(StorageMetric.UNBATCHED_READS)).isZero();
+    }
+
     @Test
     void acceptsMergesWhileFull() {
         IntStream.range(0, 5000).forEach(index -> node.store.mergeRow(createRow(getKey(index), index, "value")));

@@ -4,6 +4,7 @@ import io.causalkv.storage.CorruptStorageException;
 import io.causalkv.storage.StorageConfig;
 import io.causalkv.storage.io.Disk;
 import io.causalkv.storage.io.WritePacer;
+import io.causalkv.storage.table.BatchReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -48,8 +49,10 @@ final class Database implements AutoCloseable {
     private final Disk disk;
     private final DatabaseOptions options;
     private final RocksDB database;
+    private final BatchReader batchReader;
     private final Set<TableIterator> iterators = ConcurrentHashMap.newKeySet();
     private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
+    private long superVersionNumber;
 
     Database(Path directory, StorageConfig config, Disk disk, boolean createIfMissing) throws IOException {
         if (!createIfMissing && !Files.exists(directory.resolve("CURRENT"))) {
@@ -64,12 +67,30 @@ final class Database implements AutoCloseable {
             options.close();
             throw translateError(e);
         }
+        this.batchReader = new BatchReader(database::getLiveFilesMetaData, config.indexCacheBytes() / 2);
     }
 
-    /**
-     * Returns the value of {@code key}, or null. There is no batch form: multiGetAsList cannot report the error of one
-     * key.
-     */
+    boolean canReadBatches() {
+        return batchReader.isAvailable();
+    }
+
+    /** See {@link BatchReader#readValues}. */
+    void readValues(List<? extends BatchReader.Request> requests) throws IOException {
+        disk.awaitResponsive();
+        batchReader.readValues(requests);
+    }
+
+    /** Lets the batch reader follow compaction. One thread calls it periodically. */
+    void closeDeletedTables() throws IOException {
+        long number = readProperty("current-super-version-number");
+        if (number != superVersionNumber) {
+            superVersionNumber = number;
+            batchReader.invalidateTables();
+        }
+        batchReader.closeDeletedTables();
+    }
+
+    /** Returns the value of {@code key}, or null. */
     byte @Nullable [] readValue(byte[] key, @Nullable Snapshot snapshot) throws IOException {
         disk.awaitResponsive();
         try (ReadOptions readOptions = createReadOptions(snapshot)) {
@@ -185,6 +206,7 @@ final class Database implements AutoCloseable {
     public void close() {
         iterators.forEach(this::closeIterator);
         snapshots.forEach(this::releaseSnapshot);
+        batchReader.close();
         database.close();
         options.close();
     }
@@ -205,6 +227,8 @@ final class Database implements AutoCloseable {
                 write.applyTo(database);
             } catch (RocksDBException e) {
                 throw translateWriteError(e, incomingFile);
+            } finally {
+                batchReader.invalidateTables();
             }
         });
     }

@@ -2,13 +2,12 @@ package io.causalkv.storage.engine;
 
 import io.causalkv.storage.StorageConfig;
 import io.causalkv.storage.io.WritePacer;
-import org.rocksdb.BlockBasedTableConfig;
+import io.causalkv.storage.table.TableFormat;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
-import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 
@@ -20,14 +19,12 @@ final class DatabaseOptions implements AutoCloseable {
     private final Options options = new Options();
 
     DatabaseOptions(StorageConfig config, boolean createIfMissing) {
-        // Half of the cache is reserved for indexes and filters, which are partitioned so that they fit at any size.
-        blockCache = new LRUCache(config.indexCacheBytes(), -1, false, 0.5);
-        var tableConfig = new BlockBasedTableConfig()
+        // The batch reader has the other half. Indexes and filters may take most of this one.
+        blockCache = new LRUCache(config.indexCacheBytes() / 2, -1, false, 0.75);
+        var tableConfig = TableFormat.createTableConfig()
                 .setBlockCache(blockCache)
                 .setBlockSize(16 << 10)
                 .setFilterPolicy(filter)
-                .setIndexType(IndexType.kTwoLevelIndexSearch)
-                .setPartitionFilters(true)
                 .setCacheIndexAndFilterBlocks(true)
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
                 .setPinTopLevelIndexAndFilter(true);

@@ -12,6 +12,7 @@ import io.causalkv.storage.StorageMetric;
 import io.causalkv.storage.io.Disk;
 import io.causalkv.storage.io.Metrics;
 import io.causalkv.storage.io.WriteListener;
+import io.causalkv.storage.table.BatchReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -63,8 +64,22 @@ public final class Engine implements AutoCloseable {
     }
 
     public @Nullable Row readRow(Key key) throws IOException {
+        metrics.addValue(StorageMetric.UNBATCHED_READS, 1);
         byte[] payload = database.readValue(key.getEncoded(), null);
         return payload == null ? null : RowCodec.readRow(key, payload);
+    }
+
+    public boolean canReadBatches() {
+        return database.canReadBatches();
+    }
+
+    /** Passes most of {@code requests} their payloads, for much less CPU time than {@link #readRow} takes. */
+    public void readPayloads(List<? extends BatchReader.Request> requests) throws IOException {
+        database.readValues(requests);
+    }
+
+    public void closeDeletedTables() throws IOException {
+        database.closeDeletedTables();
     }
 
     /** Reads a page of {@code range} in which the rows of {@code overlay} replace older ones. */

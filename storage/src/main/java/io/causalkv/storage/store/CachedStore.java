@@ -48,7 +48,7 @@ public final class CachedStore implements VersionStore, AutoCloseable {
         this.cache =
                 new RowCache(config.rowCacheBytes(), engine.getMaxTimestamp(), runtime.createWorker("cache-commit", 1));
         this.buffer = new WriteBuffer(cache);
-        this.reads = new ReadScheduler(runtime, buffer, config.readerCount());
+        this.reads = new ReadScheduler(runtime, engine, buffer, config.readerCount());
         this.writer = runtime.createWorker("store-write", 1);
         this.cursorWorker = runtime.createWorker("store-cursor", config.readerCount());
     }
@@ -73,7 +73,7 @@ public final class CachedStore implements VersionStore, AutoCloseable {
 
     @Override
     public void loadRow(Key key, Consumer<Lookup> callback) {
-        reads.submitRead(new PointRead(engine, buffer, key, callback));
+        reads.submitPointRead(new PointRead(engine, buffer, key, callback));
     }
 
     @Override

@@ -4,13 +4,16 @@ import io.causalkv.core.Key;
 import io.causalkv.protocol.host.VersionStore.Lookup;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.storage.engine.Engine;
+import io.causalkv.storage.engine.RowCodec;
 import io.causalkv.storage.engine.Rows;
+import io.causalkv.storage.table.BatchReader;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The read of one key that missed the cache. */
-final class PointRead implements ReadScheduler.Read {
+final class PointRead implements ReadScheduler.Read, BatchReader.Request {
     private final Engine engine;
     private final WriteBuffer buffer;
     private final Key key;
@@ -19,6 +22,8 @@ final class PointRead implements ReadScheduler.Read {
     private @Nullable Row storedRow;
     /** Whether the key was cached while the read waited, so that {@code bufferedRow} is the result. */
     private boolean cached;
+
+    private boolean executed;
 
     PointRead(Engine engine, WriteBuffer buffer, Key key, Consumer<Lookup> callback) {
         this.engine = engine;
@@ -36,14 +41,30 @@ final class PointRead implements ReadScheduler.Read {
     public void prepareRead() {
         Lookup lookup = buffer.findVerified(key);
         cached = lookup != null;
+        executed = cached;
         bufferedRow = lookup != null ? lookup.row() : buffer.findRow(key);
     }
 
     @Override
     public void readEngine() throws IOException {
-        if (!cached) {
-            storedRow = engine.readRow(key);
-        }
+        storedRow = engine.readRow(key);
+        executed = true;
+    }
+
+    @Override
+    public byte[] getEngineKey() {
+        return key.getEncoded();
+    }
+
+    @Override
+    public void acceptValue(@Nullable MemorySegment payload) {
+        storedRow = payload == null ? null : RowCodec.readRow(key, payload, 0, (int) payload.byteSize());
+        executed = true;
+    }
+
+    @Override
+    public boolean isExecuted() {
+        return executed;
     }
 
     @Override

@@ -19,6 +19,7 @@ final class RangeRead implements ReadScheduler.Read {
     private final int limit;
     private final Consumer<RowPage> callback;
     private RowPage page = EMPTY_PAGE;
+    private boolean executed;
 
     RangeRead(Engine engine, WriteBuffer buffer, KeyRange range, int limit, Consumer<RowPage> callback) {
         this.engine = engine;
@@ -36,11 +37,18 @@ final class RangeRead implements ReadScheduler.Read {
     @Override
     public void prepareRead() {
         page = buffer.collectChangedRows(range, limit);
+        executed = false;
     }
 
     @Override
     public void readEngine() throws IOException {
         page = engine.scanRows(range, limit, page);
+        executed = true;
+    }
+
+    @Override
+    public boolean isExecuted() {
+        return executed;
     }
 
     @Override

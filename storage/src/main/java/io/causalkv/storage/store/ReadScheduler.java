@@ -1,7 +1,9 @@
 package io.causalkv.storage.store;
 
 import io.causalkv.core.Key;
+import io.causalkv.storage.engine.Engine;
 import io.causalkv.storage.io.StorageRuntime;
+import io.causalkv.storage.table.BatchReader;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,16 +15,19 @@ import org.jspecify.annotations.Nullable;
  * Runs engine reads on the reader threads. Waking a thread costs as much as a read, so the reads of one iteration of
  * the event loop travel in batches, in both directions.
  *
+ * <p>Point reads go to one thread, which submits each batch to the disk at once. Scans, and the point reads that this
+ * thread leaves unexecuted, go to a pool whose threads call RocksDB and block.
+ *
  * <p>Only a read in a batch holds rows, and the batches are bounded in number and in bytes. A backlog behind a slow
  * disk therefore takes no more heap than its keys.
  */
 final class ReadScheduler {
-    /** The reads of a batch run one after another, so this bounds the latency that batching adds. */
-    private static final int MAX_BATCH_SIZE = 8;
+    /** The blocking reads of a batch run one after another, so this bounds the latency that batching adds. */
+    private static final int MAX_BLOCKING_BATCH_SIZE = 8;
     /** A batch ends with the read that takes its rows past this size. */
     private static final int MAX_BATCH_BYTES = 1 << 20;
     /** A reader finds its next batch without waiting for the event loop. */
-    private static final int BATCHES_PER_READER = 2;
+    private static final int MIN_WAITING_BATCH_COUNT = 3;
 
     /** A read of the engine, within one partition. */
     interface Read {
@@ -33,6 +38,9 @@ final class ReadScheduler {
 
         /** Runs on a reader thread. */
         void readEngine() throws IOException;
+
+        /** Returns whether the read has its result, which {@link #prepareRead} may already have found. */
+        boolean isExecuted();
 
         /** Returns the size of the rows that the read holds. */
         long getByteCount();
@@ -61,28 +69,43 @@ final class ReadScheduler {
         }
     }
 
+    /** Executes some or all reads of a batch, on a reader thread. */
+    private interface BatchExecutor<R> {
+        void executeReads(List<R> batch) throws IOException;
+    }
+
     private final StorageRuntime runtime;
+    private final Engine engine;
     private final WriteBuffer buffer;
-    private final StorageRuntime.Worker readers;
-    private final int maxBatchCount;
-    private final Deque<Read> pendingReads = new ArrayDeque<>();
+    private final ReadQueue<PointRead> asyncReads;
+    private final ReadQueue<Read> blockingReads;
     private final List<Read> deferredReads = new ArrayList<>();
     private long clearCount;
     private long dispatchedBatchCount;
-    private int runningBatchCount;
     private boolean dispatchScheduled;
     private @Nullable Barrier barrier;
 
-    ReadScheduler(StorageRuntime runtime, WriteBuffer buffer, int readerCount) {
+    ReadScheduler(StorageRuntime runtime, Engine engine, WriteBuffer buffer, int readerCount) {
         this.runtime = runtime;
+        this.engine = engine;
         this.buffer = buffer;
-        this.readers = runtime.createWorker("store-read", readerCount);
-        this.maxBatchCount = BATCHES_PER_READER * readerCount;
+        this.asyncReads = new ReadQueue<>("store-aio", 1, BatchReader.MAX_BATCH_SIZE, this::executeAsyncReads);
+        this.blockingReads = new ReadQueue<>(
+                "store-read", readerCount, MAX_BLOCKING_BATCH_SIZE, ReadScheduler::executeBlockingReads);
     }
 
     void submitRead(Read read) {
-        pendingReads.add(read);
+        blockingReads.pendingReads.add(read);
         scheduleDispatch();
+    }
+
+    void submitPointRead(PointRead read) {
+        if (engine.canReadBatches()) {
+            asyncReads.pendingReads.add(read);
+            scheduleDispatch();
+        } else {
+            submitRead(read);
+        }
     }
 
     /** Makes the reads in flight start again, because they may return cleared rows. */
@@ -97,6 +120,7 @@ final class ReadScheduler {
 
     /** Runs {@code action} once the reads now in flight have completed. It replaces an action that still waits. */
     void runAfterReads(Runnable action) {
+        int runningBatchCount = asyncReads.runningBatchCount + blockingReads.runningBatchCount;
         barrier = runningBatchCount == 0 ? null : new Barrier(dispatchedBatchCount, runningBatchCount, action);
         if (barrier == null) {
             action.run();
@@ -104,80 +128,111 @@ final class ReadScheduler {
     }
 
     private void scheduleDispatch() {
-        if (!dispatchScheduled && canDispatch()) {
+        if (!dispatchScheduled && (asyncReads.canDispatch() || blockingReads.canDispatch())) {
             dispatchScheduled = true;
-            runtime.postCallback(this::dispatchReads);
-        }
-    }
-
-    private boolean canDispatch() {
-        return !pendingReads.isEmpty() && runningBatchCount < maxBatchCount;
-    }
-
-    private void dispatchReads() {
-        dispatchScheduled = false;
-        while (canDispatch()) {
-            List<Read> batch = prepareBatch();
-            if (!batch.isEmpty()) {
-                dispatchBatch(batch);
-            }
-        }
-    }
-
-    private List<Read> prepareBatch() {
-        var batch = new ArrayList<Read>(MAX_BATCH_SIZE);
-        long byteCount = 0;
-        while (batch.size() < MAX_BATCH_SIZE && byteCount < MAX_BATCH_BYTES && !pendingReads.isEmpty()) {
-            Read read = pendingReads.removeFirst();
-            if (buffer.isClearPending(read.getKey())) {
-                deferredReads.add(read);
-            } else {
-                read.prepareRead();
-                byteCount += read.getByteCount();
-                batch.add(read);
-            }
-        }
-        return batch;
-    }
-
-    private void dispatchBatch(List<Read> batch) {
-        long bufferVersion = buffer.getVersion();
-        long expectedClearCount = clearCount;
-        long batchNumber = dispatchedBatchCount++;
-        runningBatchCount++;
-        readers.submitTask(() -> {
-            int readCount = executeReads(batch);
             runtime.postCallback(() -> {
-                int completedCount = 0;
-                while (completedCount < readCount && clearCount == expectedClearCount) {
-                    batch.get(completedCount++).completeRead(buffer.getVersion() == bufferVersion);
-                }
-                for (Read read : batch.subList(completedCount, batch.size()).reversed()) {
-                    read.releaseRows();
-                    pendingReads.addFirst(read);
-                }
-                finishBatch(batchNumber);
-                scheduleDispatch();
+                dispatchScheduled = false;
+                asyncReads.dispatchReads();
+                blockingReads.dispatchReads();
             });
-        });
-    }
-
-    /** Returns how many of the first reads of {@code batch} were executed before their rows reached the limit. */
-    private static int executeReads(List<Read> batch) throws IOException {
-        int readCount = 0;
-        for (long byteCount = 0; readCount < batch.size() && byteCount < MAX_BATCH_BYTES; readCount++) {
-            batch.get(readCount).readEngine();
-            byteCount += batch.get(readCount).getByteCount();
         }
-        return readCount;
     }
 
-    private void finishBatch(long batchNumber) {
-        runningBatchCount--;
+    /** The rows of a batch are small, because the engine leaves a large block to a blocking read. */
+    private void executeAsyncReads(List<PointRead> batch) throws IOException {
+        var remaining = new ArrayList<>(batch);
+        remaining.removeIf(Read::isExecuted);
+        engine.readPayloads(remaining);
+    }
+
+    private static void executeBlockingReads(List<Read> batch) throws IOException {
+        long byteCount = 0;
+        for (Read read : batch) {
+            if (!read.isExecuted() && byteCount < MAX_BATCH_BYTES) {
+                read.readEngine();
+                byteCount += read.getByteCount();
+            }
+        }
+    }
+
+    private void completeReads(List<? extends Read> batch, long bufferVersion, long expectedClearCount) {
+        for (Read read : batch) {
+            if (read.isExecuted() && clearCount == expectedClearCount) {
+                read.completeRead(buffer.getVersion() == bufferVersion);
+            } else {
+                read.releaseRows();
+                blockingReads.pendingReads.add(read);
+            }
+        }
+    }
+
+    private void passBarrier(long batchNumber) {
         Barrier waiting = barrier;
         if (waiting != null && batchNumber < waiting.batchLimit && --waiting.remainingCount == 0) {
             barrier = null;
             waiting.action.run();
+        }
+    }
+
+    /** The reads that wait for one pool of threads. */
+    private final class ReadQueue<R extends Read> {
+        private final Deque<R> pendingReads = new ArrayDeque<>();
+        private final StorageRuntime.Worker readers;
+        private final int maxBatchCount;
+        private final int maxBatchSize;
+        private final BatchExecutor<R> executor;
+        private int runningBatchCount;
+
+        ReadQueue(String name, int readerCount, int maxBatchSize, BatchExecutor<R> executor) {
+            this.readers = runtime.createWorker(name, readerCount);
+            this.maxBatchCount = readerCount + Math.max(readerCount, MIN_WAITING_BATCH_COUNT);
+            this.maxBatchSize = maxBatchSize;
+            this.executor = executor;
+        }
+
+        boolean canDispatch() {
+            return !pendingReads.isEmpty() && runningBatchCount < maxBatchCount;
+        }
+
+        void dispatchReads() {
+            while (canDispatch()) {
+                List<R> batch = prepareBatch();
+                if (!batch.isEmpty()) {
+                    dispatchBatch(batch);
+                }
+            }
+        }
+
+        private List<R> prepareBatch() {
+            var batch = new ArrayList<R>();
+            long byteCount = 0;
+            while (batch.size() < maxBatchSize && byteCount < MAX_BATCH_BYTES && !pendingReads.isEmpty()) {
+                R read = pendingReads.removeFirst();
+                if (buffer.isClearPending(read.getKey())) {
+                    deferredReads.add(read);
+                } else {
+                    read.prepareRead();
+                    byteCount += read.getByteCount();
+                    batch.add(read);
+                }
+            }
+            return batch;
+        }
+
+        private void dispatchBatch(List<R> batch) {
+            long bufferVersion = buffer.getVersion();
+            long expectedClearCount = clearCount;
+            long batchNumber = dispatchedBatchCount++;
+            runningBatchCount++;
+            readers.submitTask(() -> {
+                executor.executeReads(batch);
+                runtime.postCallback(() -> {
+                    completeReads(batch, bufferVersion, expectedClearCount);
+                    runningBatchCount--;
+                    passBarrier(batchNumber);
+                    scheduleDispatch();
+                });
+            });
         }
     }
 }

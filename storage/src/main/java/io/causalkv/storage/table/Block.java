@@ -1,0 +1,147 @@
+package io.causalkv.storage.table;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+
+import java.lang.foreign.MemorySegment;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cursor in an uncompressed block: sorted entries, the offsets of those whose key shares no prefix with its
+ * predecessor, and the number of these. In data and index blocks every entry is such a restart point.
+ */
+final class Block {
+    /** The compression type and the checksum. */
+    static final int TRAILER_BYTES = 5;
+    /** The value type and the sequence number that follow a key. */
+    static final int KEY_SUFFIX_BYTES = 8;
+
+    private static final int CHECKSUM_MASK_DELTA = 0xA282EAD8;
+    private static final int CHECKSUM_ROTATION = 15;
+    /** The higher bits of the count are flags. */
+    private static final int RESTART_COUNT_MASK = (1 << 28) - 1;
+
+    private final MemorySegment memory;
+    private long offset;
+    private int keyLength;
+    private int valueLength;
+
+    Block(MemorySegment memory) {
+        this.memory = memory;
+    }
+
+    /** Returns the block that precedes the trailer, or null if it is compressed or damaged. */
+    static @Nullable MemorySegment verifyBlock(MemorySegment withTrailer) {
+        long size = withTrailer.byteSize() - TRAILER_BYTES;
+        var checksum = new CRC32C();
+        checksum.update(withTrailer.asSlice(0, size + 1).asByteBuffer());
+        int expected = Integer.rotateRight((int) checksum.getValue(), CHECKSUM_ROTATION) + CHECKSUM_MASK_DELTA;
+        return withTrailer.get(JAVA_BYTE, size) == 0 && withTrailer.get(JAVA_INT_UNALIGNED, size + 1) == expected
+                ? withTrailer.asSlice(0, size)
+                : null;
+    }
+
+    int getEntryCount() {
+        return memory.get(JAVA_INT_UNALIGNED, memory.byteSize() - Integer.BYTES) & RESTART_COUNT_MASK;
+    }
+
+    /** Returns the index of the first entry of an index block that is not below {@code key}, or the entry count. */
+    int findIndexEntry(byte[] key, int keySuffixBytes) {
+        return findCeiling(key, keySuffixBytes, false);
+    }
+
+    BlockHandle readIndexEntry(int index) {
+        seekToKey(index, false);
+        offset += keyLength;
+        return readHandle();
+    }
+
+    /** Moves to the newest entry of {@code key} in a data block, and returns whether there is one. */
+    boolean seekToDataEntry(byte[] key) {
+        int index = findCeiling(key, KEY_SUFFIX_BYTES, true);
+        if (index == getEntryCount()) {
+            return false;
+        }
+        seekToKey(index, true);
+        return compareKey(key, KEY_SUFFIX_BYTES) == 0;
+    }
+
+    int getValueType() {
+        return memory.get(JAVA_BYTE, offset + keyLength - KEY_SUFFIX_BYTES);
+    }
+
+    MemorySegment getValue() {
+        return memory.asSlice(offset + keyLength, valueLength);
+    }
+
+    /** Returns all entries of a metadata block, whose keys are text and may share prefixes. */
+    Map<String, Block> readNamedEntries() {
+        var entries = new HashMap<String, Block>();
+        String name = "";
+        for (offset = 0; offset < getRestartsOffset(); offset += keyLength + valueLength) {
+            int sharedLength = (int) readVarint();
+            keyLength = (int) readVarint();
+            valueLength = (int) readVarint();
+            byte[] suffix = memory.asSlice(offset, keyLength).toArray(JAVA_BYTE);
+            name = name.substring(0, sharedLength) + new String(suffix, StandardCharsets.ISO_8859_1);
+            entries.put(name, new Block(MemorySegment.ofArray(getValue().toArray(JAVA_BYTE))));
+        }
+        return entries;
+    }
+
+    BlockHandle readHandle() {
+        return new BlockHandle(readVarint(), readVarint());
+    }
+
+    long readVarint() {
+        long value = 0;
+        for (int shift = 0; ; shift += 7) {
+            byte next = memory.get(JAVA_BYTE, offset++);
+            value |= (next & 0x7FL) << shift;
+            if (next >= 0) {
+                return value;
+            }
+        }
+    }
+
+    private int findCeiling(byte[] key, int keySuffixBytes, boolean hasValueLength) {
+        int low = 0;
+        for (int high = getEntryCount(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            seekToKey(middle, hasValueLength);
+            if (compareKey(key, keySuffixBytes) < 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private long getRestartsOffset() {
+        return memory.byteSize() - (getEntryCount() + 1L) * Integer.BYTES;
+    }
+
+    private void seekToKey(int index, boolean hasValueLength) {
+        // The entry's first byte is the length of the shared prefix, which is 0.
+        offset = memory.get(JAVA_INT_UNALIGNED, getRestartsOffset() + (long) index * Integer.BYTES) + 1L;
+        keyLength = (int) readVarint();
+        valueLength = hasValueLength ? (int) readVarint() : 0;
+    }
+
+    /** Compares the current key with {@code key}. Keys start with a hash, so the loop ends early. */
+    private int compareKey(byte[] key, int keySuffixBytes) {
+        int length = keyLength - keySuffixBytes;
+        for (int index = 0; index < Math.min(length, key.length); index++) {
+            int order = Byte.compareUnsigned(memory.get(JAVA_BYTE, offset + index), key[index]);
+            if (order != 0) {
+                return order;
+            }
+        }
+        return length - key.length;
+    }
+}

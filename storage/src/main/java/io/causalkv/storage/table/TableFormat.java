@@ -1,0 +1,26 @@
+package io.causalkv.storage.table;
+
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.ChecksumType;
+import org.rocksdb.IndexType;
+
+/** The one variant of RocksDB's table format that this package reads. RocksDB itself reads all variants. */
+public final class TableFormat {
+    /** Later versions mix the file's identity and the block's position into each checksum. */
+    static final int VERSION = 5;
+
+    static final ChecksumType CHECKSUM = ChecksumType.kCRC32c;
+
+    private TableFormat() {}
+
+    /** Returns settings with partitioned indexes and filters, which fit in a cache of any size. */
+    public static BlockBasedTableConfig createTableConfig() {
+        return new BlockBasedTableConfig()
+                .setFormatVersion(VERSION)
+                .setChecksumType(CHECKSUM)
+                .setBlockRestartInterval(1)
+                .setIndexBlockRestartInterval(1)
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true);
+    }
+}

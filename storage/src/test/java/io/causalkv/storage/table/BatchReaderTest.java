@@ -1,0 +1,225 @@
+package io.causalkv.storage.table;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionType;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Snapshot;
+import org.rocksdb.WriteOptions;
+
+/** Compares the batch reader with RocksDB's own reads. */
+final class BatchReaderTest {
+    private static final int KEY_COUNT = 4000;
+
+    static {
+        RocksDB.loadLibrary();
+    }
+
+    @TempDir
+    Path directory;
+
+    private final Options options = new Options();
+    private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
+    private final List<byte[]> keys = new ArrayList<>();
+    private Random random = new Random(1);
+    private RocksDB database;
+    private BatchReader reader;
+
+    private static final class TestRequest implements BatchReader.Request {
+        final byte[] key;
+        byte[] value;
+        boolean completed;
+
+        TestRequest(byte[] key) {
+            this.key = key;
+        }
+
+        @Override
+        public byte[] getEngineKey() {
+            return key;
+        }
+
+        @Override
+        public void acceptValue(MemorySegment segment) {
+            assertThat(completed).isFalse();
+            completed = true;
+            value = segment == null ? null : segment.toArray(JAVA_BYTE);
+        }
+    }
+
+    @AfterEach
+    void closeDatabase() {
+        reader.close();
+        database.close();
+        options.close();
+        unlogged.close();
+    }
+
+    /** Snapshots keep several versions of a key in one table, which changes the format of its index. */
+    @ParameterizedTest(name = "seed={0} {1} snapshots={2}")
+    @CsvSource({"1,UNIVERSAL,false", "2,UNIVERSAL,true", "3,LEVEL,false", "4,LEVEL,true"})
+    void completesEveryReadOfValuesAndDeletions(long seed, CompactionStyle style, boolean keepsSnapshots)
+            throws RocksDBException {
+        random = new Random(seed);
+        openDatabase(TableFormat.createTableConfig(), style);
+        var snapshots = new ArrayList<Snapshot>();
+        for (int round = 0; round < 10; round++) {
+            for (int count = 0; count < 2000; count++) {
+                if (random.nextInt(6) == 0) {
+                    database.delete(unlogged, chooseKey());
+                } else {
+                    database.put(unlogged, chooseKey(), createBytes(random.nextInt(300)));
+                }
+                if (keepsSnapshots && count % 200 == 0) {
+                    snapshots.add(database.getSnapshot());
+                }
+            }
+            flushTable();
+            assertThat(countCompletedReads()).isEqualTo(KEY_COUNT);
+        }
+        snapshots.forEach(database::releaseSnapshot);
+    }
+
+    @Test
+    void leavesMergesLargeValuesAndRangeDeletionsToRocksDb() throws RocksDBException {
+        openDatabase(TableFormat.createTableConfig(), CompactionStyle.LEVEL);
+        putAllKeys();
+        database.merge(unlogged, keys.get(0), new byte[] {0});
+        flushTable();
+        assertThat(countCompletedReads()).isEqualTo(KEY_COUNT - 1);
+
+        database.put(unlogged, keys.get(1), createBytes(100_000));
+        flushTable();
+        assertThat(countCompletedReads()).isEqualTo(KEY_COUNT - 2);
+
+        database.deleteRange(unlogged, new byte[] {0x10}, new byte[] {0x50});
+        flushTable();
+        assertThat(countCompletedReads()).isBetween(KEY_COUNT / 2, KEY_COUNT - KEY_COUNT / 8);
+    }
+
+    @Test
+    void leavesTablesOfEarlierReleasesToRocksDbUntilTheyAreCompacted() throws RocksDBException {
+        openDatabase(new BlockBasedTableConfig(), CompactionStyle.UNIVERSAL);
+        putAllKeys();
+        reader.close();
+        database.close();
+        openDatabase(TableFormat.createTableConfig(), CompactionStyle.UNIVERSAL);
+        database.put(unlogged, keys.getFirst(), createBytes(10));
+        flushTable();
+        assertThat(countCompletedReads()).isEqualTo(1);
+
+        database.compactRange();
+        reader.invalidateTables();
+        assertThat(countCompletedReads()).isEqualTo(KEY_COUNT);
+    }
+
+    @Test
+    void leavesDamagedBlockToRocksDb() throws RocksDBException, IOException {
+        openDatabase(TableFormat.createTableConfig(), CompactionStyle.UNIVERSAL);
+        putAllKeys();
+        LiveFileMetaData table = database.getLiveFilesMetaData().getFirst();
+        try (var file =
+                new RandomAccessFile(Path.of(table.path(), table.fileName()).toFile(), "rw")) {
+            int original = file.read();
+            file.seek(0);
+            file.write(original ^ 1);
+        }
+        var request = new TestRequest(table.smallestKey());
+        reader.readValues(List.of(request));
+        assertThat(request.completed).isFalse();
+    }
+
+    @Test
+    void excludesAbsentKeysWithRocksDbsFilter() throws RocksDBException {
+        openDatabase(TableFormat.createTableConfig(), CompactionStyle.UNIVERSAL);
+        // A read of this table's only data block would be left to RocksDB.
+        database.put(unlogged, new byte[] {0}, new byte[0]);
+        database.put(unlogged, new byte[] {-1, -1}, createBytes(100_000));
+        flushTable();
+        assertThat(countCompletedReads()).isGreaterThan(KEY_COUNT * 9 / 10);
+    }
+
+    /** Small blocks and files give many partitions and levels, and the cache holds only some of the partitions. */
+    private void openDatabase(BlockBasedTableConfig tableConfig, CompactionStyle style) throws RocksDBException {
+        options.setCreateIfMissing(true)
+                .setTableFormatConfig(
+                        tableConfig.setBlockSize(512).setMetadataBlockSize(512).setFilterPolicy(new BloomFilter(10)))
+                .useFixedLengthPrefixExtractor(Long.BYTES)
+                .setMergeOperatorName("max")
+                .setCompressionType(CompressionType.NO_COMPRESSION)
+                .setCompactionStyle(style)
+                .setDisableAutoCompactions(true)
+                .setTargetFileSizeBase(100 << 10)
+                .setMaxBytesForLevelBase(200 << 10);
+        database = RocksDB.open(options, directory.toString());
+        reader = new BatchReader(database::getLiveFilesMetaData, 0);
+        while (keys.size() < KEY_COUNT) {
+            byte[] key = createBytes(9 + random.nextInt(random.nextInt(20) == 0 ? 1000 : 40));
+            keys.add(key);
+            keys.add(Arrays.copyOf(key, key.length + 1));
+        }
+    }
+
+    private void putAllKeys() throws RocksDBException {
+        for (byte[] key : keys) {
+            database.put(unlogged, key, createBytes(100));
+        }
+        flushTable();
+    }
+
+    /** Compacts a part of the keys after every few flushes, so that tables are in level 0 and below it. */
+    private void flushTable() throws RocksDBException {
+        if (database.getLatestSequenceNumber() > 2 * KEY_COUNT && random.nextInt(3) == 0) {
+            database.compactRange(new byte[] {(byte) random.nextInt(128)}, null);
+        }
+        try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
+            database.flush(flushOptions);
+        }
+        reader.invalidateTables();
+    }
+
+    /** Reads all keys, and checks the results. */
+    private int countCompletedReads() throws RocksDBException {
+        List<TestRequest> requests = keys.stream().map(TestRequest::new).toList();
+        for (int start = 0; start < KEY_COUNT; start += BatchReader.MAX_BATCH_SIZE) {
+            reader.readValues(requests.subList(start, Math.min(KEY_COUNT, start + BatchReader.MAX_BATCH_SIZE)));
+        }
+        List<TestRequest> completed =
+                requests.stream().filter(request -> request.completed).toList();
+        for (TestRequest request : completed) {
+            assertThat(request.value).isEqualTo(database.get(request.key));
+        }
+        return completed.size();
+    }
+
+    private byte[] chooseKey() {
+        return keys.get(random.nextInt(random.nextInt(4) == 0 ? 20 : KEY_COUNT));
+    }
+
+    private byte[] createBytes(int length) {
+        byte[] bytes = new byte[length];
+        random.nextBytes(bytes);
+        return bytes;
+    }
+}
