@@ -87,7 +87,9 @@ final class StorageBenchmark {
                         + " read %.2f, stored %.2f; resident %d MiB%n",
                 load.lookupNanos / readCount,
                 100 * missCount / readCount,
-                (after.getCpuNanosSince(before, "store-read") + after.getCpuNanosSince(before, "store-aio")) / Math.max(1, missCount) / 1000,
+                (after.getCpuNanosSince(before, "store-read") + after.getCpuNanosSince(before, "store-aio"))
+                        / Math.max(1, missCount)
+                        / 1000,
                 (double) increments.get(StorageMetric.FLUSHED_ROWS) / WRITES_PER_RUN,
                 (double) (after.writtenBytes() - before.writtenBytes()) / WRITES_PER_RUN / VALUE_BYTES,
                 (double) (after.readBytes() - before.readBytes()) / WRITES_PER_RUN / VALUE_BYTES,
