@@ -12,6 +12,7 @@ import java.util.Map;
  *
  * @param throughput successful operations
  * @param p99 of all successful operations
+ * @param p999 of all successful operations
  * @param refusals refused and indeterminate operations
  * @param avoidableRefusals known only after the run
  * @param startDelayP99 from the scheduled time of an arrival until the generator started it
@@ -22,6 +23,7 @@ public record TimelinePoint(
         int second,
         long throughput,
         double p99,
+        double p999,
         long refusals,
         Map<ErrorCode, Long> errors,
         long avoidableRefusals,
@@ -39,10 +41,12 @@ public record TimelinePoint(
 
     /** Summarizes a second of the run, or of the warm-up, in which the nodes are not monitored. */
     public static TimelinePoint of(int second, Sample sample, long avoidableRefusals, NodeMonitor monitor) {
+        Percentiles latency = Percentiles.ofMicros(sample.combineLatencies());
         return new TimelinePoint(
                 second,
                 sample.getCount(Counter.OK),
-                Percentiles.ofMicros(sample.combineLatencies()).p99(),
+                latency.p99(),
+                latency.p999(),
                 sample.countFailures(),
                 sample.getErrorCounts(),
                 avoidableRefusals,
