@@ -53,8 +53,6 @@ import org.jspecify.annotations.Nullable;
 public final class ProtocolNode {
     private static final int STATUS_INTERVAL_TICKS = 3;
     private static final int GARBAGE_INTERVAL_TICKS = 24;
-    /** Bounds the time for which settling delays requests. */
-    private static final int MAX_SETTLED_PER_BATCH = 1024;
 
     private final LocalNode node;
     private final ClusterMap initialMap;
@@ -154,6 +152,11 @@ public final class ProtocolNode {
             case Request.FetchMap _ -> onReply.accept(new Reply.CurrentMap(request.id(), getMap()));
             case Request.Admin _ -> throw new IllegalArgumentException("the host serves admin requests");
         }
+    }
+
+    /** Announces gets of {@code keys}, which makes them cheaper. It has no other effect. */
+    public void prefetchKeys(List<Key> keys) {
+        gets.prefetchKeys(keys);
     }
 
     public void handleMessage(int senderId, PeerMessage message) {
@@ -350,7 +353,7 @@ public final class ProtocolNode {
         streams.handleBatchApplied();
         followReplicaChanges();
         splitRouter.handleBatchApplied();
-        if (!node.host().store().isFull() && settler.settleWrites(MAX_SETTLED_PER_BATCH)) {
+        if (!node.host().store().isFull() && settler.settleSomeWrites()) {
             node.commits().requestFlush();
         }
         parked.retryRequests();

@@ -76,7 +76,11 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
                         emulation, loop, config.nodeId(), initialMap, storage::injectDiskFault, blockingExecutor);
         adminCommands = new AdminRegistry(loop);
         frontend = new ClientFrontend(
-                loop, config.limits(), metrics, this::dispatchRequest, storage.getStore()::prefetchRows);
+                loop,
+                config.limits(),
+                metrics,
+                this::dispatchRequest,
+                keys -> getProtocol().prefetchKeys(keys));
         long silenceTimeoutNanos =
                 2 * TimeUnit.MICROSECONDS.toNanos(config.protocol().failureTimeoutMicros());
         peers = new PeerTransport(

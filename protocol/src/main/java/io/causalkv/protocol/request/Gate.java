@@ -41,7 +41,7 @@ final class Gate {
         for (int index = 0; index < context.getDotCount(); index++) {
             Dot dot = context.getDot(index);
             UnsettledWrite named = dot.locator() == key.getLocator() ? findNamedWrite(dot) : null;
-            if (named != null && named.getEntry().key().equals(key) && (newest == null || named.isNewerThan(newest))) {
+            if (named != null && named.getKey().equals(key) && (newest == null || named.isNewerThan(newest))) {
                 newest = named;
             }
         }

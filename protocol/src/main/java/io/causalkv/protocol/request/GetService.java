@@ -12,6 +12,7 @@ import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.outage.ContextCompactor;
 import io.causalkv.protocol.state.Replica;
 import io.causalkv.protocol.state.UnsettledWrite;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,17 @@ public final class GetService {
 
     public void handleGet(Request.Get request, Consumer<Reply> onReply) {
         new Attempt(request, onReply, admission.computeDeadline()).run();
+    }
+
+    /** Loads what gets of {@code keys} will read into the processor's cache, so that their misses overlap. */
+    public void prefetchKeys(List<Key> keys) {
+        node.host().store().prefetchRows(keys);
+        for (Key key : keys) {
+            Replica replica = node.state().findReplicaByLocator(key.getLocator());
+            if (replica != null) {
+                replica.getTable().prefetchVersions(key.getLocator());
+            }
+        }
     }
 
     /** Returns why a get of {@code key} would be refused even as a last resort, without reading the store, or null. */

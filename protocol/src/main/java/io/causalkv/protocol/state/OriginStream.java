@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * or a settled version of the same key that is no older.
  */
 public final class OriginStream {
+    private static final int PREFETCH_COUNT = 16;
+
     private final int origin;
     private final UnsettledTable table;
     /** In position order. Those at or below {@code complete} are committed. */
@@ -62,7 +64,7 @@ public final class OriginStream {
     /** Returns the write at {@code position}, unless it is blocked, settled or unknown. */
     public @Nullable UnsettledWrite findWrite(long position) {
         int index = findFirstAbove(position - 1);
-        return index < writes.size() && writes.get(index).getPosition() == position ? writes.get(index) : null;
+        return index < writes.size() && writes.getSortKey(index) == position ? writes.get(index) : null;
     }
 
     /** Returns the first write above {@code position} that is not blocked, or null. */
@@ -73,8 +75,7 @@ public final class OriginStream {
 
     /** Returns the position up to which every committed write is settled. */
     long getSettledThrough() {
-        long position =
-                writes.size() == 0 ? complete : Math.min(complete, writes.get(0).getPosition() - 1);
+        long position = writes.size() == 0 ? complete : Math.min(complete, writes.getSortKey(0) - 1);
         for (UnsettledWrite write : blockedWrites) {
             position = Math.min(position, write.getPosition() - 1);
         }
@@ -98,11 +99,10 @@ public final class OriginStream {
         if (entry.position() <= complete) {
             return;
         }
-        boolean isLast = writes.size() == 0 || writes.get(writes.size() - 1).getPosition() < entry.position();
-        UnsettledWrite write = isLast ? null : findWrite(entry.position());
+        UnsettledWrite write = findWrite(entry.position());
         if (write == null) {
             write = new UnsettledWrite(origin, entry);
-            writes.insert(isLast ? writes.size() : findFirstAbove(entry.position()), write);
+            writes.insert(findFirstAbove(entry.position()), entry.position(), write);
             table.addUndecided(write);
         }
         if (committed) {
@@ -122,7 +122,7 @@ public final class OriginStream {
         }
         int index = findFirstAbove(complete);
         complete = watermarks.complete();
-        while (index < writes.size() && writes.get(index).getPosition() <= complete) {
+        while (index < writes.size() && writes.getSortKey(index) <= complete) {
             UnsettledWrite write = writes.get(index);
             if (!write.isCommitted() && isDropped.test(write.getPosition())) {
                 writes.remove(index);
@@ -152,7 +152,10 @@ public final class OriginStream {
     int settleWrites(long position, int maxCount, Predicate<UnsettledWrite> settler) {
         long limit = Math.min(position, complete);
         int count = 0;
-        for (; count < maxCount && writes.size() > 0 && writes.get(0).getPosition() <= limit; count++) {
+        for (; count < maxCount && writes.size() > 0 && writes.getSortKey(0) <= limit; count++) {
+            if (count % PREFETCH_COUNT == 0) {
+                prefetchWrites(Math.min(PREFETCH_COUNT, findFirstAbove(limit)));
+            }
             UnsettledWrite write = writes.get(0);
             writes.remove(0);
             if (!trySettle(write, settler)) {
@@ -172,11 +175,18 @@ public final class OriginStream {
         }
         table.removeWrite(write);
         settledBound = Math.max(settledBound, write.getPosition());
-        settledKeys.addWrite(write.getPosition(), write.getEntry().key());
+        settledKeys.addWrite(write.getPosition(), write.getKey());
         return true;
     }
 
+    /** Loads what settling the oldest {@code count} writes will read into the processor's cache, in parallel. */
+    private void prefetchWrites(int count) {
+        for (int index = 0; index < count; index++) {
+            table.prefetchWrite(writes.get(index));
+        }
+    }
+
     private int findFirstAbove(long position) {
-        return writes.findFirstAbove(position, UnsettledWrite::getPosition);
+        return writes.findFirstAbove(position);
     }
 }

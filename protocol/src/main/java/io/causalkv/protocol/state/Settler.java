@@ -12,6 +12,9 @@ import java.util.function.Predicate;
 
 /** Moves each committed write to the version store once the settle frontier covers it and its dependencies. */
 public final class Settler {
+    private static final int MIN_STEP_COUNT = 128;
+    private static final int STEPS_PER_TABLE = 128;
+
     private final DurableState state;
     private final VersionStore store;
     private final DotCoverage coverage;
@@ -22,6 +25,19 @@ public final class Settler {
         this.state = state;
         this.store = store;
         this.coverage = coverage;
+    }
+
+    /**
+     * Examines a few of the writes that the frontier has passed, and returns whether more may remain. The frontier
+     * advances once a tick, and settling all that it releases would delay requests by milliseconds. The count grows
+     * with the table, so that settling keeps up at any rate.
+     */
+    public boolean settleSomeWrites() {
+        long writeCount = 0;
+        for (Replica replica : state.getReplicas()) {
+            writeCount += replica.getTable().getWriteCount();
+        }
+        return settleWrites(Math.toIntExact(Math.max(MIN_STEP_COUNT, writeCount / STEPS_PER_TABLE)));
     }
 
     /** Examines up to {@code maxCount} writes that the frontier has passed, and returns whether more may remain. */

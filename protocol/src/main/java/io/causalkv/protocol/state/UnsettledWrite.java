@@ -1,5 +1,6 @@
 package io.causalkv.protocol.state;
 
+import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.protocol.message.Entry;
@@ -11,6 +12,8 @@ public final class UnsettledWrite {
     private final int origin;
     private final Entry.Write entry;
     // Copies of fields of the entry, so that a search or a visibility check touches one object per step.
+    private final Key key;
+    private final long locator;
     private final long position;
     private final long timestamp;
     private final long dependencyPosition;
@@ -22,6 +25,8 @@ public final class UnsettledWrite {
     UnsettledWrite(int origin, Entry.Write entry) {
         this.origin = origin;
         this.entry = entry;
+        key = entry.key();
+        locator = key.getLocator();
         position = entry.position();
         timestamp = entry.version().timestamp();
         dependencyPosition = entry.dependencies().getMaxPosition();
@@ -31,6 +36,14 @@ public final class UnsettledWrite {
 
     public Entry.Write getEntry() {
         return entry;
+    }
+
+    public Key getKey() {
+        return key;
+    }
+
+    long getLocator() {
+        return locator;
     }
 
     public long getPosition() {
@@ -65,7 +78,7 @@ public final class UnsettledWrite {
     }
 
     public Dot toDot() {
-        return new Dot(origin, position, entry.getLocator());
+        return new Dot(origin, position, locator);
     }
 
     HeldEntry toHeldEntry() {

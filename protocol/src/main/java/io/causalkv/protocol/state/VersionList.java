@@ -19,12 +19,12 @@ public final class VersionList {
 
     /** Returns whether the write at {@code index} is a version of {@code key}. */
     public boolean hasKey(int index, Key key) {
-        return key.equals(commonKey != null ? commonKey : get(index).getEntry().key());
+        return key.equals(commonKey != null ? commonKey : get(index).getKey());
     }
 
     /** Returns the first index whose version has a timestamp above {@code timestamp}, or the size. */
     public int findFirstAbove(long timestamp) {
-        return writes.findFirstAbove(timestamp, UnsettledWrite::getTimestamp);
+        return writes.findFirstAbove(timestamp);
     }
 
     /** Returns the version that follows {@code write} if that is the oldest and both have one key, or else null. */
@@ -34,13 +34,19 @@ public final class VersionList {
     }
 
     void addWrite(UnsettledWrite write) {
-        Key key = write.getEntry().key();
-        commonKey = size() == 0 || key.equals(commonKey) ? key : null;
-        int index = size() == 0 || write.isNewerThan(get(size() - 1)) ? size() : findFirstAbove(write.getTimestamp());
-        while (index > 0 && get(index - 1).isNewerThan(write)) {
+        if (size() == 0) {
+            commonKey = write.getKey();
+        } else if (!write.getKey().equals(commonKey)) {
+            commonKey = null;
+        }
+        long timestamp = write.getTimestamp();
+        int index = findFirstAbove(timestamp);
+        while (index > 0
+                && writes.getSortKey(index - 1) == timestamp
+                && get(index - 1).isNewerThan(write)) {
             index--;
         }
-        writes.insert(index, write);
+        writes.insert(index, timestamp, write);
     }
 
     void removeWrite(UnsettledWrite write) {
