@@ -29,6 +29,7 @@ final class CausalKvSystem implements MeasuredSystem {
 
     /** The settings that the peers do not have. */
     record Options(
+            int sessionCount,
             int nodesPerSite,
             boolean secure,
             boolean leveledCompaction,
@@ -104,6 +105,7 @@ final class CausalKvSystem implements MeasuredSystem {
                 "--workload-seed=" + settings.workload().seed(),
                 "--duration=" + settings.workload().durationSeconds(),
                 "--warm-up=" + Math.min(WARM_UP_SECONDS, settings.maxWarmUpSeconds()),
+                "--users=" + options.sessionCount(),
                 "--rate=" + rate));
         command.addAll(options.benchOptions());
         Path log = directory.resolve("bench.log");

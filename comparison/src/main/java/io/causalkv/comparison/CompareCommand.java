@@ -36,6 +36,8 @@ import picocli.CommandLine.Option;
         sortOptions = false)
 public final class CompareCommand implements Callable<Integer> {
     private static final int DATA_TO_MEMORY_RATIO = 4;
+    /** Enough to saturate the disk. Further sessions of a closed loop only wait in its queue. */
+    private static final int LARGE_DATA_SESSION_COUNT = 2000;
 
     private final Path home = Path.of(System.getProperty("causalkv.home"));
 
@@ -81,6 +83,9 @@ public final class CompareCommand implements Callable<Integer> {
 
     @Option(names = "--mongodb-sessions", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     private int mongoDbSessionCount = 256;
+
+    @Option(names = "--causalkv-sessions", paramLabel = "N", description = "Default: the workload's users, or 2000.")
+    private @Nullable Integer causalKvSessionCount;
 
     @Option(names = "--nodes-per-site", paramLabel = "N", description = "For causalkv (default: ${DEFAULT-VALUE}).")
     private int nodesPerSite = 2;
@@ -128,6 +133,7 @@ public final class CompareCommand implements Callable<Integer> {
         checkMinimum("--rounds", rounds, 1);
         checkMinimum("--cassandra-sessions", cassandraSessionCount, 1);
         checkMinimum("--mongodb-sessions", mongoDbSessionCount, 1);
+        checkMinimum("--causalkv-sessions", Objects.requireNonNullElse(causalKvSessionCount, 1), 1);
         checkMinimum("--nodes-per-site", nodesPerSite, 1);
         checkMinimum("--max-warm-up", maxWarmUpSeconds, 0);
         CpuAssignment cpus = CpuAssignment.divideAllowedCpus();
@@ -202,7 +208,17 @@ public final class CompareCommand implements Callable<Integer> {
             case CAUSALKV ->
                 new CausalKvSystem(
                         settings,
-                        new CausalKvSystem.Options(nodesPerSite, secure, leveledCompaction, jvmOptions, benchOptions));
+                        new CausalKvSystem.Options(
+                                Objects.requireNonNullElse(
+                                        causalKvSessionCount,
+                                        largeData
+                                                ? LARGE_DATA_SESSION_COUNT
+                                                : settings.workload().userCount()),
+                                nodesPerSite,
+                                secure,
+                                leveledCompaction,
+                                jvmOptions,
+                                benchOptions));
         };
     }
 

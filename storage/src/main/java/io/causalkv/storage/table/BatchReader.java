@@ -70,7 +70,7 @@ public final class BatchReader implements AutoCloseable {
         try {
             if (cache == null) {
                 cache = new PartitionCache(arena, cacheBytes);
-                reader = AsyncReader.tryCreateReader();
+                reader = NativeHashes.areAvailable() ? AsyncReader.tryCreateReader() : null;
                 available = reader != null;
             }
             if (reader != null) {

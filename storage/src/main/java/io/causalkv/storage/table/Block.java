@@ -7,7 +7,6 @@ import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +19,6 @@ final class Block {
     /** The value type and the sequence number that follow a key. */
     static final int KEY_SUFFIX_BYTES = 8;
 
-    private static final int CHECKSUM_MASK_DELTA = 0xA282EAD8;
-    private static final int CHECKSUM_ROTATION = 15;
     /** The higher bits of the count are flags. */
     private static final int RESTART_COUNT_MASK = (1 << 28) - 1;
 
@@ -37,9 +34,7 @@ final class Block {
     /** Returns the block that precedes the trailer, or null if it is compressed or damaged. */
     static @Nullable MemorySegment verifyBlock(MemorySegment withTrailer) {
         long size = withTrailer.byteSize() - TRAILER_BYTES;
-        var checksum = new CRC32C();
-        checksum.update(withTrailer.asSlice(0, size + 1).asByteBuffer());
-        int expected = Integer.rotateRight((int) checksum.getValue(), CHECKSUM_ROTATION) + CHECKSUM_MASK_DELTA;
+        int expected = NativeHashes.computeChecksum(withTrailer.asSlice(0, size + 1));
         return withTrailer.get(JAVA_BYTE, size) == 0 && withTrailer.get(JAVA_INT_UNALIGNED, size + 1) == expected
                 ? withTrailer.asSlice(0, size)
                 : null;

@@ -33,7 +33,7 @@ final class KeySearch {
         this.tables = tables;
         this.cache = cache;
         key = request.getEngineKey();
-        hash = BloomFilters.computeHash(key);
+        hash = NativeHashes.computeFilterHash(key);
         searchNextRuns();
     }
 

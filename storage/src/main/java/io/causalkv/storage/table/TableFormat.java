@@ -9,7 +9,8 @@ public final class TableFormat {
     /** Later versions mix the file's identity and the block's position into each checksum. */
     static final int VERSION = 5;
 
-    static final ChecksumType CHECKSUM = ChecksumType.kCRC32c;
+    /** The library is built without the CRC instruction, so CRC32C would more than double the cost of compaction. */
+    static final ChecksumType CHECKSUM = ChecksumType.kXXH3;
 
     private TableFormat() {}
 
