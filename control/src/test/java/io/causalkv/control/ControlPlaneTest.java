@@ -157,6 +157,26 @@ class ControlPlaneTest {
     }
 
     @Test
+    void servesAndRestartsWithoutAMajorityOfVoters(@TempDir Path directory) throws IOException {
+        try (var cluster = new InProcessCluster(directory, null)) {
+            String token = writeKeys(cluster);
+            createKeyspace(cluster, "first");
+
+            // Without its Raft state, a node runs no voter until a leader starts one.
+            IntStream.range(0, 3).parallel().forEach(cluster::stopNode);
+            for (int nodeId = 0; nodeId < 2; nodeId++) {
+                Files.move(cluster.getControlDirectory(nodeId), directory.resolve("lost-" + nodeId));
+            }
+            for (int nodeId = 0; nodeId < 3; nodeId++) {
+                cluster.startNode(nodeId);
+            }
+
+            assertKeysAreReadable(cluster, token);
+            assertThat(cluster.getControlDirectory(0)).doesNotExist();
+        }
+    }
+
+    @Test
     void keepsAnsweringCommandsAfterItRemovedItselfAsLeader(@TempDir Path directory) throws IOException {
         try (var cluster = new InProcessCluster(directory, null)) {
             ControlStatus status = createKeyspace(cluster, "first");

@@ -20,8 +20,10 @@ import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.admin.AdminException;
 import io.causalkv.server.config.NodeConfig;
 import io.causalkv.server.config.SecurityConfig;
+import io.causalkv.server.config.WatchedFile;
 import io.causalkv.server.peer.PeerHello;
 import io.causalkv.server.security.ClientCredentials;
+import io.causalkv.server.security.NodeSecurity;
 import io.causalkv.server.security.Right;
 import io.causalkv.server.security.SecurityFiles;
 import io.causalkv.server.security.SecurityStore;
@@ -30,10 +32,14 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.SSLSocket;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -170,6 +176,48 @@ class SecureClusterTest {
     }
 
     @Test
+    void loadsRotatedSecretsWhileRunning() throws Exception {
+        NodeSecurity security = cluster.getServer(0).getSecurity();
+        store.setUser("rotated", Map.of("*", Right.READ));
+        ClientCredentials previous = store.readCredentials("rotated");
+        waitUntil("the node knows the user", () -> isAccepted(previous));
+        int keyCount = security.getTokenKeys().size();
+        Instant expiry = fetchCertificateExpiry();
+
+        store.rotatePassword("rotated", false);
+        store.rotateTokenKeys(4);
+        store.renewCertificate(List.of(), Duration.ofDays(30));
+
+        waitUntil("the new password works", () -> isAccepted(store.readCredentials("rotated")));
+        assertThat(isAccepted(previous)).isFalse();
+        waitUntil(
+                "the node has the new token key", () -> security.getTokenKeys().size() == keyCount + 1);
+        waitUntil(
+                "the node presents the new certificate",
+                () -> fetchCertificateExpiry().isAfter(expiry));
+    }
+
+    @Test
+    void keepsItsSecretsIfTheirFilesBecomeInvalid(@TempDir Path otherDirectory) throws Exception {
+        SecurityStore other = SecurityStore.create(otherDirectory.resolve("security"), List.of(), Duration.ofDays(1));
+        SecurityFiles files = other.getNodeFiles();
+        NodeSecurity security = NodeSecurity.loadSecurity(
+                cluster.createConfig(0).withSecurity(new SecurityConfig(files.directory(), false)));
+        String password = other.readCredentials("admin").password();
+        var tokenKeys = security.getTokenKeys();
+        var context = security.getServerContext();
+
+        for (Path file : List.of(files.getUsersFile(), files.getTokenKeysFile(), files.getCertificateFile())) {
+            Files.writeString(file, "[invalid");
+        }
+        security.createWatchedFiles().forEach(WatchedFile::reloadFile);
+
+        assertThat(security.authenticate("admin", password)).isNotNull();
+        assertThat(security.getTokenKeys()).isSameAs(tokenKeys);
+        assertThat(security.getServerContext()).isSameAs(context);
+    }
+
+    @Test
     void revokesOpenConnectionsOfRemovedUser() throws Exception {
         ClientCredentials credentials = store.readCredentials("former");
         try (AdminClient open = connectAdmin(credentials)) {
@@ -224,8 +272,30 @@ class SecureClusterTest {
         return AdminClient.connect(credentials.openConnection(cluster.getAddress(0), TestCluster.TIMEOUT));
     }
 
-    /** Connects with the certificate of {@code identity}, or with none if it is null. */
+    private static boolean isAccepted(ClientCredentials credentials) throws IOException {
+        try {
+            connectAdmin(credentials).close();
+            return true;
+        } catch (AdminException e) {
+            assertThat(e.getCode()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+            return false;
+        }
+    }
+
+    private static Instant fetchCertificateExpiry() throws IOException {
+        try (SSLSocket socket = openTlsSocket(null)) {
+            return ((X509Certificate) socket.getSession().getPeerCertificates()[0])
+                    .getNotAfter()
+                    .toInstant();
+        }
+    }
+
     private static RawConnection connectWithTls(SecurityFiles identity) throws IOException {
+        return RawConnection.wrapSocket(openTlsSocket(identity));
+    }
+
+    /** Connects with the certificate of {@code identity}, or with none if it is null. */
+    private static SSLSocket openTlsSocket(SecurityFiles identity) throws IOException {
         SslContextBuilder builder = SslContextBuilder.forClient()
                 .sslProvider(SslProvider.JDK)
                 .trustManager(store.getNodeFiles().getAuthorityFile().toFile());
@@ -234,10 +304,10 @@ class SecureClusterTest {
                     identity.getCertificateFile().toFile(),
                     identity.getPrivateKeyFile().toFile());
         }
-        return RawConnection.wrapSocket(((JdkSslContext) builder.build())
+        return (SSLSocket) ((JdkSslContext) builder.build())
                 .context()
                 .getSocketFactory()
                 .createSocket(
-                        cluster.getAddress(0).host(), cluster.getAddress(0).port()));
+                        cluster.getAddress(0).host(), cluster.getAddress(0).port());
     }
 }
