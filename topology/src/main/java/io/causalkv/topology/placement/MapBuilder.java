@@ -11,6 +11,7 @@ import io.causalkv.core.map.Site;
 import io.causalkv.topology.Topology;
 import io.causalkv.topology.placement.HashRanges.RingId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -73,6 +74,10 @@ final class MapBuilder {
     private void placeKeyspaces(List<Keyspace> keyspaces, boolean rebalanceSites) {
         Keyspace policy = keyspaces.getFirst();
         int[] nodeCounts = nodeIdsBySite.stream().mapToInt(List::size).toArray();
+        if (previous.getNodes().isEmpty()) {
+            // The sites of a new cluster get equal shares, whatever their sizes.
+            Arrays.fill(nodeCounts, Arrays.stream(nodeCounts).max().orElseThrow());
+        }
         long[] previousSets = findPreviousSets(policy);
         addSiteLoads(previousSets, -1);
         long[] sets = new SiteSelector(policy, topology.sites(), nodeCounts, previousSets, siteLoads)

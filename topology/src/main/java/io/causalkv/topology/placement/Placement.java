@@ -35,7 +35,6 @@ public final class Placement {
             Topology topology, ToIntFunction<Site> countNodes, int clusterId, AddressAllocator addresses) {
         int maxNodesPerSite = Math.min(
                 MAX_NODES_PER_SITE, Limits.MAX_NODE_ID / topology.sites().size());
-        int minNodeCount = maxNodesPerSite;
         List<Node> nodes = new ArrayList<>();
         for (Site site : topology.sites()) {
             int nodeCount = countNodes.applyAsInt(site);
@@ -43,19 +42,12 @@ public final class Placement {
                 throw new TopologyException(
                         "the number of nodes per site is %d; it must be 1 to %d".formatted(nodeCount, maxNodesPerSite));
             }
-            minNodeCount = Math.min(minNodeCount, nodeCount);
             for (int index = 0; index < nodeCount; index++) {
                 int nodeId = nodes.size();
                 nodes.add(addresses.allocateAddress(nodeId, site, index).toNode(nodeId, site.id(), index));
             }
         }
-        int commonNodeCount = minNodeCount;
-        List<Node> commonNodes =
-                nodes.stream().filter(node -> node.index() < commonNodeCount).toList();
-        ClusterMap map = updateMap(createUnplacedMap(topology, clusterId), topology, commonNodes, Map.of(), true);
-        if (commonNodes.size() < nodes.size()) {
-            map = updateMap(map, topology, nodes, Map.of(), false);
-        }
+        ClusterMap map = updateMap(createUnplacedMap(topology, clusterId), topology, nodes, Map.of(), true);
         List<Shard> shards = map.getShards().stream()
                 .map(shard -> new Shard(shard.id(), Shard.NO_PARENT, 0, shard.members()))
                 .toList();

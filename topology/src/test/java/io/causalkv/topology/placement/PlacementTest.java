@@ -58,6 +58,22 @@ class PlacementTest {
                         assertThat(shares.getMax()).as(site).isCloseTo(shares.getMin(), within(1e-5)));
     }
 
+    @Test
+    void givesSitesOfDifferentSizesEqualShares() {
+        Map<String, Integer> nodeCounts = Map.of("na4", 12, "eu3", 10, "eu4", 10, "ap1", 7, "ap2", 7);
+        ClusterMap map = Placement.createMap(
+                REFERENCE, site -> nodeCounts.getOrDefault(site.name(), 5), 1, AddressAllocator.NONE);
+
+        PlacementAssertions.assertPoliciesHold(map);
+        List<PlacementReport.NodeLoad> nodes = PlacementReport.createReport(map).nodes();
+        double siteShare =
+                nodes.stream().mapToDouble(PlacementReport.NodeLoad::keyShare).sum()
+                        / REFERENCE.sites().size();
+        assertThat(nodes)
+                .allSatisfy(node -> assertThat(node.keyShare() * nodeCounts.getOrDefault(node.site(), 5) / siteShare)
+                        .isCloseTo(1, within(0.001)));
+    }
+
     @Property(tries = 30)
     void isDeterministic(@ForAll long seed) {
         Topology topology = RandomTopologies.createTopology(new Random(seed));
