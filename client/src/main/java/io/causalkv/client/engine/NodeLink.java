@@ -143,7 +143,7 @@ final class NodeLink {
                         || getQueueWaitMicros(nowMicros) > BURST_WAIT_MICROS);
     }
 
-    /** Returns whether the queue has overflowed recently. */
+    /** Returns whether the queue has overflowed by much recently. */
     boolean isOverloaded() {
         return queueLimit.isReduced();
     }
@@ -208,7 +208,7 @@ final class NodeLink {
         }
         silence.handleTick(nowMicros, elapsedMicros);
         concurrency.handleTick(elapsedMicros, getRoundTripMicros());
-        queueLimit.handleTick(elapsedMicros);
+        queueLimit.handleTick(elapsedMicros, concurrency.getRepliesPerSecond());
         if (silence.getSilenceMicros() >= CONNECTION_TIMEOUT_MICROS) {
             failConnection(
                     new Failure(

@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  * budgets, so that they cannot multiply the load of an overloaded cluster.
  */
 abstract class Operation {
-    private static final long NOT_LIVE_PENALTY_MICROS = 2_000_000;
+    /** Above the cost of any queue: a node that is catching up would only spend time on refusing the request. */
+    private static final long NOT_LIVE_PENALTY_MICROS = 3_600_000_000L;
+
     private static final long MIN_HEDGE_MARGIN_MICROS = 20_000;
     private static final long RECHECK_MICROS = 50_000;
     private static final long MIN_BACKOFF_MICROS = 20_000;
@@ -108,14 +110,14 @@ abstract class Operation {
         if (slot == INACTIVE) {
             return;
         }
-        if (nowMicros >= deadlineMicros) {
-            failWithLastCause();
-        } else if (queueLink != null) {
-            if (nowMicros - queuedMicros > queueLink.getMaxQueueWaitMicros()) {
+        if (queueLink != null) {
+            if (nowMicros >= deadlineMicros || nowMicros - queuedMicros > queueLink.getMaxQueueWaitMicros()) {
                 failOverloaded(queueLink);
             } else {
                 routeAttempt(nowMicros);
             }
+        } else if (nowMicros >= deadlineMicros) {
+            failWithLastCause();
         } else if (latestAttempt != null) {
             NodeLink link = latestAttempt.link;
             // A node that has stopped answering does no work, so replacing its attempt adds no load.
@@ -239,6 +241,9 @@ abstract class Operation {
             link.refreshState(nowMicros);
             lastFailure = new Failure(ErrorCode.RECOVERING, "no node has reported the cluster's time");
             setTimer(nowMicros + 1);
+        } else if (latestAttempt != null && !link.isAvailable() && !latestAttempt.link.isSilent()) {
+            // A node that is catching up would refuse the hedge.
+            setTimer(nowMicros + 2 * RECHECK_MICROS);
         } else if (link.isSaturated()) {
             waitForCapacity(link, nowMicros);
         } else {

@@ -3,7 +3,7 @@ package io.causalkv.client.engine;
 /**
  * How much work may wait in the client for one node, as the time that the node needs for it.
  *
- * <p>A long queue absorbs a burst without a refusal. While it keeps overflowing, the excess is refused whatever its
+ * <p>A long queue absorbs a burst without a refusal. While it keeps overflowing by much, the excess is refused whatever its
  * length, and it only adds latency, so the limit shrinks. See journal/client-overload.md.
  */
 final class QueueLimit {
@@ -13,13 +13,13 @@ final class QueueLimit {
 
     private long limitMicros = MAX_LIMIT_MICROS;
     private long windowMicros;
-    private boolean overflowed;
+    private int overflowCount;
 
     long getLimitMicros() {
         return limitMicros;
     }
 
-    /** Returns whether the queue has overflowed recently. */
+    /** Returns whether the queue has recently refused over a quarter as many operations as the node served. */
     boolean isReduced() {
         return limitMicros < MAX_LIMIT_MICROS;
     }
@@ -30,17 +30,18 @@ final class QueueLimit {
     }
 
     void recordOverflow() {
-        overflowed = true;
+        overflowCount++;
     }
 
-    void handleTick(long elapsedMicros) {
+    void handleTick(long elapsedMicros, long repliesPerSecond) {
         windowMicros += elapsedMicros;
         if (windowMicros >= WINDOW_MICROS) {
-            limitMicros = overflowed
+            long replyCount = repliesPerSecond * windowMicros / 1_000_000;
+            limitMicros = overflowCount > replyCount / 4
                     ? Math.max(MIN_LIMIT_MICROS, limitMicros - limitMicros / 8)
                     : Math.min(MAX_LIMIT_MICROS, limitMicros + limitMicros / 8);
             windowMicros = 0;
-            overflowed = false;
+            overflowCount = 0;
         }
     }
 }

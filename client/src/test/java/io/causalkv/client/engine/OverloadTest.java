@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causalkv.client.model.Failure;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Version;
+import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.wire.Request;
 import java.util.ArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -118,6 +120,20 @@ class OverloadTest extends EngineFixture {
         }
 
         assertThat(failures).isEmpty();
+    }
+
+    @Test
+    void sendsNoExcessToAReplicaThatIsCatchingUp() {
+        cluster.nodes.get(0).serviceMicros = 1000;
+        cluster.refuseRequests(1, ErrorCode.REPLICA_BEHIND);
+        cluster.nodes.get(1).available = false;
+        cluster.nodes.get(2).mode = FakeCluster.Mode.STOPPED;
+        cluster.liveNodes = NodeSet.of(0, 3);
+        cluster.runFor(500_000);
+
+        offerReads(3000, 6);
+
+        assertThat(cluster.listReceivers(Request.Get.class)).containsOnly(0);
     }
 
     @Test
