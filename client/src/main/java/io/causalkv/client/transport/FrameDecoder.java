@@ -3,11 +3,22 @@ package io.causalkv.client.transport;
 import io.causalkv.core.Limits;
 import io.causalkv.core.wire.Frames;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
 
 /** Splits a stream into frames, each preceded by a 4-byte length, without allocating for each frame. */
 public abstract class FrameDecoder extends StreamDecoder {
     /** Handles the readable bytes of {@code frame}, which is valid only during the call and must not be released. */
     protected abstract void handleFrame(ByteBuf frame);
+
+    @Override
+    protected final ByteBuf appendChunk(ChannelHandlerContext current, ByteBuf input, ByteBuf chunk) {
+        // A chunk that TLS has produced may be a slice, which cannot grow.
+        if (!input.isReadable() || input.maxCapacity() < Integer.MAX_VALUE || input.refCnt() > 1) {
+            return super.appendChunk(current, input, chunk);
+        }
+        Frames.appendChunk(input, chunk);
+        return input;
+    }
 
     @Override
     protected final boolean decodeMessage(ByteBuf input) {

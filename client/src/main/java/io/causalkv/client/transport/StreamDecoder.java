@@ -21,6 +21,11 @@ public abstract class StreamDecoder extends ChannelInboundHandlerAdapter {
     /** Handles the next message of {@code input}, or returns false if that needs more bytes. */
     protected abstract boolean decodeMessage(ByteBuf input);
 
+    /** Returns the undecoded {@code input} followed by {@code chunk}, and takes ownership of both. */
+    protected ByteBuf appendChunk(ChannelHandlerContext current, ByteBuf input, ByteBuf chunk) {
+        return ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(current.alloc(), input, chunk);
+    }
+
     /** Stops decoding after the current message and stops reading from the socket, or resumes both. */
     public final void setReadingPaused(boolean value) {
         if (paused != value && context != null) {
@@ -43,7 +48,7 @@ public abstract class StreamDecoder extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext current, Object message) {
-        input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(current.alloc(), input, (ByteBuf) message);
+        input = appendChunk(current, input, (ByteBuf) message);
         decodeInput(current);
     }
 

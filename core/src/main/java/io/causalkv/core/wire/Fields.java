@@ -87,7 +87,7 @@ public final class Fields {
 
     public static void writeBytes(ByteBuf output, byte[] bytes) {
         writeVarLong(output, bytes.length);
-        output.writeBytes(bytes);
+        Frames.reserveBytes(output, bytes.length).writeBytes(bytes);
     }
 
     public static byte[] readBytes(ByteBuf input) {
@@ -97,7 +97,7 @@ public final class Fields {
     public static void writeNullableBytes(ByteBuf output, byte @Nullable [] bytes) {
         writeVarLong(output, bytes == null ? 0 : bytes.length + 1L);
         if (bytes != null) {
-            output.writeBytes(bytes);
+            Frames.reserveBytes(output, bytes.length).writeBytes(bytes);
         }
     }
 

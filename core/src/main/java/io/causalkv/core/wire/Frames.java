@@ -7,7 +7,42 @@ import java.util.function.BiConsumer;
 
 /** The framing of all connections to a node's native port: each message follows its length of 4 bytes. */
 public final class Frames {
+    /** Netty pools smaller buffers. Each growth of a larger one allocates, clears and copies it. */
+    private static final int LARGE_BUFFER_BYTES = 256 << 10;
+    /** Bounds the memory that a sender can reserve with a length alone. */
+    private static final int MAX_RESERVATION_RATIO = 8;
+
     private Frames() {}
+
+    /** Makes room for {@code byteCount} more bytes. A large buffer grows to that size and not to a power of two. */
+    public static ByteBuf reserveBytes(ByteBuf buffer, int byteCount) {
+        if (byteCount >= LARGE_BUFFER_BYTES && byteCount > buffer.writableBytes()) {
+            long capacity = (long) buffer.writerIndex() + byteCount + LARGE_BUFFER_BYTES / 8;
+            buffer.capacity((int) Math.min(capacity, buffer.maxCapacity()));
+        }
+        return buffer;
+    }
+
+    /**
+     * Appends {@code chunk} to {@code input}, which starts at a frame, and releases it. If the frame is large, {@code
+     * input} grows to its size in one step.
+     */
+    public static void appendChunk(ByteBuf input, ByteBuf chunk) {
+        try {
+            input.discardReadBytes();
+            long receivedBytes = (long) input.readableBytes() + chunk.readableBytes();
+            long length = input.readableBytes() < Integer.BYTES ? 0 : input.getUnsignedInt(0);
+            if (length >= LARGE_BUFFER_BYTES
+                    && length > input.capacity()
+                    && length <= MAX_RESERVATION_RATIO * receivedBytes) {
+                // The last chunk may continue with the next frame.
+                reserveBytes(input, (int) length - input.readableBytes() + LARGE_BUFFER_BYTES);
+            }
+            input.writeBytes(chunk);
+        } finally {
+            chunk.release();
+        }
+    }
 
     /** Appends the frame of {@code message}, and returns its size with the length. */
     public static <T> int writeFrame(ByteBuf output, BiConsumer<ByteBuf, T> encoder, T message) {

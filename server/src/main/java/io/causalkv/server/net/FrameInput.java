@@ -24,11 +24,7 @@ public final class FrameInput {
             releaseIfEmpty();
             return;
         }
-        try {
-            buffer.discardReadBytes().writeBytes(chunk);
-        } finally {
-            chunk.release();
-        }
+        Frames.appendChunk(buffer, chunk);
     }
 
     /** See {@link Frames#hasFrame}. */

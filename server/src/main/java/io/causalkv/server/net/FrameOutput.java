@@ -2,11 +2,26 @@ package io.causalkv.server.net;
 
 import io.causalkv.client.transport.OutputBatcher;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
 
-/** Batches the output of a stream, and flushes it at the end of the loop's iteration. */
+/**
+ * Batches the output of a stream, and flushes it at the end of the loop's iteration. A large value is sent over several
+ * iterations, because the kernel's copy of it would delay the requests of all other connections by milliseconds.
+ */
 public final class FrameOutput extends OutputBatcher {
+    /** Above the size of a batch of small values. */
+    private static final int LARGE_CHUNK_BYTES = 768 << 10;
+
+    private static final int MIN_SLICE_BYTES = 256 << 10;
+    /** An iteration sends this fraction of a longer backlog, so that slicing does not limit the throughput. */
+    private static final int SLICES_PER_BACKLOG = 4;
+
     private final NodeLoop loop;
     private final ByteStream stream;
+    /** A large chunk, and those that follow it. */
+    private final ArrayDeque<ByteBuf> backlog = new ArrayDeque<>(0);
+
+    private long backlogBytes;
 
     public FrameOutput(NodeLoop loop, ByteStream stream) {
         this.loop = loop;
@@ -16,7 +31,14 @@ public final class FrameOutput extends OutputBatcher {
     /** Writes the buffered frames, and closes the stream. */
     public void closeStream() {
         flushBuffer();
+        sendBacklog(backlogBytes);
         stream.close();
+    }
+
+    /** Sends one iteration's part of the backlog, and returns whether more remains. */
+    boolean sendSlice() {
+        sendBacklog(Math.max(MIN_SLICE_BYTES, backlogBytes / SLICES_PER_BACKLOG));
+        return !backlog.isEmpty();
     }
 
     @Override
@@ -26,11 +48,31 @@ public final class FrameOutput extends OutputBatcher {
 
     @Override
     protected void writeChunk(ByteBuf chunk) {
-        stream.writeChunk(chunk);
+        if (backlog.isEmpty() && chunk.readableBytes() < LARGE_CHUNK_BYTES) {
+            stream.writeChunk(chunk);
+            return;
+        }
+        if (backlog.isEmpty()) {
+            loop.scheduleSlices(this);
+        }
+        backlog.add(chunk);
+        backlogBytes += chunk.readableBytes();
     }
 
     @Override
     protected long getUnsentChunkBytes() {
-        return stream.getUnsentBytes();
+        return stream.getUnsentBytes() + backlogBytes;
+    }
+
+    private void sendBacklog(long maxBytes) {
+        for (long remainingBytes = maxBytes; remainingBytes > 0 && !backlog.isEmpty(); ) {
+            // A short rest is not worth another iteration.
+            ByteBuf slice = backlog.getFirst().readableBytes() < remainingBytes + MIN_SLICE_BYTES / 2
+                    ? backlog.removeFirst()
+                    : backlog.getFirst().readRetainedSlice((int) remainingBytes);
+            remainingBytes -= slice.readableBytes();
+            backlogBytes -= slice.readableBytes();
+            stream.writeChunk(slice);
+        }
     }
 }

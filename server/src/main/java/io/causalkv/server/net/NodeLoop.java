@@ -33,6 +33,7 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
     }
 
     private final ArrayDeque<FrameOutput> pendingOutputs = new ArrayDeque<>();
+    private final ArrayDeque<FrameOutput> slicedOutputs = new ArrayDeque<>();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final long originNanos = System.nanoTime();
     private @Nullable Stage stage;
@@ -126,6 +127,17 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
         for (FrameOutput output = pendingOutputs.poll(); output != null; output = pendingOutputs.poll()) {
             output.flushBuffer();
         }
+        for (int count = slicedOutputs.size(); count > 0; count--) {
+            FrameOutput output = slicedOutputs.remove();
+            if (output.sendSlice()) {
+                scheduleSlices(output);
+            }
+        }
+    }
+
+    void scheduleSlices(FrameOutput output) {
+        slicedOutputs.add(output);
+        requestIteration();
     }
 
     void scheduleFlush(FrameOutput output) {

@@ -42,14 +42,17 @@ public final class DirtyRange {
     List<EncodedRow> copyRows(LocatorSet locators, long maxBytes) {
         var rows = new ArrayList<EncodedRow>();
         long byteCount = 0;
-        for (int index = 0; index < offsetList.size() && byteCount <= maxBytes; index++) {
-            long offset = offsetList.getLong(index);
-            if (locators.contains(locatorList.getLong(index)) && isDirty(offset)) {
-                rows.add(records.sliceRow(offset).copyToHeap());
-                byteCount += records.getSize(offset);
+        for (int index = 0; index < offsetList.size(); index++) {
+            if (locators.contains(locatorList.getLong(index)) && isDirty(offsetList.getLong(index))) {
+                byteCount += records.getSize(offsetList.getLong(index));
+                if (byteCount > maxBytes) {
+                    return null;
+                }
+                rows.add(records.sliceRow(offsetList.getLong(index)));
             }
         }
-        return byteCount <= maxBytes ? rows : null;
+        rows.replaceAll(EncodedRow::copyToHeap);
+        return rows;
     }
 
     /** Returns views of the rows in key order. The range must be frozen, and has no further use. */
