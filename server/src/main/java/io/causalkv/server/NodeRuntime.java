@@ -69,6 +69,8 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
         map = initialMap;
         tickNanos = TimeUnit.MICROSECONDS.toNanos(config.protocol().tickMicros());
         batching = new BatchingPolicy(config.limits());
+        // A write waits for three batches in a row, and each would otherwise be noticed half a poll interval late.
+        storage.setBatchListener(loop::expediteTasks);
         EmulationConfig emulation = config.emulation();
         emulator = emulation == null
                 ? null

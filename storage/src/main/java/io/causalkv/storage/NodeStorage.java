@@ -111,6 +111,11 @@ public final class NodeStorage implements AutoCloseable {
         }
     }
 
+    /** See {@link SegmentedLog#setBatchListener}. */
+    public void setBatchListener(Runnable listener) {
+        log.setBatchListener(listener);
+    }
+
     /** Passes the log's records to {@code consumer}. Blocks. Call it once, on the loop, before the first append. */
     public void replayLog(Consumer<LogRecord> consumer) throws IOException {
         log.replayLog(consumer);

@@ -36,6 +36,9 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
     private final ArrayDeque<FrameOutput> slicedOutputs = new ArrayDeque<>();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final long originNanos = System.nanoTime();
+    private final Runnable finishIteration = this::finishIteration;
+    private volatile @Nullable Thread sleepingThread;
+    private volatile boolean urgentTaskWaiting;
     private @Nullable Stage stage;
     private long nowNanos;
     private long wakeUpNanos = IDLE_NANOS;
@@ -82,6 +85,12 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
     /** Starts the next iteration without waiting for an event. */
     public void requestIteration() {
         wakeUpNanos = 0;
+    }
+
+    /** Runs the submitted tasks and the stage now, instead of at the next poll. Thread-safe. */
+    public void expediteTasks() {
+        urgentTaskWaiting = true;
+        LockSupport.unpark(sleepingThread);
     }
 
     /** Records an error after which the node must stop. The stage and guarded tasks no longer run. Thread-safe. */
@@ -147,7 +156,7 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
     @Override
     protected void run() {
         var waitContext = new WaitContext();
-        Runnable finishIteration = this::finishIteration;
+
         ioHandler().initialize();
         do {
             iterationStartNanos = -1;
@@ -155,20 +164,46 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
             if (isShuttingDown()) {
                 ioHandler().prepareToDestroy();
             }
+            urgentTaskWaiting = false;
             runAllTasks(TASK_BUDGET_NANOS);
-            wakeUpNanos = nowNanos + IDLE_NANOS;
-            runGuarded(finishIteration);
+            runStage();
             sleepUntilNextPoll();
         } while (!confirmShutdown());
         ioHandler().prepareToDestroy();
     }
 
-    /** Sleeps outside the selector, so that neither arriving data nor a storage thread pays for waking this thread. */
+    /** Sleeps outside the selector, so that neither arriving data nor a cold read pays for waking this thread. */
     private void sleepUntilNextPoll() {
-        long remainingNanos = iterationStartNanos + pollIntervalNanos - nowNanos;
-        if (remainingNanos > MIN_SLEEP_NANOS && wakeUpNanos > nowNanos) {
-            LockSupport.parkNanos(remainingNanos);
+        long pollNanos = iterationStartNanos + pollIntervalNanos;
+        while (pollNanos - nowNanos > MIN_SLEEP_NANOS && wakeUpNanos > nowNanos && !hasFailed() && !isShuttingDown()) {
+            sleepingThread = Thread.currentThread();
+            if (!urgentTaskWaiting) {
+                LockSupport.parkNanos(pollNanos - nowNanos);
+            }
+            sleepingThread = null;
+            iterationStartNanos = -1;
+            refreshTime();
+            if (urgentTaskWaiting) {
+                runQueuedTasks();
+            }
         }
+    }
+
+    /** Runs an iteration without the sockets and the timers, whose work should accumulate until the next poll. */
+    private void runQueuedTasks() {
+        urgentTaskWaiting = false;
+        for (int count = pendingTasks(); count > 0; count--) {
+            Runnable task = pollTask();
+            if (task != null) {
+                safeExecute(task);
+            }
+        }
+        runStage();
+    }
+
+    private void runStage() {
+        wakeUpNanos = nowNanos + IDLE_NANOS;
+        runGuarded(finishIteration);
     }
 
     private void finishIteration() {

@@ -40,6 +40,7 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
     private final CheckpointFile checkpointFile;
     private final Arena arena = Arena.ofShared();
     private @Nullable LogAppender appender;
+    private Runnable batchListener = () -> {};
     private boolean checkpointInFlight;
     private long checkpointNanos = System.nanoTime();
     /** Shortens the checkpoint interval, so that nodes which share a disk or a shard do not flush together. */
@@ -119,6 +120,7 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
                 metrics.addValue(StorageMetric.LOG_WRITE_MICROS, (endNanos - startNanos) / 1000);
                 onDurable.run();
             });
+            batchListener.run();
         });
     }
 
@@ -150,6 +152,11 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
                 onDurable.run();
             });
         });
+    }
+
+    /** Sets what the log's thread runs after it has posted the callback of a batch. Call it before the first batch. */
+    public void setBatchListener(Runnable listener) {
+        batchListener = listener;
     }
 
     /** Returns the age of the batch in flight, or 0. Thread-safe. */
