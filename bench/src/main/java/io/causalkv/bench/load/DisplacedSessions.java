@@ -46,9 +46,9 @@ final class DisplacedSessions {
     }
 
     /** Returns the next session, imported from its token. The first call takes the dots from {@code realSessions}. */
-    UserSession createSession(List<UserSession> realSessions, UserSession fallback) {
+    UserSession createSession(IdleSessions realSessions, UserSession fallback) {
         if (templates.isEmpty()) {
-            templates = (realSessions.isEmpty() ? List.of(fallback) : realSessions)
+            templates = (realSessions.isEmpty() ? List.of(fallback) : realSessions.listSessions())
                     .stream().map(session -> session.state.getContext()).toList();
         }
         Context template = templates.get((int) (nextNumber % templates.size()));

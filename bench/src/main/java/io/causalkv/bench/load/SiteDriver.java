@@ -15,8 +15,6 @@ import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.Site;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -41,7 +39,7 @@ final class SiteDriver implements Completion {
     private final RecordingClient client;
     private final ArrivalProcess arrivals;
     private final DisplacedSessions displacedSessions;
-    private final List<UserSession> idleSessions = new ArrayList<>();
+    private final IdleSessions idleSessions;
     private final Queue<Consumer<UserSession>> waitingReaders = new ArrayDeque<>();
     private int sessionCount;
     private boolean starting;
@@ -52,6 +50,7 @@ final class SiteDriver implements Completion {
     SiteDriver(Worker worker, SessionRange range, ClientEngine engine, Context startContext) {
         this.worker = worker;
         this.range = range;
+        idleSessions = new IdleSessions(worker.random);
         plan = worker.shared.plan;
         workload = plan.workload();
         site = plan.homes().get(range.homeIndex());
@@ -60,7 +59,8 @@ final class SiteDriver implements Completion {
         arrivals = ArrivalProcess.createForRun(plan, loadShare, worker.random);
         displacedSessions = new DisplacedSessions(worker.shared, range, startContext);
         for (; sessionCount < range.sessionCount(); sessionCount++) {
-            idleSessions.add(new UserSession(range.firstSessionId() + sessionCount, new SessionState(startContext, 0)));
+            idleSessions.addSession(
+                    new UserSession(range.firstSessionId() + sessionCount, new SessionState(startContext, 0)));
         }
     }
 
@@ -93,7 +93,7 @@ final class SiteDriver implements Completion {
             moveSession(session, chooseOtherDriver());
             return;
         }
-        idleSessions.add(session);
+        idleSessions.addSession(session);
         if (workload.isClosedLoop()) {
             startOperations(worker.getMicros());
         }
@@ -127,13 +127,13 @@ final class SiteDriver implements Completion {
         }
         starting = true;
         while (!waitingReaders.isEmpty() && !idleSessions.isEmpty()) {
-            waitingReaders.remove().accept(takeIdleSession());
+            waitingReaders.remove().accept(idleSessions.takeSession());
         }
         if (!workload.isClosedLoop()) {
             startArrivals(nowMicros);
         } else if (nowMicros >= plan.getWarmUpStartMicros() && nowMicros < plan.getEndMicros()) {
-            for (int count = Math.min(idleSessions.size(), MAX_STARTS_PER_BATCH); count > 0; count--) {
-                startArrival(takeIdleSession(), nowMicros);
+            for (int count = Math.min(idleSessions.getCount(), MAX_STARTS_PER_BATCH); count > 0; count--) {
+                startArrival(idleSessions.takeSession(), nowMicros);
             }
         }
         starting = false;
@@ -156,7 +156,7 @@ final class SiteDriver implements Completion {
                 return;
             } else {
                 sample.recordValue(Series.START_DELAY, nowMicros - startMicros);
-                startArrival(takeIdleSession(), startMicros);
+                startArrival(idleSessions.takeSession(), startMicros);
             }
         }
     }
@@ -212,12 +212,6 @@ final class SiteDriver implements Completion {
         }
     }
 
-    private UserSession takeIdleSession() {
-        int index = worker.random.nextInt(idleSessions.size());
-        UserSession last = idleSessions.removeLast();
-        return index == idleSessions.size() ? last : idleSessions.set(index, last);
-    }
-
     /** Hands the session to {@code destination} with nothing but its token. */
     private void moveSession(UserSession session, SiteDriver destination) {
         SharedState shared = worker.shared;
@@ -228,7 +222,7 @@ final class SiteDriver implements Completion {
         shared.transferCount.incrementAndGet();
         destination.worker.executeTask(() -> {
             destination.sessionCount++;
-            destination.idleSessions.add(new UserSession(sessionId, shared.tokenCodec.decodeBytes(token, 0)));
+            destination.idleSessions.addSession(new UserSession(sessionId, shared.tokenCodec.decodeBytes(token, 0)));
             shared.transferCount.decrementAndGet();
         });
     }
