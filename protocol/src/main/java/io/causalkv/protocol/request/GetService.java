@@ -120,13 +120,13 @@ public final class GetService {
         }
 
         private void loadRow(Replica replica) {
-            Refusal refusal = admission.beginDiskRead();
+            Refusal refusal = admission.beginDiskRead(request);
             if (refusal != null) {
                 refuseRead(refusal);
                 return;
             }
             node.host().store().loadRow(request.key(), lookup -> {
-                admission.endDiskRead();
+                admission.endDiskRead(request);
                 if (replica.isReplaced()) {
                     run();
                 } else {

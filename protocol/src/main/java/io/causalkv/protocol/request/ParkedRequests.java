@@ -1,5 +1,6 @@
 package io.causalkv.protocol.request;
 
+import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.node.LocalNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,7 @@ public final class ParkedRequests {
 
     private final LocalNode node;
     private List<Runnable> retries = new ArrayList<>();
+    private long totalWeight;
     private long nextRetryMicros;
 
     public ParkedRequests(LocalNode node) {
@@ -21,12 +23,13 @@ public final class ParkedRequests {
     }
 
     /** Schedules {@code retry}, unless {@code deadlineMicros} has passed or too many requests wait. */
-    boolean tryPark(long deadlineMicros, Runnable retry) {
+    boolean tryPark(Request request, long deadlineMicros, Runnable retry) {
         if (node.getMonotonicMicros() >= deadlineMicros
-                || retries.size() >= node.config().maxPendingReads()) {
+                || totalWeight >= node.config().maxPendingReads()) {
             return false;
         }
         retries.add(retry);
+        totalWeight += RequestWeight.computeWeight(request);
         return true;
     }
 
@@ -37,6 +40,7 @@ public final class ParkedRequests {
         nextRetryMicros = node.getMonotonicMicros() + RETRY_INTERVAL_MICROS;
         List<Runnable> due = retries;
         retries = new ArrayList<>();
+        totalWeight = 0;
         due.forEach(Runnable::run);
     }
 }

@@ -92,8 +92,8 @@ public final class ReadAdmission {
 
     /** Counts a read that needs the disk, or refuses it. */
     @Nullable
-    Refusal beginDiskRead() {
-        if (!diskReads.tryAddRead(node.getMonotonicMicros())) {
+    Refusal beginDiskRead(Request request) {
+        if (!diskReads.tryAddRead(RequestWeight.computeWeight(request), node.getMonotonicMicros())) {
             return Refusal.of(
                     ErrorCode.OVERLOADED,
                     diskReads.getCount() + " reads are waiting for the disk of node " + node.id());
@@ -101,12 +101,12 @@ public final class ReadAdmission {
         return null;
     }
 
-    void endDiskRead() {
-        diskReads.removeRead();
+    void endDiskRead(Request request) {
+        diskReads.removeRead(RequestWeight.computeWeight(request));
     }
 
     void parkOrRefuse(Refusal refusal, Request request, Consumer<Reply> onReply, long deadlineMicros, Runnable retry) {
-        if (!refusal.imminent() || !parked.tryPark(deadlineMicros, retry)) {
+        if (!refusal.imminent() || !parked.tryPark(request, deadlineMicros, retry)) {
             onReply.accept(refusal.toReply(request));
         }
     }

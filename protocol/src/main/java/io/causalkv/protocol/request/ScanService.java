@@ -76,13 +76,13 @@ public final class ScanService {
             Refusal refusal = replica == null
                     ? Refusal.forMissingReplica(node, request.range().start())
                     : checkGuard(replica);
-            refusal = refusal != null ? refusal : admission.beginDiskRead();
+            refusal = refusal != null ? refusal : admission.beginDiskRead(request);
             if (refusal != null) {
                 admission.parkOrRefuse(refusal, request, onReply, deadlineMicros, this);
             } else if (replica != null) {
                 selectWrites(replica);
                 node.host().store().scanRows(request.range(), request.limit(), rows -> {
-                    admission.endDiskRead();
+                    admission.endDiskRead(request);
                     if (replica.isReplaced()) {
                         run();
                     } else {

@@ -86,7 +86,7 @@ public final class WriteService {
             }
         }
         if (!refusal.imminent()
-                || !parked.tryPark(deadlineMicros, () -> attemptWrite(request, onReply, deadlineMicros))) {
+                || !parked.tryPark(request, deadlineMicros, () -> attemptWrite(request, onReply, deadlineMicros))) {
             onReply.accept(refusal.toReply(request));
         }
     }

@@ -1,0 +1,21 @@
+package io.causalkv.protocol.request;
+
+import io.causalkv.core.wire.Request;
+
+/** A waiting request counts once, and once more for each KiB of its value and context, so a count bounds memory. */
+final class RequestWeight {
+    private static final int UNIT_BYTES = 1 << 10;
+
+    private RequestWeight() {}
+
+    static int computeWeight(Request request) {
+        int byteCount = switch (request) {
+            case Request.Get get -> get.context().getByteCount();
+            case Request.Scan scan -> scan.context().getByteCount();
+            case Request.Write write ->
+                write.context().getByteCount() + (write.value() == null ? 0 : write.value().length);
+            default -> 0;
+        };
+        return 1 + byteCount / UNIT_BYTES;
+    }
+}
