@@ -25,7 +25,11 @@ import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.Scope;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** The faults that seeds have found, reduced to scripts; journal/simulator-findings.md describes each. */
 class RegressionTest {
@@ -217,6 +221,51 @@ class RegressionTest {
                 .isInstanceOfSatisfying(
                         Reply.Failure.class,
                         failure -> assertThat(failure.code()).isEqualTo(ErrorCode.WRITE_ABORTED));
+    }
+
+    @Test
+    @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void endsATransferWhoseReplicaANewMapHasReplaced() {
+        List<Integer> nodeIds = List.of(0, 1, 2, 3);
+        var cluster = ScriptedCluster.startCluster(
+                ScriptedCluster.createMap(List.of(nodeIds)), ScriptedCluster.createConfig(30 * SECOND, 1, 2));
+        cluster.injectFault(NodeAction.KILL, 10 * SECOND, 0);
+        ScriptedCluster.KEYS.subList(0, 40).forEach(cluster.openSession(1)::putValue);
+        var heldAcknowledgments = new TreeMap<Integer, PeerMessage>();
+        cluster.getCluster().setFilter(new MessageFilter() {
+            @Override
+            public @Nullable PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
+                if (message instanceof PeerMessage.TransferAcknowledge acknowledge && acknowledge.nextSequence() > 4) {
+                    heldAcknowledgments.put(receiverId, message);
+                    return null;
+                }
+                return message;
+            }
+        });
+        cluster.runUntil(() -> !heldAcknowledgments.isEmpty(), 20 * SECOND);
+        cluster.runFor(100 * MILLISECOND);
+        int sourceId = heldAcknowledgments.firstKey();
+        ClusterMap old = cluster.getCluster().getMap();
+        List<Member> members = replaceRole(old.getShards().getFirst().members(), 3, Member.Role.LEAVING);
+        var map = new ClusterMap(
+                old.getClusterId(),
+                old.getEpoch() + 1,
+                old.getSites(),
+                old.getNodes(),
+                old.getKeyspaces(),
+                List.of(new Shard(0, Shard.NO_PARENT, 0, members)),
+                old.getRings());
+        cluster.getCluster().commitMap(map);
+        cluster.getNode(sourceId).runAction(protocol -> protocol.installMap(map));
+        cluster.runUntil(() -> cluster.getDiagnostics(sourceId).epoch() == 1, SECOND);
+
+        // The next tick would close the transfer.
+        cluster.getNode(sourceId)
+                .runAction(protocol -> protocol.handleMessage(
+                        0, heldAcknowledgments.firstEntry().getValue()));
+        cluster.getCluster().setFilter(MessageFilter.NONE);
+
+        cluster.runUntil(() -> cluster.getNode(0).getRows().size() == 40, 30 * SECOND);
     }
 
     private static List<Member> replaceRole(List<Member> members, int nodeId, Member.Role role) {

@@ -109,7 +109,7 @@ final class OutgoingTransfer {
     /** The window starts small, so that a short transfer does not queue behind the first chunks of long ones. */
     void fillWindow() {
         int windowChunks = Math.min(node.config().transferWindowChunks(), INITIAL_WINDOW_CHUNKS + confirmedCount);
-        while (!endSent && !readInFlight && unconfirmedChunks.size() < windowChunks) {
+        while (!endSent && !replica.isReplaced() && !readInFlight && unconfirmedChunks.size() < windowChunks) {
             if (cursor == null || !entryBatches.isEmpty()) {
                 List<HeldEntry> entries = entryBatches.isEmpty() ? List.of() : entryBatches.removeFirst();
                 sendChunk(List.of(), entries, cursor == null && entryBatches.isEmpty());
