@@ -30,6 +30,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The faults that seeds have found, reduced to scripts; journal/simulator-findings.md describes each. */
 class RegressionTest {
@@ -223,19 +225,21 @@ class RegressionTest {
                         failure -> assertThat(failure.code()).isEqualTo(ErrorCode.WRITE_ABORTED));
     }
 
-    @Test
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5})
     @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    void endsATransferWhoseReplicaANewMapHasReplaced() {
+    void endsATransferWhoseReplicaANewMapHasReplaced(int confirmedChunkCount) {
         List<Integer> nodeIds = List.of(0, 1, 2, 3);
         var cluster = ScriptedCluster.startCluster(
                 ScriptedCluster.createMap(List.of(nodeIds)), ScriptedCluster.createConfig(30 * SECOND, 1, 2));
         cluster.injectFault(NodeAction.KILL, 10 * SECOND, 0);
-        ScriptedCluster.KEYS.subList(0, 40).forEach(cluster.openSession(1)::putValue);
+        ScriptedCluster.KEYS.subList(0, 6).forEach(cluster.openSession(1)::putValue);
         var heldAcknowledgments = new TreeMap<Integer, PeerMessage>();
         cluster.getCluster().setFilter(new MessageFilter() {
             @Override
             public @Nullable PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
-                if (message instanceof PeerMessage.TransferAcknowledge acknowledge && acknowledge.nextSequence() > 4) {
+                if (message instanceof PeerMessage.TransferAcknowledge acknowledge
+                        && acknowledge.nextSequence() >= confirmedChunkCount) {
                     heldAcknowledgments.put(receiverId, message);
                     return null;
                 }
@@ -265,7 +269,7 @@ class RegressionTest {
                         0, heldAcknowledgments.firstEntry().getValue()));
         cluster.getCluster().setFilter(MessageFilter.NONE);
 
-        cluster.runUntil(() -> cluster.getNode(0).getRows().size() == 40, 30 * SECOND);
+        cluster.runUntil(() -> cluster.getNode(0).getRows().size() == 6, 30 * SECOND);
     }
 
     private static List<Member> replaceRole(List<Member> members, int nodeId, Member.Role role) {
