@@ -1,8 +1,9 @@
-# The load triples for 10 s during the outage of both large groups. Set --rate to the surviving nodes' capacity.
+# During the outage of both large groups, the load goes just above the survivors' capacity for 10 s, which shows their
+# peak, and to three times that capacity for 20 s. Set --rate to a third of the capacity.
 name: overload-outage
 seed: 11
-duration_s: 70
-users: 2000000
+duration_s: 80
+users: 500000
 rate_ops_s: 100000
 roaming_fraction: 0.001
 keyspaces:
@@ -41,8 +42,9 @@ keyspaces:
 chains:
   - {first: messages, second: listings, weight: 0.002}
 phases:
-  - {at_s: 20, rate_multiplier: 3}
-  - {at_s: 30, rate_multiplier: 0.7}
+  - {at_s: 20, rate_multiplier: 3.6}
+  - {at_s: 30, rate_multiplier: 9}
+  - {at_s: 50, rate_multiplier: 1}
 faults:
-  - {at_s: 10, for_s: 35, action: power_loss, target: "group:power-na"}
-  - {at_s: 10, for_s: 35, action: power_loss, target: "group:fiber-eu"}
+  - {at_s: 10, for_s: 55, action: power_loss, target: "group:power-na"}
+  - {at_s: 10, for_s: 55, action: power_loss, target: "group:fiber-eu"}
