@@ -11,8 +11,10 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 
-/** The RocksDB settings, and the native objects that they refer to. journal/storage-engine.md has the measurements. */
+/** The RocksDB settings, and the native objects that they refer to. journal/storage-engine.md and journal/cold-reads.md have the measurements. */
 final class DatabaseOptions implements AutoCloseable {
+    private static final int LEVEL_ZERO_FILE_COUNT = 8;
+
     private final Cache blockCache;
     private final BloomFilter filter = new BloomFilter(10);
     private final CompactionOptionsUniversal compaction = new CompactionOptionsUniversal();
@@ -23,7 +25,7 @@ final class DatabaseOptions implements AutoCloseable {
         blockCache = new LRUCache(config.indexCacheBytes() / 2, -1, false, 0.75);
         var tableConfig = TableFormat.createTableConfig()
                 .setBlockCache(blockCache)
-                .setBlockSize(16 << 10)
+                .setBlockSize(8 << 10)
                 .setFilterPolicy(filter)
                 .setCacheIndexAndFilterBlocks(true)
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
@@ -35,9 +37,10 @@ final class DatabaseOptions implements AutoCloseable {
                 .useFixedLengthPrefixExtractor(Long.BYTES)
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setCompactionStyle(config.leveledCompaction() ? CompactionStyle.LEVEL : CompactionStyle.UNIVERSAL)
-                .setMaxBytesForLevelBase(config.checkpointBytes())
+                // As large as level 0, whose rows would otherwise be rewritten in one more level.
+                .setMaxBytesForLevelBase(LEVEL_ZERO_FILE_COUNT * config.checkpointBytes())
                 .setCompactionOptionsUniversal(compaction)
-                .setLevel0FileNumCompactionTrigger(8)
+                .setLevel0FileNumCompactionTrigger(LEVEL_ZERO_FILE_COUNT)
                 .setLevel0SlowdownWritesTrigger(1000)
                 .setLevel0StopWritesTrigger(1000)
                 .setTargetFileSizeBase(256L << 20)
