@@ -4,7 +4,8 @@
 
 Small virtual machines (AMD EPYC where checked; speeds differ by up to a factor of 2) with 4 GiB a core, in one data center.
 The nodes emulated the WAN delays. Every packet passed through a user-space tunnel on the machine's own cores, which
-added about 2 ms to a round trip. Node CPU below excludes the tunnel. Every figure is from a single run of
+added about 2 ms to a round trip. Node CPU below excludes the tunnel. In most runs the hypervisor withheld a quarter to
+a half of the time of a few machines, and not always of the same ones. Every figure is from a single run of
 `marketplace.yaml` with `bench --generators`.
 
 ## Real power loss
@@ -20,7 +21,7 @@ large groups for 15 s, and later at all 12 sites, within one second, for 5 s.
 The first run found a fault in `bench`. A replica dump was in flight when its machine lost power, no reset came, and the
 comparison waited out a 10-minute timeout. A page of a dump now has 30 s.
 
-## 4,000,000 operations a second
+## 4,000,000 operations a second, on equal sites
 
 4 million keys. The limit was the tunnel, so each step cut packets or added tunnels.
 
@@ -49,7 +50,8 @@ There was **no violation in 273 million operations** and 13.6 million replica it
 **The rate was not sustained through the outage.** 16% of the run's operations were refused, nearly all with `OVERLOADED`, and
 rebind took 10 s at p99. The surviving machines had 3 to 11% idle time. Of a machine's four cores the tunnel took about 1.2,
 the hypervisor 0.5, and the JIT compiler up to 0.7, presumably for the outage paths that had never run. The event loops got a third
-to a half of a core each. Not tried: rehearsing an outage to compile those paths, or a network that costs no CPU.
+to a half of a core each. The next section has the cause
+that this account missed.
 
 ### Throughput per core
 
@@ -69,13 +71,78 @@ remote requests arrive on 20, 38 or 96 connections, in ever smaller batches. No 
 Checking 273 million operations took 7.5 minutes on 8 cores, and 28 of the machine's 32 GB. Part of that went to recomputing
 reachable replicas for each of 32 million refusals; the judgement of writes now uses a cache, whose gain was not measured.
 
+## Through the outage
+
+### The load of an outage is not even
+
+We had taken the survivors' load to be 12/7 of the usual. A run on 12 machines at 400,000 ops/s showed otherwise. With both
+large groups down, three sites hold the last replica of two to four homes each:
+
+| site | MB/s sent, before | in the outage |
+| --- | --- | --- |
+| eu4 | 36 | 116 |
+| na4 | 41 | 110 |
+| eu3 | 48 | 86 |
+| ap1, ap2, sa1, sa2 | 37 to 38 | 41 to 45 |
+
+No routing can spread that, so those sites need more nodes. `cluster configure` now accepts sites of different sizes.
+
+### Attempts
+
+One node on each of 85 machines of 3 cores, and 36 to 42 generators with two threads each. The layout lists the nodes of each
+failing site, of each site in Asia and South America, and of na4, eu3 and eu4. Rates are in millions of operations a second.
+The first three outages lasted 15 s, and the others 20 s. Only the fifth run's history was checked. Most runs differ in several
+ways, because one costs 25 core-hours.
+
+| layout | offered | generator tick | change | outage: mean | its worst second |
+| --- | --- | --- | --- | --- | --- |
+| 5, 5, 15, 10, 15 | 4.1 | 10 ms | less buffering for silent peers | 3.50 | 1.55 |
+| the same | 4.1 | 20 ms | poll and commit intervals of 10 and 20 ms; generators with the parallel collector; no uncommon traps | 3.44 | 2.12 |
+| 5, 7, 12, 10, 10 | 4.2 | 20 ms | generator fixed; `--max-operations`; event loops at nice -10 | 3.84 | 2.19 |
+| the same | 4.3 | 20 ms | a rehearsal outage in the warm-up; the loops of half the nodes pinned | 4.01 | 2.98 |
+| the same | 4.4 | 40 ms | 202359b, with the changes to [compilation](jit-compilation.md), catch-up and shedding; C2 at nice 10; no rehearsal | 4.08 | 2.49 |
+| the same | 4.4 | 40 ms | 5 ms of requests in an iteration instead of 1 ms | 4.06 | 2.47 |
+
+A quarter of the cluster on machines of 2 cores, with the same 72 generator threads and 1,075,000 ops/s, separated some of
+these. Identical runs were not repeated, and differences of 2% may be noise.
+
+| change | outage: mean | its worst second | 22 s after the heal: mean |
+| --- | --- | --- | --- |
+| tick of 20 ms, rehearsal, no uncommon traps | 1,021,000 | 689,000 | 1,055,000 |
+| tick of 40 ms, and capped contexts without temporary sets | 1,043,000 | 851,000 | 1,056,000 |
+| uncommon traps again | 1,043,000 | 800,000 | 1,041,000 |
+| f2bb755, no rehearsal | 1,017,000 | 651,000 | 1,052,000 |
+
+What they showed:
+
+- **Messages for a silent peer took a sixth of a survivor's loop.** Each attempt to reconnect encoded up to 32 MiB into one
+  growing buffer. After a failure a link now holds 512 KiB. Zeroing memory fell from 8.6% of the loop's samples to 1.7%.
+- **The generator started at most 1,024 arrivals a tick.** The second run therefore never passed 3.8 million, with no
+  sign in its output. A full batch now schedules the next, and each second's line shows the generator's delay.
+- **The first three seconds of an outage lose about 4 million operations.** Requests to the failed sites stall for a
+  second. That backlog then arrives while the compiler takes half a core of each survivor. A rehearsal halved the
+  compiler's share, but the published runs have none, since a real outage has none.
+- **Pinning the event loop made it worse.** It waited for a core for 23 to 38% of the time, against 15 to 22% unpinned.
+- **Machines of 2 cores were no better than those of 3.** They have more loops, but packets cost the same for each node.
+- **A larger budget for an iteration saved no packets**, so it was not kept.
+- **The limit is the event loop's share of its core.** In the outage it ran for 65% of the time and waited for a core for
+  20%. The tunnel took 0.85 cores a machine, as much as the whole node.
+
+### Refusals after the heal
+
+`REPLICA_BEHIND` failures went on until the last node had rejoined, as on 900 nodes. A trace of their attempts showed
+that they were overload. The only live replica was saturated, so its queue cost more than the penalty of a replica that is
+not live. Reads went to the one that was catching up, were refused, timed out in the survivor's queue, and reported the
+refusal as their cause. The client now keeps them in the queue and reports `OVERLOADED`. Catch-up also resent its own
+traffic when it was slow; see [fault performance](../docs/fault-performance.md).
+
 ## 1,000 machines
 
 900 nodes, 99 generators (one core each) and a collector, at 4ca7090: 120,000 ops/s, 1 million sessions, 2 million keys. The 375
 nodes of both large groups were stopped for 20 s, then killed and restarted. The rate is low because nearly every request
 was a packet of its own, and a one-core machine had saturated at 1,700 ops/s. The nodes ran with `tick_micros` 160,000 and
 `failure_timeout_micros` 3,000,000. At the default tick, a site's aggregator would handle about 4,300 packets a second,
-which we estimated to be this network's limit for one core. The default was not tried.
+which we estimated to be this network's limit for one core. That was too cautious; see below.
 
 | | before the outage | during it | whole run |
 | --- | --- | --- | --- |
@@ -90,9 +157,22 @@ which we estimated to be this network's limit for one core. The default was not 
 There was no violation in 19 million operations. The replicas agreed 28.7 s after the heal (confirmed at 42.2 s). With no load, a
 node used 3.0% of a core in the quietest seconds and 3.5% on average, including one status request a second.
 
-Open: about 400 avoidable refusals a second went on until 43 s after the heal. Over the run, the candidates are
-`REPLICA_BEHIND` (8,660) and `OVERLOADED` (8,241). A restarted node whose log we read was back in the frontier after 8 s, so a few
-slow nodes or the holders of the hottest keys are suspected. The cause was not found.
+About 400 avoidable refusals a second went on until 43 s after the heal, mostly `REPLICA_BEHIND` (8,660) and `OVERLOADED`
+(8,241). They had the same rate during the outage. The hottest key got an estimated 1,200 reads a second, and a machine
+saturated at 1,700, so the likely cause is a saturated last replica, as [above](#refusals-after-the-heal). The run was not repeated.
+
+### The aggregator at the default tick
+
+One site had 75 nodes, and the eleven others one each, at f2bb755 and 3,000 ops/s. The site's aggregator was alone on a machine
+of one core, and the other nodes shared six machines of 8 cores.
+
+| role of that node | packets a second, each way | event loop | tunnel | visibility p99 |
+| --- | --- | --- | --- | --- |
+| member | 400 | 5% of the core | 9% | 138 ms |
+| aggregator | 4,200 | 12% | 35% | 144 ms |
+
+No operation failed, so the default tick is enough for sites of this size. The aggregator's work does grow with its site.
+Reporting less often would delay visibility, and a tree within the site would need its own failover, so neither was built.
 
 ## The simulator
 

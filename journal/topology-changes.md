@@ -30,6 +30,11 @@ on other nodes, 2.0 to 2.1% on followers and 2.7% on the leader.
 - **Ratis shuts down for good after a long pause of the process, and exits the JVM on some errors.** Both are turned off.
 - **New failure groups cannot simply come last.** Under the old groups a new replica set may be unwritable, and under the
   new ones an old set may. During the change, sites are dependent only if they are under both.
+- **A split stalled its shards' writes.** Members install a map at different times, and dropped the appends of the other
+  key range, so each stream needed a transfer. `SplitRouter` now divides such an append, or holds it for the map.
+- **A follower could accept an append after it had promised not to.** Appends that waited behind a gap survived their
+  origin's restart. If the origin had lost its disk and continued its stream without them, a write appeared at one replica
+  only. Found by reading while `SplitRouter` was designed; no seed had hit it. `StreamGapTest` scripts it.
 - **With three sites, two dead nodes are also two of three voters**, so `--force` could never commit. That is why
   `reset-control` exists.
 
@@ -54,7 +59,7 @@ The worst second for writes (545 ms against 261 ms) was that of the split.
 
 In the last run the host had no idle time during the growth, and about 300 runnable threads. In both runs at 50,000 ops/s
 the load generator itself fell 5 s behind. An earlier run by hand at 20,000 ops/s, at load 60 to 115, also had 82,710
-OVERLOADED failures and no violation. Whether copying slows requests on a machine with spare cores is not yet measured.
+OVERLOADED failures and no violation.
 
 A further run used TLS and 4,000 ops/s. It killed the leader while adding a site, paused it while changing a replica
 count, killed all five voters while changing a group, and wiped the leader's disk while restricting a keyspace to a
@@ -63,4 +68,16 @@ down.
 
 A later run at 50,000 ops/s (300,000 keys, 16 cores, load 30 to 70) had no violation. The worst per-second p99 was 212 ms
 when steady, 225 ms during the replacement and 222 ms during the drain, but 11.2 s during the growth, with 622,614 failed
-operations. Starting 24 JVMs on the cores of the running nodes is the suspected cause; it needs a run on separate machines.
+operations. The cause was 24 JVMs that started on the cores of the running nodes, as the next runs show.
+
+### Separate machines
+
+Each node had a virtual machine of 2 cores, at 50,000 ops/s and 1 million keys. No operation failed, and there was no violation.
+Figures are the worst per-second p99 in ms of all operations, of local reads and of writes.
+
+| version | steady, 12 nodes | grow | replace | drain |
+| --- | --- | --- | --- | --- |
+| 63974b9 | 216, 35, 281 | 410, 119, 586 | 221, 41, 283 | 233, 104, 293 |
+| with `SplitRouter` | 218, 55, 281 | 257, 150, 344 | 221, 54, 276 | 222, 38, 281 |
+
+The worst second of the first run was that of the split. Transfers needed no pacing at this size of data.
