@@ -38,17 +38,49 @@ Change 1 keeps the bound on retries when all nodes shed, because every link is t
   5 s instead of 7 s, but the dip in throughput was the same (29,000 and 31,000 ops/s). Not adopted.
 - **Compiler threads at nice 5** (`-XX:ThreadPriorityPolicy=1 -XX:CompilerThreadPriority=5`). With Linux autogroups, a
   node's share of a crowded machine is divided among its threads, and three compilers outvote the event loop. Most
-  published runs use it, but its gain was not isolated, and the JVM warns about it unless run as root. Not a default.
+  published runs use it, but its gain was not isolated, and the JVM warns about it unless run as root. It became a default later.
 - **Two benchmarks at once on a saturated host.** The generator gets the share of one node, falls seconds behind, and
   takes that for overload. One such run had 326,000 avoidable refusals, and 97,000 when repeated alone.
 
-## Open
+## The catch-up multiplied its own traffic
 
-- A shard with one survivor has almost nothing to transfer, and is the only one that cannot take writes, yet its
-  transfer took 2.8 s for 18 rows, in parallel with five large ones. Serving it first should shorten the refusals.
-- When two replicas of a shard return together, one may receive the whole outage's rows twice (11,385 and 11,947). The
-  probable cause is that a transfer starts at the lowest watermark of any stream, and the other returning origin's is
-  still at the start of the outage.
-- A closed loop of 12,000 users whose seven surviving nodes shared two busy CPUs with another cluster fell from about
-  190,000 to 7,000 ops/s at the partition, and recovered only to 24,000 to 40,000 within 15 s. Nodes left the frontier
-  for lack of CPU. It was not repeated on free CPUs.
+The guess was that catch-up was slow because restarted nodes are. A log of every request and chunk showed a livelock.
+A node that had just started needed 1 to 3 s to accept a connection. Meanwhile it asked every 0.5 s for the whole window
+of 4 MiB again, and changed its source every 1.5 s. One source had 21 MB queued when its connection opened, nearly all
+of it for transfers that had been abandoned, and the one chunk of a shard with one survivor waited 6 s behind it.
+
+Single runs of a 20 s outage of two groups, with 12 nodes and the generator on 8 cores, at 48,000 ops/s:
+
+| change | from listening to the frontier, one node | avoidable refusals | convergence |
+| --- | --- | --- | --- |
+| 1. few missed rows are read by key (`SettledKeys`) | 12.0 s | 4,197 | 21.2 s |
+| 2. and a live source is preferred to one that is catching up | about 12 s | 5,636 | 20.3 s |
+| 3. and a window is sent again only after a gap, starts at 3 chunks, and a source's receipt extends the wait to 5 s | 3.1 s (all five: 3.1 to 5.1 s) | 794 | 12.1 s |
+
+Changes 1 and 2 gained nothing until the queue was gone. After change 3, a shard with one survivor finished 1.5 s after
+the node listened, before any other, and the nodes in the log received no shard twice. The remaining refusals came
+before the nodes listened. Waiting 5 s for any live source, with no receipt, failed
+`catchesUpFromAnotherPeerWhenTheOneFurthestAheadGetsNoRequest`.
+
+Change 1 brought a bug. Its cursor can answer within the call, which the store's never does, so `fillWindow` looped for
+ever once a new map had replaced the replica. 1,400 seeds missed it; a run of 3,000 others found it.
+
+A trace on separate machines found one more cause. The cost of a full queue at the only live replica exceeded the
+penalty for a node that is not live, so reads and hedges went to the restarted node, which refused them.
+
+## A closed loop on starved survivors
+
+With 12,000 users and seven survivors on two cores, throughput falls to 1,000 to 12,000 ops/s for several seconds at an
+outage, and nodes leave the frontier. The guess was that client work starves replication. In a profile the optimizing
+compiler had 61% of the CPU and the event loop 27%, of which reads and writes of clients were a fifth.
+
+| variant | runs | lowest second, ops/s | nodes leaving the frontier |
+| --- | --- | --- | --- |
+| none | 5 | 1,000 to 5,000 | 1 to 8 |
+| a connection's turn ends after 1 ms, checked every 16 requests (not adopted) | 5 | 1,000 to 32,000 | 0 to 5 |
+| C2 threads at nice 10 | 1 | 10,000 | 0 |
+| one C1 and one C2 thread | 1 | 11,000 | 1 |
+| C1 only | 1 | 21,000 | 2 |
+
+The runs were on two machines and differ mostly in how far compilation had come. The remedy is in the JVM's options
+([jit-compilation.md](jit-compilation.md)).

@@ -1,5 +1,5 @@
 # During the outage of both large groups, the load goes just above the survivors' capacity for 10 s, which shows their
-# peak, and to three times that capacity for 20 s. Set --rate to a third of the capacity.
+# peak, and to three times that capacity for 20 s. Set --rate to a sixth of the capacity.
 name: overload-outage
 seed: 11
 duration_s: 80
@@ -42,8 +42,8 @@ keyspaces:
 chains:
   - {first: messages, second: listings, weight: 0.002}
 phases:
-  - {at_s: 20, rate_multiplier: 3.6}
-  - {at_s: 30, rate_multiplier: 9}
+  - {at_s: 20, rate_multiplier: 7.2}
+  - {at_s: 30, rate_multiplier: 18}
   - {at_s: 50, rate_multiplier: 1}
 faults:
   - {at_s: 10, for_s: 55, action: power_loss, target: "group:power-na"}
