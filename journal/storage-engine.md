@@ -104,3 +104,7 @@ would divide the first part, but RocksDB's Java binding offers no asynchronous r
 On a size-limited tmpfs, the volume was filled during flushes, and separately was too small for a compaction (37
 background errors). In both cases writes and compaction resumed once space returned, with no reopening, and every read
 was correct. `multiGetAsList` is not used, because it has no way to report the error of one key.
+
+## Later changes
+
+`cold-reads.md` replaces the reads of misses, and with that the choice of 16 KiB blocks.

@@ -12,7 +12,7 @@ public enum StorageMetric {
     CHECKPOINTS(true, "Checkpoints committed"),
     CACHE_HITS(true, "Lookups and scans that the row cache answered"),
     CACHE_MISSES(true, "Lookups and scans that needed the disk"),
-    UNBATCHED_READS(true, "Lookups that needed the disk and could not be read in a batch, at three times the CPU time"),
+    UNBATCHED_READS(true, "Lookups that needed the disk and could not be read in a batch, and so cost more CPU time"),
     DIRTY_BYTES(false, "Row cache memory that cannot be reused before a flush"),
     FLUSHES(true, "Flushes completed"),
     FLUSHED_ROWS(true, "Rows written by flushes"),
