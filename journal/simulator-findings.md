@@ -126,3 +126,13 @@ and at most 399, with 11 nodes and then both large groups down. It takes about 3
 
 Later, seeds 0 to 100,031 had no violation at c3440c1, and seeds 200,000 to 207,999 had none at d8e30e3, which has the
 last changes to the clock and the client.
+
+## After the faster catch-up
+
+Seeds 810,000 to 812,999 never ended at 1280f1f. One of them spun in `OutgoingTransfer.fillWindow`, which would have hung
+a node's event loop. Rows that are read by key can arrive within the call, and those of a replaced replica were discarded
+without ending the loop. It took an acknowledgment between a map change and the next tick, and only cached rows left to
+send. A review of that commit had not seen it.
+
+Seed 820013 of `TOPOLOGY_CHANGE` was a fault of the simulator: a node was drained before any map had it, and the
+simulator's list of nodes had no room for a gap in the ids.

@@ -18,6 +18,7 @@ import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.simulator.ScriptedCluster.Session;
 import io.causalkv.simulator.host.MessageFilter;
+import io.causalkv.simulator.host.SimulatedClient;
 import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Fault.Direction;
 import io.causalkv.simulator.scenario.Fault.LinkAction;
@@ -270,6 +271,28 @@ class RegressionTest {
         cluster.getCluster().setFilter(MessageFilter.NONE);
 
         cluster.runUntil(() -> cluster.getNode(0).getRows().size() == 6, 30 * SECOND);
+    }
+
+    @Test
+    void startsANewNodeWhoseIdFollowsAGap() {
+        var cluster = ScriptedCluster.startCluster();
+        ClusterMap old = cluster.getCluster().getMap();
+        var nodes = new ArrayList<>(old.getNodes());
+        nodes.add(SimulatedClient.ADDRESSES
+                .allocateAddress(7, old.getSites().get(5), 1)
+                .toNode(7, 5, 1));
+
+        cluster.getCluster()
+                .commitMap(new ClusterMap(
+                        old.getClusterId(),
+                        1,
+                        old.getSites(),
+                        nodes,
+                        old.getKeyspaces(),
+                        old.getShards(),
+                        old.getRings()));
+
+        assertThat(cluster.getNode(7).isRunning()).isTrue();
     }
 
     private static List<Member> replaceRole(List<Member> members, int nodeId, Member.Role role) {

@@ -3,10 +3,11 @@ package io.causalkv.simulator.host;
 import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
-import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.simulator.runtime.Environment;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -18,8 +19,8 @@ public final class SimulatedCluster {
     private final HostProfile profile;
     private final ClusterObserver observer;
     private final Network network;
-    /** Indexed by node id. Includes the nodes that have left the map. */
-    private final List<SimulatedNode> nodes = new ArrayList<>();
+    /** Includes the nodes that have left the map. An id is skipped if its node is removed before any map has it. */
+    private final Int2ObjectMap<SimulatedNode> nodesById = new Int2ObjectOpenHashMap<>();
 
     private final List<ClusterMap> committedMaps = new ArrayList<>();
 
@@ -74,7 +75,7 @@ public final class SimulatedCluster {
     }
 
     public SimulatedNode getNode(int nodeId) {
-        return nodes.get(nodeId);
+        return Objects.requireNonNull(nodesById.get(nodeId), "no map has had the node");
     }
 
     /** Returns the nodes of the newest map. */
@@ -115,10 +116,11 @@ public final class SimulatedCluster {
     }
 
     private void startNewNodes() {
-        int firstNewId = nodes.size();
-        for (Node node = map.findNode(nodes.size()); node != null; node = map.findNode(nodes.size())) {
-            nodes.add(new SimulatedNode(this, node, map));
-        }
-        nodes.subList(firstNewId, nodes.size()).forEach(SimulatedNode::startNode);
+        List<SimulatedNode> added = map.getNodes().stream()
+                .filter(node -> !nodesById.containsKey(node.id()))
+                .map(node -> new SimulatedNode(this, node, map))
+                .toList();
+        added.forEach(node -> nodesById.put(node.getId(), node));
+        added.forEach(SimulatedNode::startNode);
     }
 }
