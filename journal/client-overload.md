@@ -36,7 +36,7 @@ is close to the 5 s timeout and options 3 and 4 failed the simulated recovery te
 ## Why throughput seemed to decay
 
 A run with seven nodes on one core fell from 137,000 to 75,000 ops/s during 10 s of overload. Sampling the CPU by thread
-showed the optimizing compiler at 25 to 55% of the nodes' cores: the outage and the overload each take branches that
+showed the optimizing compiler at up to 55% of the nodes' cores: the outage and the overload each take branches that
 had never run, which discards compiled code. The same cluster, after it had seen both once, served 330,000 ops/s on
 three cores and 280,000 on two, with no decay. The best second is also a poor peak, because a pause of the generator
 moves work into the next second: seconds varied by 20% around a flat mean.
@@ -47,19 +47,19 @@ A trace of each link showed two real costs. A quarter to a third of a node's rep
 prefetched like a read. And every queue held its full second, although the excess was refused anyway; each queued
 operation is routed again every 100 ms, which saturated the generator.
 
-Single runs on 8-core virtual machines, so only the last row's difference is clear:
+Single runs on 8-core virtual machines:
 
 | client and node | 3 nodes, C1 only, a core each; 440,000 offered | 7 nodes on 2 cores; 750,000 offered |
 | --- | --- | --- |
 | the queue limit shrinks while it overflows | 192,000 ops/s; local read p99 1.0 to 2.5 s | 175,000 ops/s, but 141,000 for 6 s; 1.1 to 3.1 s |
-| and the wait shrinks with it, a shed request is not retried meanwhile, the concurrency limit grows by 1/16 instead of 1/8, and nodes shed without decoding | 207,000; 0.6 to 1.6 s | 199,000 from the second second; 0.6 to 1.5 s |
+| and the wait shrinks with it, a shed request is not retried meanwhile, the concurrency limit grows by 1/16 instead of 1/8, and nodes shed without decoding | 208,000; 0.6 to 1.6 s | 201,000 from the second second; 0.6 to 1.5 s |
 
 The four changes of the last row were not measured apart. Shrinking only the queue's length did little: operations that
 were already queued kept their 2.5 s. In `OverloadTest.shortensItsQueuesWhileOverloadLasts`, the slowest success fell
 from 2.2 s to under 1 s.
 
 The price is paid by a closed loop on nodes that have slowed down tenfold. Its refused users return at once and keep the
-queue short, so it saw 0.1 to 0.9 million refusals where a long queue would have made most of them wait.
+queue short, so it saw up to 0.9 million refusals where a long queue would have made most of them wait.
 
 Two causes of refusals in a mere burst came to light through `refusesNothingWhenAllReplicasShedBriefly` (1,944 of 43,000
 reads refused, then 688, then none). A shed request failed at once if the retry budget was empty. And a new link has no
