@@ -1,8 +1,9 @@
-# During the outage of both large groups, the load goes just above the survivors' capacity for 10 s, which shows their
-# peak, and to three times that capacity for 20 s. Set --rate to a sixth of the capacity.
+# During the outage of both large groups, the load is 0.7 and then 1.2 times the survivors' capacity, which shows their
+# peak. It then goes to three times the capacity twice, and falls to 0.7 times and to the base rate. Set --rate to a
+# sixth of the capacity.
 name: overload-outage
 seed: 11
-duration_s: 80
+duration_s: 105
 users: 500000
 rate_ops_s: 100000
 roaming_fraction: 0.001
@@ -42,9 +43,12 @@ keyspaces:
 chains:
   - {first: messages, second: listings, weight: 0.002}
 phases:
-  - {at_s: 20, rate_multiplier: 7.2}
-  - {at_s: 30, rate_multiplier: 18}
-  - {at_s: 50, rate_multiplier: 1}
+  - {at_s: 20, rate_multiplier: 4.2}
+  - {at_s: 30, rate_multiplier: 7.2}
+  - {at_s: 40, rate_multiplier: 18}
+  - {at_s: 55, rate_multiplier: 4.2}
+  - {at_s: 65, rate_multiplier: 18}
+  - {at_s: 80, rate_multiplier: 1}
 faults:
-  - {at_s: 10, for_s: 55, action: power_loss, target: "group:power-na"}
-  - {at_s: 10, for_s: 55, action: power_loss, target: "group:fiber-eu"}
+  - {at_s: 10, for_s: 80, action: power_loss, target: "group:power-na"}
+  - {at_s: 10, for_s: 80, action: power_loss, target: "group:fiber-eu"}
