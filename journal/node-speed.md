@@ -67,5 +67,30 @@ the best. The variants differ from main only in the collector option and in the 
 - Serial young collections took 31 to 107 ms every 5 s on a busy host, which is about 1% of the time by itself. At
   400,000 ops/s the serial collector stays inside the budget, and it needs the least CPU, so it remains the default.
 
-What would come next: send an entry while the origin's own fsync is still running, which removes one of the three waits
-but changes rollback detection; and keep unsettled values off the heap.
+## The latency of writes
+
+Twelve writers of 64 KiB every 2 ms, which is the logs' load at a million operations a second, take 0.8 ms at p50 and
+2.7 ms at p99 on the otherwise idle disk. With 1 MiB writes the disk ends at 840 MB/s, and each takes 14 ms. The logs
+were not the problem, then, but what shared the disk with them: at 500,000 ops/s the logs wrote 150 to 200 MB/s, flushes
+about 100, and the zeros of new segments up to 87, the last two in bursts at full speed.
+
+| change | measurement | result |
+| --- | --- | --- |
+| background writes paced at twice the log's rate, in 256 KiB pieces (`WritePacer`) | 1,000,000 ops/s offered, three alternating runs | 617,000 to 811,000 ops/s before, 840,000 to 1,005,000 after. **Not evidence:** the host stole 11 to 17 of 32 cores from the first set and 9 to 10 from the second |
+| the loop wakes when a batch is durable, without polling the sockets | 200,000 ops/s on an idle host, one run each | write p50 from 53.5 to 52.2 ms, WAN included, for 6% more CPU time. The share inside the budget did not improve (99.1 and 98.8%), because disk stalls decide it at this rate |
+| settling in steps of 128 writes or more, not 1,024; sort keys in an array of their own; prefetching the table | | not measured alone. The search was 3.1% of the loop's profile, and a step of 1,024 takes about 2 ms of a local read's 5 |
+| the generator draws 16 sessions at a time | | not measured alone. The misses were 16% of its profile |
+| parallel collector with 4 threads | 200,000 ops/s, one run each | pauses of 11 to 19 ms against 23 to 50. Not the default, since its threads need idle cores |
+| ZGC | 300,000 ops/s, side by side in one cluster | the loop needs about 25% more user time. Its heap is shared memory, for which this kernel has no huge pages |
+
+Two ways to remove one of the three log batches were designed and rejected:
+
+- **Reply before the decision is durable.** A restarted origin could then never abort its undecided writes. If its
+  followers are down, it must either stop its stream, or commit writes that have one copy. After a power loss at all sites
+  from which two groups do not return, the first would cap every survivor.
+- **Send an entry during the origin's own fsync.** A follower may then hold entries that the origin has forgotten. They
+  must be aborted by range, also when a transfer relays them, and an older follower would commit them.
+
+About 4.3 cores of the twelve loops do not depend on the rate: they took 4.9 at 200,000 ops/s and 8.7 at 1,000,000. A third
+of that is system calls, one for each connection in each millisecond. The rest is presumably the cost of running the
+per-shard code with cold caches after each sleep.
