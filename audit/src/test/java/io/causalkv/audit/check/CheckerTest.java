@@ -192,15 +192,7 @@ class CheckerTest {
             int session, Operation.Kind kind, long exportMicros, @Nullable String error, Item... items) {
         nowMicros += 2;
         history.add(new Operation(
-                session,
-                kind,
-                protocol,
-                "a",
-                nowMicros - 1,
-                nowMicros,
-                List.of(items),
-                exportMicros,
-                error));
+                session, kind, protocol, "a", nowMicros - 1, nowMicros, List.of(items), exportMicros, error));
         return nowMicros;
     }
 
