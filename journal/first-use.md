@@ -35,3 +35,25 @@ Three more were fixed later.
 | `bench` touched its heap before it reported a typo in a workload | the JVM does that before any code runs | the launcher first runs `bench --dry-run` in a small JVM, which takes about 2 s on a busy machine |
 | `explain` waited 10 s for a replica that had lost power | one timeout served all replicas | a replica that is not live gets 2 s |
 | A `FORBIDDEN` write was indeterminate | a hedge was in flight, and that node's `users.yaml` may differ | the write waits for its other attempts |
+
+## Second trial
+
+Another model followed the guides in a fresh clone of c8acfe8, on 2 cores, as a new unprivileged user. Only the ports
+and directories were changed.
+
+| trial | result |
+| --- | --- |
+| `demo`, with the build | passed in 117 s, with 0 violations in 21,820 operations |
+| the README's commands, both examples, the local cluster's faults, `status`, `explain`, backup, import and export | as described |
+| a secure cluster: rights, `redis-cli` with TLS, `add-node`, `replace-node`, `remove-node` and `rolling-restart` | as described |
+| the release archive with `cluster configure` and `node`, on loopback; YCSB; `placement`; `simulate` | as described |
+| `bench` with the options for a small machine | passed, with 4.6% of the operations inside the latency budget |
+| `bin/mvn verify` at 1296d13 | 863 tests passed in about 13 minutes |
+| a rolling restart from 0.1.0 to fec1f68 under 3,000 ops/s, on 4 cores as root | 0 violations and no failed operation in 209,312 |
+
+The README's Java example, the systemd unit and the Dockerfile were not run. Every link, class, option and monitored metric
+that the pages name exists.
+
+On 2 cores the demo's replicas agreed 22.7 s after the heal, and at two earlier commits after 26.7 and 31.1 s, the last
+while other work shared the machine. Five JVMs start at once on cores that are already busy. The demo prints that time,
+and passes even above 30 s.
