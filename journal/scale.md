@@ -128,13 +128,19 @@ What they showed:
 - **The limit is the event loop's share of its core.** In the outage it ran for 65% of the time and waited for a core for
   20%. The tunnel took 0.85 cores a machine, as much as the whole node.
 
+The [published runs](../docs/performance.md#separate-machines) use the fifth row's settings at 4.5 million. They are the only
+three of that commit. Their margin is thin, and one missed 4 million over the outage. Machines with a network that costs no
+CPU time, and a faster first three seconds, are what remains. The collector's check fits in 32 GB with G1 and a heap of 16 GB.
+
 ### Refusals after the heal
 
 `REPLICA_BEHIND` failures went on until the last node had rejoined, as on 900 nodes. A trace of their attempts showed
 that they were overload. The only live replica was saturated, so its queue cost more than the penalty of a replica that is
 not live. Reads went to the one that was catching up, were refused, timed out in the survivor's queue, and reported the
 refusal as their cause. The client now keeps them in the queue and reports `OVERLOADED`. Catch-up also resent its own
-traffic when it was slow; see [fault performance](../docs/fault-performance.md).
+traffic when it was slow, which fa1f976 fixed. At 4 million ops/s, `REPLICA_BEHIND` fell from about 19,000 failures after the
+heal to between 2,100 and 3,900, and the run on 105 cores had 6,900. Those were not traced. Overload remains too:
+2.6 to 4 million operations were refused avoidably while the 25 restarted nodes caught up.
 
 ## 1,000 machines
 
