@@ -1,0 +1,99 @@
+# Reads that miss the cache
+
+## Problem
+
+With data at four times the memory, a quarter of the reads need the disk. The reader threads took 71% of the nodes' CPU
+time, half of it in RocksDB and half in the kernel. All figures are from 8-core AMD EPYC virtual machines, whose speed
+changed by up to a factor of 1.6 between runs.
+
+## Roofline
+
+A C program read random ranges of a file with direct I/O. CPU µs a read, and reads a second:
+
+| bytes | 8 threads with `pread` | native AIO, batches of 8 | batches of 32 |
+| --- | --- | --- | --- |
+| 1,536 | 15.9; 44,000 | 9.2; 35,000 | 5.3; 59,000 |
+| 8,192 | 18.7; 39,000 | 10.2; 32,000 | 6.2; 55,000 |
+| 16,384 | 19.4; 36,000 | 11.3; 29,000 | 6.7; 49,000 |
+
+An operation in memory costs 5.4 µs. The best static cache of this size misses 21% of the reads, which are 85% of the
+operations. At 6.2 µs a miss, and about 1.5 µs an operation for compaction, that makes 8 µs, or 125,000 operations per
+CPU second.
+
+## Tuning RocksDB
+
+`StorageBenchmark` with 1,000,000 keys and 100 MiB. CPU µs a miss in three consecutive runs. Four ran at a time, in the
+order of the rows, so only rows of the same group compare.
+
+| setting | µs |
+| --- | --- |
+| as it was | 54, 56, 57 |
+| one shared `ReadOptions`, as in all rows below | 54, 54, 55 |
+| `HyperClockCache` | 59, 62, 63 |
+| unpartitioned indexes and filters | 54, 123, 111 |
+| second group: no other change | 69, 54, 39 |
+| 8 KiB blocks | 56, 55, 44 |
+| 4 KiB blocks | 59, 55, 43 |
+| 4 sorted runs | 55, 55, 45 |
+| third group: no other change | 66, 59, 48 |
+| interpolation search | 53, 52, 51 |
+| level 0 pinned | 57, 48, 46 |
+| indexes and filters outside the cache, and no data blocks in it; memory grows with the keys | 44, 42, 38 |
+
+Nothing came near the roofline. The JNI library is built without io_uring, so `multiGet` would block for each key too; it
+was not measured.
+
+## A reader of RocksDB's tables
+
+`storage/table` searches the filters, indexes and data blocks itself, and submits the reads of 64 keys together. Replacing
+RocksDB was rejected: compaction, scans, snapshots and recovery would all have been new. The reader handles one variant
+of the format and only values and deletions, verifies every block's checksum, and leaves all else to RocksDB, so a change
+in the format makes reads slow and not wrong. `BatchReaderTest` compares it with RocksDB. In the comparison, 14 of
+1.9 million misses at one node were left to RocksDB.
+
+| `StorageBenchmark`, alternately, alone on the machine | CPU µs a miss |
+| --- | --- |
+| through RocksDB | 43, 52, 48; 49, 46, 49; 47, 50, 49 |
+| **in batches** | **14, 13, 11; 15, 15, 15; 14, 14, 14** |
+
+The first version used CRC32C, because Java has it. RocksDB's JNI library computes it in software, and compaction rose
+from 1.5 to 4 ms of CPU time per MB. The reader now calls the library's own XXH3 and filter hash.
+
+## Fewer misses
+
+The real row cache without a disk: 1,050,000 keys, 67 MiB, Zipf 0.99, 1.9 reads a write.
+
+| policy | misses |
+| --- | --- |
+| second chance, as it was | 29.6% |
+| up to 3 uses | 28.9% |
+| up to 7 uses, writes included | 28.0% |
+| admission at the second miss | 28.2% |
+| **both of the last two** | **26.5%** |
+| both, with a filter of 1/4 or 4 times the size, or a head start for new rows | 26.4 to 26.6% |
+| the most popular keys, fixed | 21.4% |
+
+Written rows must enter the cache whatever their popularity, which probably explains the rest.
+
+## In the comparison
+
+One node a site with 1 GiB, 4.2 million keys, leveled compaction, 150 s. Each cell is one run. A column is one machine,
+and the runs of a row did not all start together.
+
+| | machine 1: per CPU second; ops/s; disk bytes per byte | machine 2 | machine 3 |
+| --- | --- | --- | --- |
+| batched reads with CRC32C; 20,000 sessions, 240 s | 52,000; 145,000; 16.1 | | |
+| XXH3, 16 KiB blocks | 60,000; 140,000; 16.6 | 36,000; 88,000; 21.0 | |
+| 8 KiB blocks | 46,000; 119,000; 21.6 | 64,000; 163,000; 16.4 | |
+| **8 KiB, base level 8 times as large** | **67,000; 167,000; 10.3** | | |
+| the same with a level multiplier of 5 | | 48,000; 128,000; 11.8 | 67,000; 165,000; 11.0 |
+
+The two block sizes ran at the same time, and then changed machines. Both runs of the second pair were slower, and had
+1,300 and 1,900 failed operations. The one whose logs were read had filled its disk during the compaction after the load.
+8 KiB was faster in each pair, by 16 and 35% in throughput, but the noise is as large, so this choice is weakly supported.
+It doubles the index.
+
+With 8 KiB blocks and the old base level, the event loop took 42% of the CPU time, the reader 25% and compaction 22%. The
+disk, which all three nodes share, limits the throughput. Universal compaction filled the machines' 24 GB and was not
+measured. It then repeated the failed compaction without end, and the cluster served about 1,000 operations a second.
+That is not fixed; the remedy is `leveled_compaction`.
