@@ -13,13 +13,14 @@ import java.util.function.Predicate;
 /** Moves each committed write to the version store once the settle frontier covers it and its dependencies. */
 public final class Settler {
     private static final int MIN_STEP_COUNT = 128;
-    private static final int STEPS_PER_TABLE = 128;
+    private static final int STEP_PER_ARRIVAL = 3;
 
     private final DurableState state;
     private final VersionStore store;
     private final DotCoverage coverage;
     private final Predicate<UnsettledWrite> trySettle = this::trySettle;
     private int nextReplicaIndex;
+    private long lastWriteCount;
 
     public Settler(DurableState state, VersionStore store, DotCoverage coverage) {
         this.state = state;
@@ -29,15 +30,14 @@ public final class Settler {
 
     /**
      * Examines a few of the writes that the frontier has passed, and returns whether more may remain. The frontier
-     * advances once a tick, and settling all that it releases would delay requests by milliseconds. The count grows
-     * with the table, so that settling keeps up at any rate.
+     * advances once a tick, and settling all that it releases would delay requests by milliseconds. The count is a
+     * multiple of the writes that have arrived since the last call, so that no backlog builds up at any rate.
      */
     public boolean settleSomeWrites() {
-        long writeCount = 0;
-        for (Replica replica : state.getReplicas()) {
-            writeCount += replica.getTable().getWriteCount();
-        }
-        return settleWrites(Math.toIntExact(Math.max(MIN_STEP_COUNT, writeCount / STEPS_PER_TABLE)));
+        long arrivalCount = countWrites() - lastWriteCount;
+        boolean hasMore = settleWrites(Math.toIntExact(Math.max(MIN_STEP_COUNT, STEP_PER_ARRIVAL * arrivalCount)));
+        lastWriteCount = countWrites();
+        return hasMore;
     }
 
     /** Examines up to {@code maxCount} writes that the frontier has passed, and returns whether more may remain. */
@@ -61,6 +61,14 @@ public final class Settler {
         for (Replica replica : state.getReplicas()) {
             replica.getStreams().forEach(stream -> stream.settleBlockedWrites(trySettle));
         }
+    }
+
+    private long countWrites() {
+        long writeCount = 0;
+        for (Replica replica : state.getReplicas()) {
+            writeCount += replica.getTable().getWriteCount();
+        }
+        return writeCount;
     }
 
     private boolean trySettle(UnsettledWrite write) {
