@@ -84,3 +84,11 @@ compiler had 61% of the CPU and the event loop 27%, of which reads and writes of
 
 The runs were on two machines and differ mostly in how far compilation had come. The remedy is in the JVM's options
 ([jit-compilation.md](jit-compilation.md)).
+
+## Open
+
+- The final runs on one 8-core machine had refusals after most healed crashes, and the same workloads with two nodes on
+  each machine had none. What remains is the CPU that a new JVM needs, not the protocol.
+- With a core for each node, `node-failure` had up to 219,000 `OVERLOADED` refusals in the seconds after a paused node
+  resumed, although the cluster used under half of its cores before. The suspects are the comparison of replicas, which starts
+  then on the nodes' cores and the generator's, recompilation, and the client's shortened queues. None was ruled out.
