@@ -62,11 +62,87 @@ show whether that stops.
    node as a voter again: each step took 16 s, and the voters were never updated. The wrong first guess was a hang in our own
    `close`. A node now stops leading as soon as the configuration omits it (`ControlPlaneTest`).
 
-## The last run
+3. **A local cluster could not restart a node.** Its ports were chosen from 20,000 to 32,767, which is inside the
+   ephemeral range of some machines, so an outgoing connection took the port of a node that was down. It stopped three
+   runs. `NodePorts` now reads the range.
 
-`bin/audit --seed 7 --minutes 11` at c9eb7d7, after the last change to the code, **failed** with one `NO_CONVERGENCE` and no
-other violation. It was not repeated. After a power loss at all 12 sites the probe reported 41 s. Every node had caught
-up and joined the frontier 15 s after the heal, and none left it again. The reported difference is a version written 21 s
-after the heal, which a node late in the poll had settled and two nodes early in it lacked. That fits a single poll that
-took over 12 s, while another benchmark saturated the disk. It does not prove that the replicas agreed in time, and three
-results of 41 s may be more than chance. The next step is a probe that asks all nodes at once and logs its duration.
+## Three results of 41 s
+
+`bin/audit --seed 7 --minutes 11` at c9eb7d7 failed with one `NO_CONVERGENCE` of 41 s after a power loss at all sites, the
+third such figure. Every node had joined the frontier 15 s after the heal. The first guess was a busy disk, and the second a
+10 s timeout after the 30 s deadline. Both were wrong: with a timer around each step of the probe, the failure appeared on an
+idle 8-core virtual machine, with the same key in its message, and no request timed out.
+
+Under load the probe needs two polls, one to fix the target versions and one to see them reached. It asked the 12 nodes in
+turn, at 0.9 to 2.2 s each, so the first poll took 15 s and ended at the deadline. It then discarded that poll and began a
+new comparison. A failure therefore always measured 30 s plus two or three slow polls: 33.8 s on 8 cores, 38.8 s on 3. The logs
+of runs 1 and 5 are gone, so for them this is an inference.
+
+The nodes answer slowly because 12 new JVMs saturate the machine. In a run with TLS no core was idle for about 30 s after the
+heal: JIT compilers took 3.6 of the 8, the nodes' other threads 2.5, and the audit 0.7.
+
+| probe | from a power loss at all sites to proven convergence, 12 nodes on 8 cores | with TLS |
+| --- | --- | --- |
+| nodes in turn | 33.8 s; then 25.7, 27.4 and 28.7 s, alternating with the next row | |
+| all nodes at once, and a poll that ends late no longer counts | 15.8 s; then 19.1, 21.4 and 20.0 s | 32.2 and 31.3 s: failed |
+| the same, with no lookups until all nodes are available | 19.5 s | 24.3, 22.1 and 21.2 s |
+
+The last row also has later node code, so its gain is not the probe's alone. The machines differ too: the fastest took 10 to
+11 s with either of the first two probes.
+
+With 24 nodes on those 8 cores, of which the host stole a third when it was sampled, the second probe measured 40.3 s, and that miss is real. The
+JVMs took up to 16 s to listen, peer handshakes then exceeded their 5 s timeout, and the last node joined the frontier after
+33 s. P6 does not hold for a cold start on a quarter of a core per node. That run was not repeated; runs with two nodes per site
+use six sites.
+
+## Memory
+
+The resident memory of the node that is never restarted does keep rising by about 0.5 MiB a minute. Native memory tracking and
+`/proc/PID/smaps` in run 106 show where, in MiB:
+
+| minute | 2 | 8 | 20 | 26 | 38 | 44 | 56 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| resident | 340 | 357 | 368 | 436 | 448 | 452 | 466 |
+| touched pages of the 256 MiB heap | 124 | 126 | 134 | 142 | 148 | 150 | 156 |
+| live objects, after a forced collection | 9.6 | 9.9 | 10.5 | 15.8 | 15.3 | 16.3 | 17.4 |
+| compiled code | 18 | 22 | 22 | 24 | 26 | 26 | 30 |
+| `malloc`, which includes RocksDB and direct buffers | 70 | 74 | 75 | 109 | 113 | 113 | 113 |
+| metaspace | 19 | 19 | 20 | 35 | 35 | 36 | 38 |
+
+The steady part is the first touch of the old generation, which a local cluster does not touch at start as a production node
+does, and then compiled code. Both are bounded. The step before minute 26 came with 15 MiB of classes and 22 MiB of direct
+buffers, which fits the start of the Raft server; that was not confirmed. Live objects rose by 1.6 MiB in the next 30
+minutes, while more classes were loaded, so a leak of up to 3 MiB an hour is not excluded. Run 101, with no forced collections,
+had the same shape: after minute 10, `malloc` stayed at 111 MiB while the heap and the code added 20 MiB.
+
+## Separate machines, and backups
+
+- **The audit is told a schedule** instead of driving the faults, so it needs no access to the machines. A real partition took
+  up to 6 s to install, so a fault has three times. Each is a bound on the side that makes no check unsound: availability is
+  judged only while the fault is certainly in force, and convergence counts from the earliest possible heal.
+- **A backup is recorded as one read of all keys.** The snapshot rule then checks its cut, with no rule of its own.
+
+## Later runs
+
+Each had an 8-core virtual machine to itself, except the one on 13 machines. They used main as it was between 9f7f1d1 and the
+final check.
+
+| seed | cluster | minutes | operations | slowest convergence | result |
+| --- | --- | --- | --- | --- | --- |
+| 101 | 12 sites | 24 | not recorded | | stopped by finding 3; no other violation |
+| 102 | 12 sites, 2 nodes each | 1 | | | stopped by finding 3 |
+| 103 | 12 sites, TLS | 15 | 2.6 million | 32.2 s | 1 `NO_CONVERGENCE`, above |
+| 104 | 12 sites, 2 nodes each | 15 | 2.2 million | 40.3 s | 1 `NO_CONVERGENCE`, above |
+| 105 | 13 machines, TLS | 8 | 1.3 million | 17.7 s | passed |
+| 106 | 12 sites | 56 | 11.0 million | 14.1 s | passed |
+| 107 | 12 sites; backups, rebalancing, two halves | 4 | 0.9 million | not recorded | passed |
+| 109 | 6 sites, 2 nodes each | 14 | 4.8 million | 16.6 s | passed |
+| 113 | 6 sites, TLS | 12 | 3.4 million | 11.3 s | passed |
+| 114 | 12 sites | 18 | 3.7 million | 19.5 s | passed |
+| 115 | 12 sites; disk faults and partitions | 18 | 3.2 million | 10.1 s | passed |
+| 116, 117 | 12 sites | 7 each | 2.7 million | 14.3 s | passed |
+
+These runs did not find two bugs that some of them contained: a replica that accepted a backlog from an origin that had lost its
+disk (`StreamGapTest`), and a transfer that spun after a map change (`RegressionTest`). Reading the code and the simulator found them.
+
+Seeds 201 to 204 are the final check, at c8acfe8. [Verification](../docs/verification.md#current-result) has its figures.
