@@ -18,7 +18,7 @@ All were found by reading. None was seen in a run, so the effects are inferred u
 | An entry's byte count bounds its encoding | It ignored caps | Some hundred writes with thousands of caps exceed a frame of the log, and stop the node | `Context.getByteCount` | `CodecTest` |
 | No setting weakens a guarantee | Nothing compared `max_version_age_micros` or `max_clock_ahead_micros` between nodes | A purged delete can be undone | The peer hello carries both | `PeerConnectionTest` |
 | Any positive protocol setting works | A large chunk exceeds a frame of the log, and a short timeout expires between ticks | The node stops, or never stays live | `ProtocolConfig` refuses them | `NodeConfigFileTest` |
-| `AtomicFileOutputStream` is atomic | `close` installs the file even after a failed write, and no directory is fsynced | After a full disk, a voter cannot load its snapshot | `Disk.replaceFile`; secrets and the local cluster's state are now renamed durably too | `DiskTest` covers the helper only |
+| `AtomicFileOutputStream` is atomic | `close` installs the file even after a failed write, and no directory is fsynced | After a full disk, a voter cannot load its snapshot | `Disk.replaceFile`; secrets and the local cluster's state are now renamed durably too | `DiskTest` covers `replaceFile` only |
 | A cursor's read always calls back | Not after `close` | A backup command counts against the node's limit of 256 for good | A timeout | none |
 | ENOSPC has a fixed text | glibc translates it | A full disk stops the node, which should wait | `bin/causalkv` sets `LANGUAGE` | none: it needs an installed translation |
 
