@@ -100,7 +100,14 @@ public final class ClusterClock {
         }
         boolean hasMajorityOfAll = 2 * supporterCount > peerCount + 1;
         boolean hasMajorityOfHeard = offsets.length >= 3 || supporterCount >= 2;
-        if (!(isEstablished() ? hasMajorityOfAll : hasMajorityOfHeard)) {
+        int majorityIndex = offsets.length - ((peerCount + 1) / 2 + 1);
+        if (isEstablished()
+                && !hasMajorityOfAll
+                && majorityIndex >= 0
+                && offsets[majorityIndex] > offsetMicros + toleranceMicros) {
+            // The clocks disagree, but a majority are ahead. The slowest of those is not ahead of every correct clock.
+            target = offsets[majorityIndex];
+        } else if (!(isEstablished() ? hasMajorityOfAll : hasMajorityOfHeard)) {
             disagreeingSinceMicros = NEVER;
             return;
         }

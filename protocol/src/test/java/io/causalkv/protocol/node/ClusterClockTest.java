@@ -98,6 +98,16 @@ class ClusterClockTest {
     }
 
     @Test
+    void leavesASlowStartTimeAlthoughNoMajorityOfClocksAgrees() {
+        runWithPeerErrors(STEP_MICROS, -SECOND, -SECOND, -SECOND, -SECOND);
+        assertThat(clock.getTimeMicros()).isEqualTo(host.getTrueMicros() - SECOND);
+
+        runWithPeerErrors(3 * SECOND, -400_000, -300_000, 300_000, HOUR);
+
+        assertThat(clock.getTimeMicros()).isEqualTo(host.getTrueMicros());
+    }
+
+    @Test
     void assignsIncreasingPositionsAboveTheFloor() {
         runWithPeerErrors(SECOND, 0, 0, 0, 0);
         long nowMicros = clock.getTimeMicros();
