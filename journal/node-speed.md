@@ -83,6 +83,22 @@ about 100, and the zeros of new segments up to 87, the last two in bursts at ful
 | parallel collector with 4 threads | 200,000 ops/s, one run each | pauses of 11 to 19 ms against 23 to 50. Not the default, since its threads need idle cores |
 | ZGC | 300,000 ops/s, side by side in one cluster | the loop needs about 25% more user time. Its heap is shared memory, for which this kernel has no huge pages |
 
+The first rule for the size of a settling step was a regression. It was 1/128 of the table, which at saturation settles
+as fast as writes arrive only once the table has grown. Against `baseline`, in four alternating runs, garbage collection
+took 2.7 to 3.7 s instead of about 1, and the median fell from 212,000 to 194,000 operations per CPU second. A step is now
+three times the writes that arrived since the last. In three more alternating runs collection took 0.5 to 0.7 s, and the
+medians were 218,000 for `baseline` and 208,000, with overlapping ranges. None of these changes is a measurable gain in
+efficiency.
+
+The layout of the processes mattered more than any of them. At 1,000,000 ops/s, in single runs while other jobs came and went:
+
+| nodes / generator | collector | inside the budget |
+| --- | --- | --- |
+| all cores, shared with builds | serial | 10 to 64% |
+| 20 cores / 12 shared with builds | parallel | 95.0% |
+| 15 / 15 | parallel | 97.5% |
+| 18 / 12 | parallel | 83 to 98.9% in six runs |
+
 Two ways to remove one of the three log batches were designed and rejected:
 
 - **Reply before the decision is durable.** A restarted origin could then never abort its undecided writes. If its
