@@ -136,3 +136,9 @@ send. A review of that commit had not seen it.
 
 Seed 820013 of `TOPOLOGY_CHANGE` was a fault of the simulator: a node was drained before any map had it, and the
 simulator's list of nodes had no room for a gap in the ids.
+
+Seed 3097764 was the one failure among seeds 3,000,000 to 3,099,999 at cadbed0. A node that was paused while it started
+took its first cluster time from queued statuses, a second slow. No majority of the wall clocks then agreed within the
+tolerance, so it never corrected itself, and a peer never joined the frontier. Queueing cannot make a clock look fast, so
+a node now advances to the slowest clock of a majority that is ahead. The same 100,000 seeds had no violation at 275ff4f.
+Their outages had 2,551 avoidable refusals in 15.6 million judged operations, all but 6 from a stranded entry.
