@@ -124,8 +124,8 @@ had the same shape: after minute 10, `malloc` stayed at 111 MiB while the heap a
 
 ## Later runs
 
-Each had an 8-core virtual machine to itself, except the one on 13 machines. They used main as it was between 9f7f1d1 and the
-final check.
+Each had an 8-core virtual machine to itself, except those on 13 machines. They used main as it was between 63974b9 and
+c8acfe8.
 
 | seed | cluster | minutes | operations | slowest convergence | result |
 | --- | --- | --- | --- | --- | --- |
@@ -141,8 +141,15 @@ final check.
 | 114 | 12 sites | 18 | 3.7 million | 19.5 s | passed |
 | 115 | 12 sites; disk faults and partitions | 18 | 3.2 million | 10.1 s | passed |
 | 116, 117 | 12 sites | 7 each | 2.7 million | 14.3 s | passed |
+| 201 | 12 sites, at c8acfe8 | 30 | 6.1 million | 9.6 s | passed; peak resident memory by third: 423, 467, 484 MiB |
+| 202 | 6 sites, 2 nodes each, at c8acfe8 | 15 | 4.3 million | 12.3 s | passed |
+| 203 | 12 sites, TLS, at c8acfe8 | 15 | 2.9 million | 19.6 s | passed |
+| 204 | 13 machines, TLS, at c8acfe8 | 8 | 1.3 million | 17.3 s | passed |
 
 These runs did not find two bugs that some of them contained: a replica that accepted a backlog from an origin that had lost its
 disk (`StreamGapTest`), and a transfer that spun after a map change (`RegressionTest`). Reading the code and the simulator found them.
 
-Seeds 201 to 204 are the final check, at c8acfe8. [Verification](../docs/verification.md#current-result) has its figures.
+Seeds 301 to 304 ran at cadbed0, and 401 and 402 at 275ff4f. [Verification](../docs/verification.md#current-result) has their
+figures. Of the simulator's seeds 3,000,000 to 3,099,999 at cadbed0, 3,097,764 failed with `NO_CONVERGENCE`. A node that was
+paused while it started took a cluster time that was 1 s slow. No majority of the wall clocks agreed, so it never corrected
+that, and another node stayed unavailable. 275ff4f is the fix. The audit skews one site at a time, so it could not have found this.
