@@ -92,8 +92,10 @@ The last row also has later node code, so its gain is not the probe's alone. The
 
 With 24 nodes on those 8 cores, of which the host stole a third when it was sampled, the second probe measured 40.3 s, and that miss is real. The
 JVMs took up to 16 s to listen, peer handshakes then exceeded their 5 s timeout, and the last node joined the frontier after
-33 s. P6 does not hold for a cold start on a quarter of a core per node. That run was not repeated; runs with two nodes per site
-use six sites.
+33 s. P6 does not hold for a cold start on a quarter of a core per node. The later runs with two nodes per site used
+six sites, which is a lighter test. The failing episode was repeated once at 275ff4f, after the catch-up and compiler fixes, with
+24 nodes on 8 cores of a larger machine (`--seed 104 --minutes 2 --nodes-per-site 2 --scenarios all_sites_power_loss`). It
+converged in 24.4 s. That cluster was new, so it had less log to replay.
 
 ## Memory
 
