@@ -158,7 +158,7 @@ final class NodeLink {
     }
 
     private long getQueueWaitMicros(long nowMicros) {
-        return queue.isEmpty() ? 0 : nowMicros - queue.iterator().next().getQueuedMicros();
+        return queue.isEmpty() ? 0 : nowMicros - queue.iterator().next().queuedMicros;
     }
 
     void enqueueOperation(Operation operation) {

@@ -1,0 +1,148 @@
+package io.causalkv.client.engine;
+
+import io.causalkv.client.model.Failure;
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.map.Member;
+import io.causalkv.core.map.Shard;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the replica for each attempt of an operation. A <em>pass</em> tries each usable replica once, cheapest first.
+ */
+final class Router {
+    /** Above the cost of any queue: a node that is catching up would only spend time on refusing the request. */
+    private static final long NOT_LIVE_PENALTY_MICROS = 3_600_000_000L;
+
+    /** How long an operation with too few replicas up waits for one that may be restarting. */
+    private static final long REPLICA_RETURN_WAIT_MICROS = 2_000_000;
+
+    private Router() {}
+
+    /** Sends, queues or postpones the next attempt of {@code operation}, or fails it. */
+    static void routeAttempt(Operation operation, long nowMicros) {
+        Dispatcher dispatcher = operation.dispatcher;
+        SiteSelector selector = dispatcher.findSelector();
+        if (selector == null) {
+            operation.setTimer(operation.deadlineMicros);
+            return;
+        }
+        Shard target = dispatcher.getMap().findShard(operation.key.getLocator());
+        if (target == null) {
+            operation.failOperation(
+                    ErrorCode.UNKNOWN_HOME,
+                    "home '%s' is not a site of the cluster".formatted(operation.key.getHome()));
+            return;
+        }
+        Binding route = operation.binding == null || operation.binding.isClosed()
+                ? selector.selectBinding(nowMicros)
+                : operation.binding;
+        if (!target.equals(operation.shard) || route != operation.binding) {
+            operation.shard = target;
+            operation.binding = route;
+            operation.triedMask = 0;
+        }
+        NodeLink link = selectReplica(operation, target, route, nowMicros);
+        if (link == null) {
+            QueuePolicy.leaveQueue(operation);
+            finishPass(operation, target, route, nowMicros);
+        } else if (operation.isWrite() && dispatcher.view.getClusterTime(nowMicros) == 0) {
+            link.refreshState(nowMicros);
+            operation.lastFailure = new Failure(ErrorCode.RECOVERING, "no node has reported the cluster's time");
+            operation.setTimer(nowMicros + 1);
+        } else if (!link.isAvailable() && operation.isAwaitingResponsiveNode()) {
+            // A node that is catching up would refuse the hedge.
+            operation.setTimer(nowMicros + 2 * Operation.RECHECK_MICROS);
+        } else if (link.isSaturated()) {
+            QueuePolicy.waitForCapacity(operation, link, nowMicros);
+        } else {
+            operation.sendAttempt(link, nowMicros);
+        }
+    }
+
+    /** Returns the cheapest usable replica that this pass has not tried, or null if there is none. */
+    static @Nullable NodeLink selectReplica(Operation operation, Shard target, Binding route, long nowMicros) {
+        Dispatcher dispatcher = operation.dispatcher;
+        NodeLink best = null;
+        long bestCost = Long.MAX_VALUE;
+        List<Member> members = target.members();
+        for (int index = 0; index < members.size(); index++) {
+            Member member = members.get(index);
+            if ((operation.triedMask >> index & 1) != 0
+                    || !(operation.isWrite() ? member.role() == Member.Role.ACTIVE : member.isServing())) {
+                continue;
+            }
+            NodeLink link = route.getLink(member.nodeId());
+            boolean live = dispatcher.view.isLive(member.nodeId());
+            if (live && !(link.isUsable() && link.isAvailable())) {
+                link.refreshState(nowMicros);
+            }
+            // A write that is sent to a dead node becomes indeterminate, so a doubtful node must answer first.
+            if (link.isUsable() && (live || link.isReady()) && !operation.hasAttemptAt(link)) {
+                long cost = link.computeCost(nowMicros) + (live && link.isAvailable() ? 0 : NOT_LIVE_PENALTY_MICROS);
+                if (cost < bestCost) {
+                    best = link;
+                    bestCost = cost;
+                }
+            }
+        }
+        return best;
+    }
+
+    private static void finishPass(Operation operation, Shard target, Binding route, long nowMicros) {
+        if (operation.replicaBehind && !operation.lastResort) {
+            operation.lastResort = true;
+            operation.triedMask = 0;
+            routeAttempt(operation, nowMicros);
+            return;
+        }
+        Failure obstacle = probeReplicas(operation, target, route, nowMicros);
+        if (obstacle == null || operation.hasAttemptInFlight()) {
+            operation.budgetRequired = operation.triedMask != 0;
+            operation.triedMask = 0;
+            operation.startBackoff(nowMicros);
+        } else if (obstacle.code().isRetryable() && operation.getAgeMicros(nowMicros) < REPLICA_RETURN_WAIT_MICROS) {
+            // The pass stays open, so only a replica that returns gets an attempt.
+            operation.lastFailure = obstacle;
+            operation.setTimer(nowMicros + 2 * Operation.RECHECK_MICROS);
+        } else {
+            operation.failOperation(obstacle.code(), obstacle.message());
+        }
+    }
+
+    /**
+     * Probes the replicas that were passed over. Returns the cause if no further pass can succeed with those that are
+     * up.
+     */
+    private static @Nullable Failure probeReplicas(Operation operation, Shard target, Binding route, long nowMicros) {
+        Dispatcher dispatcher = operation.dispatcher;
+        int candidateCount = 0;
+        boolean anyUsable = false;
+        Failure refusal = null;
+        for (Member member : target.members()) {
+            if (member.isServing()) {
+                NodeLink link = route.getLink(member.nodeId());
+                link.refreshState(nowMicros);
+                anyUsable |= link.isUsable();
+                candidateCount += link.isUsable() || dispatcher.view.isLive(member.nodeId()) ? 1 : 0;
+                Failure failure = link.getFailure();
+                if (failure != null && !failure.code().isRetryable()) {
+                    refusal = new Failure(failure.code(), operation.describeNode(link) + ": " + failure.message());
+                }
+            }
+        }
+        if (refusal != null && !anyUsable) {
+            return refusal;
+        }
+        if (!anyUsable && (operation.lastFailure == null || candidateCount == 0)) {
+            operation.lastFailure =
+                    new Failure(ErrorCode.UNREACHABLE, "no replica of key " + operation.key + " is reachable");
+        }
+        if (candidateCount == 1 && operation.isWrite()) {
+            return new Failure(
+                    ErrorCode.NOT_ENOUGH_REPLICAS,
+                    "only one replica of key " + operation.key + " is up, and a write needs two");
+        }
+        return candidateCount == 0 ? operation.lastFailure : null;
+    }
+}
