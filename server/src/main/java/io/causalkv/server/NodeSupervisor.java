@@ -11,7 +11,10 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs a node until it is asked to stop or it fails. A node with damaged data restarts empty. */
+/**
+ * Runs a node until it is asked to stop or it fails. A node with damaged data restarts empty, and one that has outgrown
+ * universal compaction restarts with leveled compaction.
+ */
 final class NodeSupervisor {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeSupervisor.class);
 
@@ -36,18 +39,28 @@ final class NodeSupervisor {
      */
     void runNode() throws IOException {
         try {
-            runOnce();
+            runUntilStopped();
         } catch (CorruptStorageException e) {
             // Only once per process: damage that recurs means a bad disk, which an operator must replace.
             Path quarantine = NodeStorage.quarantineDirectory(config.getStorageDirectory());
             LOGGER.error("event=storage_quarantined directory={} cause=\"{}\"", quarantine, e.getMessage());
-            runOnce();
+            runUntilStopped();
         }
     }
 
-    private void runOnce() throws IOException {
-        try (NodeServer server = NodeServer.start(config, serviceFactory.get())) {
-            CompletableFuture.anyOf(stopRequest, server.getFailure()).join();
+    private void runUntilStopped() throws IOException {
+        runOnce(config);
+        if (!stopRequest.isDone()) {
+            LOGGER.warn("event=restarting_with_leveled_compaction cause=\"no space for a second copy of the store\"");
+            runOnce(config.withStorage(config.storage().withLeveledCompaction(true)));
+        }
+    }
+
+    /** Returns after a stop request or a shortage of space for compaction. */
+    private void runOnce(NodeConfig serverConfig) throws IOException {
+        try (NodeServer server = NodeServer.start(serverConfig, serviceFactory.get())) {
+            CompletableFuture.anyOf(stopRequest, server.getFailure(), server.getCompactionShortage())
+                    .join();
             if (!server.getFailure().isDone()) {
                 server.drainRequests();
                 return;

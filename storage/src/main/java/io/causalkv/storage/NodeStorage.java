@@ -12,15 +12,20 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's log and store. docs/storage.md describes the files and the handling of faults. */
 public final class NodeStorage implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeStorage.class);
     private static final Duration MONITOR_INTERVAL = Duration.ofMillis(500);
+    private static final Duration COMPACTION_SPACE_INTERVAL = Duration.ofSeconds(3);
 
     private final DataDirectory directory;
     private final StorageRuntime runtime;
@@ -29,6 +34,7 @@ public final class NodeStorage implements AutoCloseable {
     private final CachedStore store;
     private final SegmentedLog log;
     private final AtomicBoolean closed = new AtomicBoolean();
+    private final CompletableFuture<Boolean> compactionShortage = new CompletableFuture<>();
 
     private NodeStorage(
             DataDirectory directory,
@@ -39,7 +45,20 @@ public final class NodeStorage implements AutoCloseable {
         this.directory = directory;
         this.runtime = runtime;
         this.injectedFault = injectedFault;
-        this.engine = new Engine(directory.getStorePath(), config, runtime.getDisk(), runtime.getMetrics());
+        var space = new CompactionSpace(
+                directory.getStorePath(), config.minFreeDiskBytes(), runtime.getDisk()::getFreeBytes);
+        boolean leveled = config.leveledCompaction() || !space.canCopyStore();
+        if (leveled && !config.leveledCompaction()) {
+            LOGGER.warn(
+                    "event=leveled_compaction_forced free_bytes={} cause=\"no space for a second copy of the store\"",
+                    runtime.getDisk().getFreeBytes());
+        }
+        runtime.getMetrics().setValue(StorageMetric.LEVELED_COMPACTION, leveled ? 1 : 0);
+        this.engine = new Engine(
+                directory.getStorePath(),
+                config.withLeveledCompaction(leveled),
+                runtime.getDisk(),
+                runtime.getMetrics());
         this.store = new CachedStore(engine, config, runtime);
         this.log = new SegmentedLog(directory.getLogPath(), config, runtime, engine::getSequence);
         runtime.schedulePeriodicTask("disk-monitor", MONITOR_INTERVAL, () -> {
@@ -47,6 +66,13 @@ public final class NodeStorage implements AutoCloseable {
             engine.updateMetrics();
             engine.closeDeletedTables();
         });
+        if (!leveled) {
+            runtime.schedulePeriodicTask("compaction-space", COMPACTION_SPACE_INTERVAL, () -> {
+                if (space.confirmShortage(getMetric(StorageMetric.STORE_DISK_BYTES))) {
+                    compactionShortage.complete(true);
+                }
+            });
+        }
     }
 
     /**
@@ -127,6 +153,14 @@ public final class NodeStorage implements AutoCloseable {
 
     public VersionStore getStore() {
         return store;
+    }
+
+    /**
+     * Completes when the store has outgrown the disk space that universal compaction needs. The storage still works,
+     * but the caller should reopen it with leveled compaction, since RocksDB cannot change the style while it is open.
+     */
+    public CompletableFuture<Boolean> getCompactionShortage() {
+        return compactionShortage;
     }
 
     /** Thread-safe, and never blocks. */

@@ -14,8 +14,8 @@ import java.time.Duration;
  * @param minFreeDiskBytes the store reports that it is full when the volume has less free space
  * @param readerCount the number of threads for reads that miss the row cache
  * @param leveledCompaction keeps the store near 1.3 times its live data instead of up to 3 times. It is off because it
- *     doubles the CPU time of compaction; turn it on when live data exceeds a third of the disk. See
- *     journal/storage-engine.md
+ *     doubles the CPU time of compaction; a node turns it on by itself when the disk has no space for a second copy of
+ *     the store. See journal/storage-engine.md
  */
 public record StorageConfig(
         long rowCacheBytes,
