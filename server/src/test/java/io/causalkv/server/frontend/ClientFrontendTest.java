@@ -1,6 +1,7 @@
 package io.causalkv.server.frontend;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.causalkv.client.transport.EventLoops;
 import io.causalkv.core.ErrorCode;
@@ -15,6 +16,7 @@ import io.causalkv.server.metrics.ServerMetrics;
 import io.causalkv.server.net.ByteStream;
 import io.causalkv.server.net.FrameInput;
 import io.causalkv.server.net.NodeLoop;
+import io.causalkv.server.net.StubByteStream;
 import io.causalkv.server.security.Principal;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -122,10 +124,12 @@ class ClientFrontendTest {
         onReply.accept(new Reply.Done(request.id(), Context.EMPTY));
     }
 
-    private final class TestClient implements ByteStream {
+    private final class TestClient {
         final List<Reply> replies = new ArrayList<>();
         private final FrameInput input = new FrameInput();
-        private final Listener connection = frontend.acceptConnection(this, Principal.UNRESTRICTED);
+        private final ByteStream.Listener connection = frontend.acceptConnection(
+                new StubByteStream(this::receiveChunk, () -> fail("the connection was closed")),
+                Principal.UNRESTRICTED);
 
         void sendRequests(int count, LongFunction<Request> requestFactory) {
             ByteBuf chunk = Unpooled.buffer();
@@ -136,28 +140,11 @@ class ClientFrontendTest {
             connection.handleChunk(chunk);
         }
 
-        @Override
-        public void writeChunk(ByteBuf chunk) {
+        private void receiveChunk(ByteBuf chunk) {
             input.addChunk(chunk);
             while (input.hasFrame(Integer.MAX_VALUE)) {
                 replies.add(input.readFrame(ReplyCodec::readReply));
             }
-        }
-
-        @Override
-        public long getUnsentBytes() {
-            return 0;
-        }
-
-        @Override
-        public void setListener(Listener listener) {}
-
-        @Override
-        public void setReading(boolean reading) {}
-
-        @Override
-        public void close() {
-            throw new AssertionError("the connection was closed");
         }
     }
 }

@@ -12,11 +12,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Frames of large values, with the test as the loop's thread. */
-class LargeFrameTest implements ByteStream {
+class LargeFrameTest {
     private static final byte[] SMALL_VALUE = {1, 2, 3};
 
     private final NodeLoop loop = new NodeLoop("unused", EventLoops.createHandlerFactory());
-    private final FrameOutput output = new FrameOutput(loop, this);
+    private final FrameOutput output = new FrameOutput(loop, new StubByteStream(this::receiveChunk, () -> {}));
     private final FrameInput input = new FrameInput();
     private final byte[] largeValue = new byte[1 << 20];
 
@@ -65,25 +65,10 @@ class LargeFrameTest implements ByteStream {
         assertThat(input.peekInput().capacity()).isLessThan(10_000);
     }
 
-    @Override
-    public void writeChunk(ByteBuf chunk) {
+    private void receiveChunk(ByteBuf chunk) {
         input.addChunk(Unpooled.buffer(chunk.readableBytes()).writeBytes(chunk));
         chunk.release();
     }
-
-    @Override
-    public long getUnsentBytes() {
-        return 0;
-    }
-
-    @Override
-    public void setListener(Listener listener) {}
-
-    @Override
-    public void setReading(boolean reading) {}
-
-    @Override
-    public void close() {}
 
     private void checkReceivedFrames() {
         assertThat(output.getUnsentBytes()).isZero();
