@@ -35,7 +35,7 @@ public final class CachedStore implements VersionStore, AutoCloseable {
     /** Separate from the readers, so that a catch-up does not delay clients. */
     private final StorageRuntime.Worker cursorWorker;
 
-    /** The tasks of the writer thread that a catch-up or a read waits for. */
+    /** The catch-ups and clears that wait for the writer thread. */
     private final AtomicInteger urgentTaskCount = new AtomicInteger();
 
     private long trimPosition = Long.MIN_VALUE;
@@ -94,9 +94,8 @@ public final class CachedStore implements VersionStore, AutoCloseable {
         if (overlay == null) {
             writeGeneration(buffer.freezeRows(), () -> {});
         }
-        urgentTaskCount.incrementAndGet();
+        expediteSubmittedTasks();
         writer.submitTask(() -> {
-            urgentTaskCount.decrementAndGet();
             EngineCursor engineCursor =
                     engine.openCursor(locators, sincePosition, overlay == null ? List.of() : overlay);
             runtime.postCallback(() -> cursor.attachCursor(engineCursor));
@@ -112,11 +111,8 @@ public final class CachedStore implements VersionStore, AutoCloseable {
     @Override
     public void clearRows(LocatorSet locators) {
         reads.handleClearStarted();
-        urgentTaskCount.incrementAndGet();
-        writeGeneration(buffer.freezeAndClearRows(locators), () -> {
-            urgentTaskCount.decrementAndGet();
-            reads.handleClearFinished();
-        });
+        writeGeneration(buffer.freezeAndClearRows(locators), reads::handleClearFinished);
+        expediteSubmittedTasks();
     }
 
     @Override
@@ -151,6 +147,12 @@ public final class CachedStore implements VersionStore, AutoCloseable {
     @Override
     public void close() {
         cache.close();
+    }
+
+    /** Suspends pacing until the writer thread has finished the tasks submitted so far. */
+    private void expediteSubmittedTasks() {
+        urgentTaskCount.incrementAndGet();
+        writer.submitTask(urgentTaskCount::decrementAndGet);
     }
 
     /** Thread-safe. */
