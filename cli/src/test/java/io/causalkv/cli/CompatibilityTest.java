@@ -8,12 +8,16 @@ import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.ClientBuilder;
 import io.causalkv.client.Session;
 import io.causalkv.client.token.TokenKey;
+import io.causalkv.cluster.NodePorts;
 import io.causalkv.control.ControlService;
 import io.causalkv.core.Key;
 import io.causalkv.server.NodeServer;
 import io.causalkv.server.config.NodeConfig;
 import io.causalkv.storage.StorageConfig;
 import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,16 +38,25 @@ import tools.jackson.databind.JsonNode;
 /**
  * Opens what release 0.1.0 wrote. Never regenerate the archive; add one for each release that changes a format.
  *
- * <p>Its three nodes use ports 9460 to 9471. They created the keyspace {@code items}, stored items 100 to 199 and a
+ * <p>Its three nodes use ports 9460 to 9471, which their logs and Raft configuration contain and no setting overrides.
+ * Concurrent runs on one machine therefore take turns, with port 9472 as the lock.
+ *
+ * <p>The nodes created the keyspace {@code items}, stored items 100 to 199 and a
  * cart, deleted item 100, wrote a checkpoint and were backed up. They were killed just after a put of {@code
  * notes/last}, a delete of item 101 and a put of item 200, which are therefore only in their logs.
  */
 class CompatibilityTest {
     private static final String ARCHIVE = "/release-0.1.0.zip";
-    private static final String SEED = "127.0.0.1:9460";
+    private static final int BASE_PORT = 9460;
+    private static final int NODE_COUNT = 3;
+    private static final int LOCK_PORT = BASE_PORT + NODE_COUNT * NodePorts.PORTS_PER_NODE;
+    private static final Duration LOCK_TIMEOUT = Duration.ofMinutes(10);
+    private static final String SEED = "127.0.0.1:" + BASE_PORT;
     private static final Key CART = Key.of("carts", "site1", "alice", "bicycle");
 
     private final List<NodeServer> nodes = new ArrayList<>();
+
+    private ServerSocket portLock;
 
     @TempDir
     Path directory;
@@ -62,13 +75,19 @@ class CompatibilityTest {
     }
 
     @AfterEach
-    void stopNodes() {
-        nodes.parallelStream().forEach(NodeServer::close);
+    void stopNodes() throws IOException {
+        try (ServerSocket _ = portLock) {
+            nodes.parallelStream().forEach(NodeServer::close);
+        }
     }
 
     @Test
-    void servesTheDataToTheTokensAndKeepsTheControlState() throws IOException {
-        for (int nodeId = 0; nodeId < 3; nodeId++) {
+    void servesTheDataToTheTokensAndKeepsTheControlState() throws IOException, InterruptedException {
+        portLock = acquirePortLock();
+        assertThat(NodePorts.isRangeFree(BASE_PORT, NODE_COUNT))
+                .as("no other program uses ports %d to %d", BASE_PORT, LOCK_PORT - 1)
+                .isTrue();
+        for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
             NodeConfig config = NodeConfig.createDefault(
                             nodeId, directory.resolve("node-" + nodeId), directory.resolve("cluster-map.bin"))
                     .withStorage(StorageConfig.ofMemoryBytes(32 << 20));
@@ -109,6 +128,20 @@ class CompatibilityTest {
         backup.readItems(backup.readManifest(), item -> items.put(item.key(), new String(item.value(), UTF_8)));
 
         assertThat(items).isEqualTo(expected);
+    }
+
+    private static ServerSocket acquirePortLock() throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + LOCK_TIMEOUT.toNanos();
+        while (true) {
+            try {
+                return new ServerSocket(LOCK_PORT, 1, InetAddress.getLoopbackAddress());
+            } catch (BindException e) {
+                if (System.nanoTime() > deadlineNanos) {
+                    throw new IOException("port %d is still in use after %s".formatted(LOCK_PORT, LOCK_TIMEOUT), e);
+                }
+                Thread.sleep(200);
+            }
+        }
     }
 
     private String readToken(String fileName) throws IOException {
