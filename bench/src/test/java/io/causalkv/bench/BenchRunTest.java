@@ -25,6 +25,7 @@ import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.model.Address;
 import io.causalkv.cluster.ClusterOptions;
 import io.causalkv.cluster.LocalCluster;
+import io.causalkv.core.ErrorCode;
 import io.causalkv.topology.TopologyReader;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -161,6 +162,19 @@ final class BenchRunTest {
     }
 
     @Test
+    void refusesOperationsAboveMaxOperations() throws Exception {
+        RunPlan plan = createPlan("seed: 4\nduration_s: 2\nrate_ops_s: 3000");
+        // The arrivals of a tick start together, so each tick exceeds the bound on any machine.
+        var options = new GeneratorOptions(GeneratorShare.WHOLE, 1, 100_000, 4);
+
+        BenchReport report = runLocally(plan, FaultApplier.createLocal(local), options);
+
+        assertPassed(report);
+        assertThat(report.operations().errors().get(ErrorCode.OVERLOADED))
+                .isGreaterThan(report.operations().ok());
+    }
+
+    @Test
     void refusesToKillNodesThatItDoesNotControl() {
         RunPlan plan = createPlan("duration_s: 5\nrate_ops_s: 1\nfaults: [{at_s: 1, action: kill, target: 'site:%s'}]"
                 .formatted(getFirstSite()));
@@ -199,7 +213,11 @@ final class BenchRunTest {
     }
 
     private static BenchReport runLocally(RunPlan plan, FaultApplier faults) throws IOException, InterruptedException {
-        var options = new GeneratorOptions(GeneratorShare.WHOLE, 2, 1000);
+        return runLocally(plan, faults, new GeneratorOptions(GeneratorShare.WHOLE, 2, 1000));
+    }
+
+    private static BenchReport runLocally(RunPlan plan, FaultApplier faults, GeneratorOptions options)
+            throws IOException, InterruptedException {
         try (var history = new History();
                 var generator = new LoadGenerator(plan, cluster.getAccess(), options, history)) {
             return new BenchRun(plan, cluster, faults, SILENT).executeRun(generator, history, null);

@@ -45,6 +45,7 @@ class CausalKvCommandTest {
                 "cluster configure --directory DIR --hosts DIR/absent --insecure|absent: no such file",
                 "cluster configure --directory DIR --hosts DIR/absent|--security-directory",
                 "bench --dry-run --workload DIR/absent.yaml|absent.yaml",
+                "bench --dry-run --workload DIR/absent.yaml --max-operations 0|maxOperations is 0",
                 "status|--seed",
                 "token decode garbage|token"
             })
