@@ -10,6 +10,7 @@ import io.causalkv.bench.plan.RunClock;
 import io.causalkv.bench.plan.RunPlan;
 import io.causalkv.bench.report.BenchReport;
 import io.causalkv.bench.report.ReportBuilder;
+import io.causalkv.bench.report.ReportSummary;
 import io.causalkv.bench.report.TimelinePoint;
 import io.causalkv.bench.verify.Convergence;
 import io.causalkv.bench.verify.RefusalEvidence;
@@ -98,6 +99,10 @@ public final class BenchRun {
             List<String> problems = new ArrayList<>(replicas.recordContents(history));
             if (convergence.isEmpty()) {
                 problems.add("the replicas did not converge");
+            } else if (convergence.get().evaluateLimit() == Convergence.LimitResult.MISSED) {
+                problems.add(ReportSummary.formatValues(
+                        "the replicas still differed after %.1f s",
+                        convergence.get().differedSeconds()));
             }
             listener.handleStep("checking the history");
             CheckResult check = HistoryChecker.checkHistory(history, evidence);

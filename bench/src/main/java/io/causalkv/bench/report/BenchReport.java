@@ -1,6 +1,7 @@
 package io.causalkv.bench.report;
 
 import io.causalkv.bench.admin.NodeUsage;
+import io.causalkv.bench.verify.Convergence;
 import io.causalkv.checker.Violation;
 import io.causalkv.checker.ViolationType;
 import io.causalkv.core.ErrorCode;
@@ -26,6 +27,7 @@ public record BenchReport(
         Percentiles tokenBytes,
         @Nullable Double convergenceS,
         @Nullable Double convergenceConfirmedS,
+        Convergence.@Nullable LimitResult convergenceLimit,
         long chainsObserved,
         long chainsStarted,
         long roamedSessions,

@@ -74,6 +74,7 @@ public final class ReportBuilder {
                 Percentiles.of(total.getHistogram(Series.TOKEN_BYTES), 1),
                 convergence == null ? null : convergence.agreedSeconds(),
                 convergence == null ? null : convergence.confirmedSeconds(),
+                convergence == null ? null : convergence.evaluateLimit(),
                 total.getCount(Counter.CHAINS_OBSERVED),
                 total.getCount(Counter.CHAINS_STARTED),
                 total.getCount(Counter.ROAMS),

@@ -1,11 +1,13 @@
 package io.causalkv.bench.report;
 
+import io.causalkv.bench.verify.Convergence;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The figures of a report as labelled lines, for the terminal and for the HTML page. */
 public final class ReportSummary {
@@ -52,11 +54,23 @@ public final class ReportSummary {
 
     public static String formatVerdict(BenchReport report) {
         return formatValues(
-                "%s: %,d violations in %,d checked operations and %,d replica items",
+                "%s: %,d violations in %,d checked operations and %,d replica items%s",
                 report.passed() ? "PASSED" : "FAILED",
                 report.violationCount(),
                 report.checks().operationCount(),
-                report.checks().replicaItemCount());
+                report.checks().replicaItemCount(),
+                formatLimitResult(report.convergenceLimit()));
+    }
+
+    /** {@code result} is null if the replicas never agreed. */
+    static String formatLimitResult(Convergence.@Nullable LimitResult result) {
+        String limit = "promise P6's limit of %d s for convergence".formatted(Convergence.LIMIT_SECONDS);
+        return switch (result) {
+            case null -> "; the replicas did not converge";
+            case MET -> "";
+            case MISSED -> "; %s was missed".formatted(limit);
+            case UNPROVED -> "; the comparison proves neither that %s was met nor that it was missed".formatted(limit);
+        };
     }
 
     static SequencedMap<String, String> listFigures(BenchReport report) {

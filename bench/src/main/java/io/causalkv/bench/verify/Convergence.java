@@ -3,7 +3,26 @@ package io.causalkv.bench.verify;
 /**
  * When the replicas agreed, in seconds after the last heal.
  *
+ * @param differedSeconds the start of the last comparison that proved a difference, and so a lower bound; 0 if none did
  * @param agreedSeconds the start of the first full comparison that found no difference; a sample had just agreed
  * @param confirmedSeconds the end of that comparison, and so an upper bound
  */
-public record Convergence(double agreedSeconds, double confirmedSeconds) {}
+public record Convergence(double differedSeconds, double agreedSeconds, double confirmedSeconds) {
+    /** The limit of promise P6 in docs/guarantees.md. */
+    public static final int LIMIT_SECONDS = 30;
+
+    /** What the bounds prove about {@link #LIMIT_SECONDS}. */
+    public enum LimitResult {
+        MET,
+        MISSED,
+        /** The limit lies between the bounds, because a comparison was slow or a node did not answer. */
+        UNPROVED
+    }
+
+    public LimitResult evaluateLimit() {
+        if (differedSeconds > LIMIT_SECONDS) {
+            return LimitResult.MISSED;
+        }
+        return confirmedSeconds <= LIMIT_SECONDS ? LimitResult.MET : LimitResult.UNPROVED;
+    }
+}

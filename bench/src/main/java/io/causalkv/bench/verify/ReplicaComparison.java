@@ -28,6 +28,11 @@ final class ReplicaComparison {
         return keys.values().stream().filter(KeyState::isDifferent).count();
     }
 
+    /** Returns whether the replicas of a key differ in a version with at most {@code maxTimestamp}. */
+    boolean hasDifferenceUpTo(long maxTimestamp) {
+        return keys.values().stream().anyMatch(key -> key.isDifferentUpTo(maxTimestamp));
+    }
+
     private static final class KeyState {
         private int missingCount;
         private Version oldest;
@@ -54,6 +59,10 @@ final class ReplicaComparison {
                 requiredIsTombstone = entry.tombstone();
                 requiredChecksum = entry.valueChecksum();
             }
+        }
+
+        synchronized boolean isDifferentUpTo(long maxTimestamp) {
+            return required != null && required.timestamp() <= maxTimestamp && isDifferent();
         }
 
         /** A replica may lack a tombstone, because replicas purge them at different times. */

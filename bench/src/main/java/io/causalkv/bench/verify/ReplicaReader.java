@@ -32,6 +32,8 @@ public final class ReplicaReader {
     private static final long CONVERGENCE_TIMEOUT_MICROS = 180_000_000;
     /** Under load, younger versions may still be on their way to a replica. */
     private static final long REPLICATION_ALLOWANCE_MICROS = 1_000_000;
+    /** A younger version may belong to a write that its client still retried while the replicas were read. */
+    private static final long RETRY_ALLOWANCE_MICROS = 10_000_000;
     /** Replicas are polled with a sample of about this many keys, which costs the nodes little. */
     private static final int POLLED_KEY_COUNT = 10_000;
     /** Agreement is then confirmed with all keys, up to about this many. */
@@ -48,6 +50,13 @@ public final class ReplicaReader {
     private final Dataset dataset;
     private final RunClock clock;
 
+    private enum ComparisonResult {
+        EQUAL,
+        DIFFERENT,
+        /** A node did not answer, or only recent versions differ. */
+        INCONCLUSIVE
+    }
+
     private interface EntryConsumer {
         void acceptEntry(int keyId, int replicaCount, DumpEntry entry);
     }
@@ -61,12 +70,19 @@ public final class ReplicaReader {
     /** Compares the replicas from {@code healMicros} until they agree. The result is empty after a timeout. */
     public Optional<Convergence> measureConvergence(long healMicros) throws InterruptedException {
         clock.sleepUntil(healMicros);
+        double differedSeconds = 0;
         while (clock.getMicros() < healMicros + CONVERGENCE_TIMEOUT_MICROS) {
-            if (compareReplicas(healMicros, POLLED_KEY_COUNT)) {
-                double agreedSeconds = getSecondsSince(healMicros);
-                if (compareReplicas(healMicros, CONFIRMED_KEY_COUNT)) {
-                    return Optional.of(new Convergence(agreedSeconds, getSecondsSince(healMicros)));
-                }
+            double startSeconds = getSecondsSince(healMicros);
+            ComparisonResult result = compareReplicas(healMicros, POLLED_KEY_COUNT);
+            if (result == ComparisonResult.EQUAL) {
+                startSeconds = getSecondsSince(healMicros);
+                result = compareReplicas(healMicros, CONFIRMED_KEY_COUNT);
+            }
+            if (result == ComparisonResult.EQUAL) {
+                return Optional.of(new Convergence(differedSeconds, startSeconds, getSecondsSince(healMicros)));
+            }
+            if (result == ComparisonResult.DIFFERENT) {
+                differedSeconds = startSeconds;
             }
             Thread.sleep(POLL_INTERVAL);
         }
@@ -110,7 +126,7 @@ public final class ReplicaReader {
         return (double) (clock.getMicros() - timeMicros) / RunClock.MICROS_PER_SECOND;
     }
 
-    private boolean compareReplicas(long healMicros, int maxKeyCount) throws InterruptedException {
+    private ComparisonResult compareReplicas(long healMicros, int maxKeyCount) throws InterruptedException {
         ClusterMap map = cluster.getMap();
         Set<Node> nodes = listReplicaNodes(map);
         var states = cluster.callNodes(nodes, STATE_TIMEOUT, (node, client) -> client.fetchState());
@@ -119,7 +135,7 @@ public final class ReplicaReader {
                 .max()
                 .orElse(0);
         if (!states.failures().isEmpty() || clusterTime == 0) {
-            return false;
+            return ComparisonResult.INCONCLUSIVE;
         }
         var comparison = new ReplicaComparison(
                 clusterTime - Math.min(REPLICATION_ALLOWANCE_MICROS, clock.getMicros() - healMicros));
@@ -130,7 +146,15 @@ public final class ReplicaReader {
                 nodes,
                 PAGE_TIMEOUT,
                 (node, client) -> dumpNode(map, nodes, node, client, hashBound, comparison::addEntry));
-        return dumps.failures().isEmpty() && comparison.countDifferentKeys() == 0;
+        if (!dumps.failures().isEmpty()) {
+            return ComparisonResult.INCONCLUSIVE;
+        }
+        if (comparison.countDifferentKeys() == 0) {
+            return ComparisonResult.EQUAL;
+        }
+        return comparison.hasDifferenceUpTo(clusterTime - RETRY_ALLOWANCE_MICROS)
+                ? ComparisonResult.DIFFERENT
+                : ComparisonResult.INCONCLUSIVE;
     }
 
     private boolean compareDigests() throws InterruptedException {

@@ -42,6 +42,16 @@ final class ReplicaComparisonTest {
         assertThat(isDifferent(tombstone, tombstone, createValue(40))).isTrue();
     }
 
+    @Test
+    void datesADifferenceByTheMissingVersion() {
+        var comparison = new ReplicaComparison(CUTOFF);
+        comparison.addEntry(0, 2, createValue(40));
+        comparison.addEntry(0, 2, createValue(50));
+
+        assertThat(comparison.hasDifferenceUpTo(49)).isFalse();
+        assertThat(comparison.hasDifferenceUpTo(50)).isTrue();
+    }
+
     /** Compares a key with three replicas, of which those with no element in {@code entries} hold nothing. */
     private static boolean isDifferent(DumpEntry... entries) {
         var comparison = new ReplicaComparison(CUTOFF);
