@@ -48,8 +48,8 @@ import tools.jackson.databind.JsonNode;
 class CompatibilityTest {
     private static final String ARCHIVE = "/release-0.1.0.zip";
     private static final int BASE_PORT = 9460;
-    private static final int NODE_COUNT = 3;
-    private static final int LOCK_PORT = BASE_PORT + NODE_COUNT * NodePorts.PORTS_PER_NODE;
+    private static final int SITE_COUNT = 3;
+    private static final int LOCK_PORT = BASE_PORT + SITE_COUNT * NodePorts.PORTS_PER_NODE;
     private static final Duration LOCK_TIMEOUT = Duration.ofMinutes(10);
     private static final String SEED = "127.0.0.1:" + BASE_PORT;
     private static final Key CART = Key.of("carts", "site1", "alice", "bicycle");
@@ -84,10 +84,10 @@ class CompatibilityTest {
     @Test
     void servesTheDataToTheTokensAndKeepsTheControlState() throws IOException, InterruptedException {
         portLock = acquirePortLock();
-        assertThat(NodePorts.isRangeFree(BASE_PORT, NODE_COUNT))
+        assertThat(NodePorts.isRangeFree(BASE_PORT, SITE_COUNT))
                 .as("no other program uses ports %d to %d", BASE_PORT, LOCK_PORT - 1)
                 .isTrue();
-        for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+        for (int nodeId = 0; nodeId < SITE_COUNT; nodeId++) {
             NodeConfig config = NodeConfig.createDefault(
                             nodeId, directory.resolve("node-" + nodeId), directory.resolve("cluster-map.bin"))
                     .withStorage(StorageConfig.ofMemoryBytes(32 << 20));
