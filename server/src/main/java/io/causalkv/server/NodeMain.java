@@ -1,5 +1,7 @@
 package io.causalkv.server;
 
+import io.causalkv.core.context.Context;
+import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.server.config.NodeConfig;
 import io.causalkv.server.config.NodeConfigFile;
 import io.netty.util.ResourceLeakDetector;
@@ -29,10 +31,10 @@ public final class NodeMain {
 
     /** Runs a node with the services on the class path, and returns the exit status of the process. */
     public static int runNode(Path configFile) {
-        ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         var exitStatus = new CompletableFuture<Integer>();
         try {
             NodeConfig config = NodeConfigFile.readConfig(configFile);
+            prepareProcess();
             var supervisor = new NodeSupervisor(config, NodeMain::loadServices);
             Runtime.getRuntime()
                     .addShutdownHook(new Thread(() -> stopProcess(supervisor, exitStatus), "causalkv-stop"));
@@ -49,6 +51,12 @@ public final class NodeMain {
         return exitStatus.join();
     }
 
+    /** Does what must precede the first node of a process. */
+    public static void prepareProcess() {
+        ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+        ClassPreloader.initializeModules(Context.class, ProtocolNode.class);
+    }
+
     /** Halts, because the JVM would otherwise report a graceful stop after SIGTERM with the status 143. */
     private static void stopProcess(NodeSupervisor supervisor, CompletableFuture<Integer> exitStatus) {
         supervisor.requestStop();
@@ -58,7 +66,8 @@ public final class NodeMain {
                         .join());
     }
 
-    private static List<NodeService> loadServices() {
+    /** Returns new instances of the services on the class path. */
+    public static List<NodeService> loadServices() {
         return ServiceLoader.load(NodeService.class).stream()
                 .map(ServiceLoader.Provider::get)
                 .toList();

@@ -14,6 +14,7 @@ import io.causalkv.client.engine.ClientEngine;
 import io.causalkv.client.transport.EventLoops;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.Site;
+import io.causalkv.server.ClassPreloader;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.time.Duration;
@@ -61,6 +62,7 @@ public final class LoadGenerator implements LoadSource, AutoCloseable {
 
     /** Starts the threads. They record into {@code history} until {@link #runLoad} returns. */
     public LoadGenerator(RunPlan plan, ClusterAccess access, GeneratorOptions options, History history) {
+        ClassPreloader.initializeModules(Context.class, ClientEngine.class);
         this.plan = plan;
         this.history = history;
         shared = new SharedState(plan, access, options);

@@ -55,11 +55,7 @@ public final class ContextCodec {
                 : readVarInt(input, Math.min(input.readableBytes(), Limits.MAX_CONTEXT_DOTS));
         int epoch = readVarInt(input);
         int capCount = readVarInt(input, MAX_CAP_COUNT);
-        List<Cap> caps = capCount == 0 ? List.of() : new ArrayList<>();
-        for (int index = 0; index < capCount; index++) {
-            caps.add(new Cap(checkPosition(timestamp - readVarLong(input)), readNodeSet(input)));
-        }
-        Context limits = Context.of(epoch, timestamp, caps);
+        Context limits = capCount == 0 ? Context.of(epoch, timestamp) : readLimits(input, epoch, timestamp, capCount);
         if (dotCount == 0) {
             return limits;
         }
@@ -71,6 +67,15 @@ public final class ContextCodec {
             dots[index] = new Dot(readNodeId(input), position, input.readLong());
         }
         return limits.addDots(dots);
+    }
+
+    /** A method of its own, so that the first cap does not deoptimize the caller. See journal/jit-compilation.md. */
+    private static Context readLimits(ByteBuf input, int epoch, long timestamp, int capCount) {
+        List<Cap> caps = new ArrayList<>();
+        for (int index = 0; index < capCount; index++) {
+            caps.add(new Cap(checkPosition(timestamp - readVarLong(input)), readNodeSet(input)));
+        }
+        return Context.of(epoch, timestamp, caps);
     }
 
     public static void writeDot(ByteBuf output, Dot dot) {

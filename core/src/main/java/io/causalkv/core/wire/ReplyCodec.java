@@ -85,7 +85,7 @@ public final class ReplyCodec {
             case DONE -> new Reply.Done(id, readContext(input));
             case PAGE ->
                 new Reply.Page(id, readContext(input), readList(input, ReplyCodec::readItem), readNullableBytes(input));
-            case FAILURE -> new Reply.Failure(id, ErrorCode.fromNumber(input.readUnsignedByte()), readString(input));
+            case FAILURE -> readFailure(input, id);
             case NODE_STATE ->
                 new Reply.NodeState(
                         id,
@@ -99,6 +99,11 @@ public final class ReplyCodec {
             case ADMIN_RESULT -> new Reply.AdminResult(id, readBytes(input));
             default -> throw createMalformed("unknown reply type " + type);
         };
+    }
+
+    /** A method of its own, so that the first failure does not deoptimize the caller. */
+    private static Reply readFailure(ByteBuf input, long id) {
+        return new Reply.Failure(id, ErrorCode.fromNumber(input.readUnsignedByte()), readString(input));
     }
 
     private static ByteBuf writeHeader(ByteBuf output, int type, Reply reply) {
