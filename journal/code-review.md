@@ -125,3 +125,22 @@ own file.
 
 `CompatibilityTest` opens the data directories, Raft log, tokens and backup of a cluster that release 0.1.0 wrote and
 that was killed with writes only in its logs. Its clock was set back by 1,000 days, so the tokens are never in the future.
+
+## Third review: seven late commits
+
+A model that had written none of them read these commits with the code around them. It ran no experiment for them.
+
+| Commit | What was examined | Result |
+| --- | --- | --- |
+| `cadbed0`, settling in steps that follow the arrivals | a table that shrinks, the first call after replay, and a full store | **A fault.** No step runs while the store is full, so the next one was three times all arrivals since then. It merged the whole backlog in one iteration of the loop, past the store's limit |
+| `275ff4f`, advancing cluster time | the index of the majority for even and odd counts, missing samples, and oscillation | Correct. A majority includes a correct clock, and queueing only lowers a sample, so the target is never ahead of every correct clock. Only an agreeing majority sets the time back |
+| `9b021a7`, holding 512 KiB for a failing peer | messages dropped during a handshake that then succeeds | Correct. A larger message is still accepted first. A dropped append is a gap, and a transfer repeats its last chunk until the peer sees the gap |
+| `8c055c8`, shorter queues in the client | that every branch of `handleShedAttempt` leaves a timer or an outcome, and that a failed write stays indeterminate | Correct. A link without a connection keeps its overflow count, which shortens its queue for two windows after it reconnects |
+| `ba6a122`, equal shares for sites of different sizes | later changes of such a cluster | Correct, and a change that invalidates no replica set moves nothing between sites. Any other change weighs sites by their node counts again, which the docs did not say |
+| `8257ad5`, drawing sessions in groups | lost or duplicated sessions, and the distribution | Correct. With at most 16 idle sessions, each is used once before any is used again |
+| `7057222` | the text against `SplitRouter` | Correct; the code was only formatted |
+
+The checker's blind spot for concurrent deletes stays. A "not found" could soundly inherit the intersection of the
+causal pasts of all deletes that can explain it. But the checker gives each read one source, and an intersection is not
+a path in its graph, so every stage would change. docs/history-format.md states the limit, and
+`inheritsNothingFromOneOfTwoConcurrentDeletes` shows the case.
