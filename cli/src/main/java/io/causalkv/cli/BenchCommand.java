@@ -54,6 +54,9 @@ final class BenchCommand implements Callable<Integer> {
             description = "Microseconds between batches of arrivals (default: ${DEFAULT-VALUE}).")
     private int tickMicros = GeneratorOptions.DEFAULT.tickMicros();
 
+    @Option(names = "--busy-poll", description = "Never let the generator's threads sleep. Each then needs its own core.")
+    private boolean busyPoll;
+
     @Option(
             names = "--max-operations",
             paramLabel = "N",
@@ -102,7 +105,7 @@ final class BenchCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         GeneratorShare share = generatorShare == null ? GeneratorShare.WHOLE : GeneratorShare.parseText(generatorShare);
-        var options = new GeneratorOptions(share, threadCount, tickMicros, maxOperations);
+        var options = new GeneratorOptions(share, threadCount, tickMicros, maxOperations, busyPoll);
         Address collector = Address.parseText(collectorAddress);
         checkOptions();
         if (dryRun || !clusterOptions.usesRunningCluster()) {

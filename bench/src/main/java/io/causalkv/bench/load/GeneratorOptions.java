@@ -9,8 +9,10 @@ import io.causalkv.client.engine.EngineConfig;
  * @param threadCount event loops, or 0 to derive the number from the rate and the machine
  * @param tickMicros how often an event loop starts the arrivals that are due; latencies include this wait
  * @param maxOperations the bound on the operations in progress of each client, of which a thread has one for each site
+ * @param busyPoll whether the event loops poll instead of sleeping. On one host this spares the nodes the cost of waking
+ *     them. It is off because each thread then takes a whole core; see journal/node-speed.md
  */
-public record GeneratorOptions(GeneratorShare share, int threadCount, int tickMicros, int maxOperations) {
+public record GeneratorOptions(GeneratorShare share, int threadCount, int tickMicros, int maxOperations, boolean busyPoll) {
     public static final GeneratorOptions DEFAULT = new GeneratorOptions(GeneratorShare.WHOLE, 0, 1000);
 
     private static final int MAX_THREADS = 256;
@@ -32,6 +34,6 @@ public record GeneratorOptions(GeneratorShare share, int threadCount, int tickMi
 
     /** Creates options with the client's default bound on operations. */
     public GeneratorOptions(GeneratorShare share, int threadCount, int tickMicros) {
-        this(share, threadCount, tickMicros, EngineConfig.DEFAULT.maxOperations());
+        this(share, threadCount, tickMicros, EngineConfig.DEFAULT.maxOperations(), false);
     }
 }

@@ -1,6 +1,9 @@
 package io.causalkv.client.transport;
 
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoop;
+import io.netty.channel.SelectStrategyFactory;
+import java.nio.channels.spi.SelectorProvider;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
@@ -26,8 +29,21 @@ public final class EventLoops {
                 threadCount, new DefaultThreadFactory(threadName, true), createHandlerFactory());
     }
 
+    /** Returns a group whose threads never sleep, so that no sender pays for waking them. Each needs its own core. */
+    public static EventLoopGroup createPollingGroup(String threadName, int threadCount) {
+        SelectStrategyFactory polling = () -> (selectNow, hasTasks) -> selectNow.get();
+        return new MultiThreadIoEventLoopGroup(
+                threadCount, new DefaultThreadFactory(threadName, true), createHandlerFactory(polling));
+    }
+
     public static IoHandlerFactory createHandlerFactory() {
-        return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        return createHandlerFactory(DefaultSelectStrategyFactory.INSTANCE);
+    }
+
+    private static IoHandlerFactory createHandlerFactory(SelectStrategyFactory strategy) {
+        return Epoll.isAvailable()
+                ? EpollIoHandler.newFactory(0, strategy)
+                : NioIoHandler.newFactory(SelectorProvider.provider(), strategy);
     }
 
     static Class<? extends SocketChannel> getChannelClass(EventLoop loop) {

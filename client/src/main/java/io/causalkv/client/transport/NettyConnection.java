@@ -7,7 +7,7 @@ import io.causalkv.core.wire.Fields;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.ReplyCodec;
 import io.causalkv.core.wire.Request;
-import io.causalkv.core.wire.RequestCodec;
+
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -54,6 +54,15 @@ final class NettyConnection implements Connection {
     }
 
     @Override
+    public void sendPacedRequest(Request request) {
+        if (mainLane.pacer == null) {
+            mainLane.writeRequest(request);
+        } else {
+            mainLane.pacer.sendPacedRequest(request);
+        }
+    }
+
+    @Override
     public void sendBulkRequest(Request request) {
         if (bulkLane == null) {
             bulkLane = new Lane();
@@ -91,16 +100,16 @@ final class NettyConnection implements Connection {
         private final List<Request> unsentRequests = new ArrayList<>();
 
         private @Nullable Channel channel;
-        private @Nullable FrameWriter writer;
+        private @Nullable RequestPacer pacer;
 
         void writeRequest(Request request) {
-            if (writer == null) {
+            if (pacer == null) {
                 if (unsentRequests.isEmpty()) {
                     startConnect();
                 }
                 unsentRequests.add(request);
             } else {
-                writer.writeFrame(RequestCodec::writeRequest, request);
+                pacer.sendRequest(request);
             }
         }
 
@@ -154,7 +163,7 @@ final class NettyConnection implements Connection {
         @Override
         public void channelActive(ChannelHandlerContext context) {
             established = true;
-            writer = new FrameWriter(context.channel());
+            pacer = new RequestPacer(loop, new FrameWriter(context.channel()));
             unsentRequests.forEach(this::writeRequest);
             unsentRequests.clear();
         }
