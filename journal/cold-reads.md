@@ -96,4 +96,24 @@ It doubles the index.
 With 8 KiB blocks and the old base level, the event loop took 42% of the CPU time, the reader 25% and compaction 22%. The
 disk, which all three nodes share, limits the throughput. Universal compaction filled the machines' 24 GB and was not
 measured. It then repeated the failed compaction without end, and the cluster served about 1,000 operations a second.
-That is not fixed; the remedy is `leveled_compaction`.
+
+## Outgrowing universal compaction
+
+| option | why not |
+| --- | --- |
+| leveled by default | doubles the CPU time of compaction on every disk, also on one that is nearly empty |
+| a space limit in `SstFileManager` | cancels the compaction that does not fit, but picks no smaller one, so level 0 grows |
+| incremental universal compaction | divides only the compactions for size amplification, and not those for the size ratio |
+| **restart with leveled compaction when a second copy does not fit** | chosen, although RocksDB must be reopened for it |
+
+The first three were rejected from knowledge of RocksDB, without a run. The test of the last had three nodes on one
+volume of 7.8 GB, 1.2 million keys of 1 KiB, and 15,000 uniform writes and as many reads a second for 90 s. One run each:
+
+| | free at the end, MiB | refusals |
+| --- | --- | --- |
+| universal throughout | 370, which is below `min_free_disk_bytes`, so writes were refused | 46,392 |
+| with the restart | 1,516, and no refusal in the last 24 s | 72,233 |
+
+The endless repetition did not occur in this short run. The switch is not free: two nodes restarted in the same second,
+and the first leveled compactions of the three still filled the shared volume for a moment. A node judges the free
+space as if it alone used the volume.
