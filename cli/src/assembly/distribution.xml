@@ -11,6 +11,7 @@
       <includes>
         <include>*.md</include>
         <include>LICENSE</include>
+        <include>bin/aot-cache.sh</include>
         <include>bin/find-jdk.sh</include>
         <include>bin/*.options</include>
         <include>docs/**</include>

@@ -30,7 +30,7 @@ public final class NodePorts {
     }
 
     /** Returns the first port of an unused range. It is random, so that concurrent callers rarely collide. */
-    static int findFreeRange(int nodeCount) throws IOException {
+    public static int findFreeRange(int nodeCount) throws IOException {
         int endPort = Files.isReadable(EPHEMERAL_RANGE_FILE)
                 ? computeEndPort(Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst())
                 : DEFAULT_END_PORT;
@@ -75,7 +75,7 @@ public final class NodePorts {
     }
 
     /** Returns the address of the node at {@code nodeOffset} in the range that starts at {@code basePort}. */
-    static NodeAddress createAddress(String host, int basePort, int nodeOffset) {
+    public static NodeAddress createAddress(String host, int basePort, int nodeOffset) {
         int port = basePort + nodeOffset * PORTS_PER_NODE;
         return new NodeAddress(host, port, port + 1, port + 2, port + 3);
     }

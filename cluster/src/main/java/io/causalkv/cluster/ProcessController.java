@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Starts, signals and stops node processes, and records them in the {@link ClusterState}. */
@@ -26,6 +27,12 @@ final class ProcessController {
     private static final String MAIN_CLASS = "io.causalkv.server.NodeMain";
     private static final Duration GRACEFUL_STOP_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration SIGNAL_TIMEOUT = Duration.ofSeconds(60);
+
+    /** Set by {@code bin/causalkv} if there is an ahead-of-time cache for this JDK and class path. */
+    private static final String AOT_CACHE_PROPERTY = "causalkv.aot.cache";
+
+    /** The JVM refuses these options together with an ahead-of-time cache. */
+    private static final Pattern CLASS_SHARING_OPTION = Pattern.compile("-Xshare|Archive|ClassList|-XX:AOT");
 
     /** The kernel sends the parent-death signal when the forking <em>thread</em> exits, so this one never does. */
     private static final Executor FORKING_THREAD = Executors.newSingleThreadExecutor(
@@ -145,6 +152,10 @@ final class ProcessController {
         }
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add("@" + directory.getJvmOptionsFile());
+        String aotCache = System.getProperty(AOT_CACHE_PROPERTY);
+        if (aotCache != null && local.jvmOptions().stream().noneMatch(CLASS_SHARING_OPTION.asPredicate())) {
+            command.add("-XX:AOTCache=" + aotCache);
+        }
         command.addAll(local.jvmOptions());
         command.addAll(List.of("-cp", getAbsoluteClassPath(), MAIN_CLASS));
         command.add(directory.getConfigFile(local).toString());

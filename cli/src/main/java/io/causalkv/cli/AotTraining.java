@@ -1,0 +1,111 @@
+package io.causalkv.cli;
+
+import io.causalkv.client.CausalKvClient;
+import io.causalkv.client.Session;
+import io.causalkv.cluster.NodePorts;
+import io.causalkv.core.Key;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Node;
+import io.causalkv.core.wire.ClusterMapCodec;
+import io.causalkv.server.NodeMain;
+import io.causalkv.server.NodeServer;
+import io.causalkv.server.config.NodeConfig;
+import io.causalkv.server.config.NodeConfigFile;
+import io.causalkv.storage.StorageConfig;
+import io.causalkv.topology.TopologyReader;
+import io.causalkv.topology.placement.Placement;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * The training run of the nodes' ahead-of-time cache, which {@code bin/aot-cache.sh} starts. Three nodes in this
+ * process serve requests while one of them fails and restarts, so that the JVM records the classes and lambdas of a
+ * start, an outage and a catch-up.
+ */
+final class AotTraining {
+    private static final String TOPOLOGY = "{name: training, sites: {a: {region: r}, b: {region: r}, c: {region: r}},"
+            + " default_keyspace: {replicas: 3}}";
+    private static final int NODE_COUNT = 3;
+    private static final int KEY_COUNT = 50;
+    private static final long STORAGE_MEMORY_BYTES = 32 << 20;
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
+
+    /** Longer than the failure timeout, so that the frontier gets a cap. */
+    private static final Duration PHASE_DURATION = Duration.ofMillis(1500);
+
+    private AotTraining() {}
+
+    /** The only argument is an empty directory for the nodes' files. */
+    public static void main(String[] arguments) {
+        try {
+            runTraining(Path.of(arguments[0]));
+            System.exit(ExitStatus.SUCCESS);
+        } catch (IOException | RuntimeException e) {
+            System.err.println("the training run failed: " + e);
+            System.exit(ExitStatus.FAILURE);
+        }
+    }
+
+    static void runTraining(Path directory) throws IOException {
+        NodeMain.prepareProcess();
+        ClusterMap map = createMap();
+        Path mapFile = Files.write(directory.resolve("cluster-map.bin"), ClusterMapCodec.toBytes(map));
+        Node seed = map.getNode(0);
+        try (NodeServer _ = startNode(0, mapFile);
+                NodeServer _ = startNode(1, mapFile);
+                CausalKvClient client = CausalKvClient.createBuilder()
+                        .setSeeds(seed.host() + ":" + seed.port())
+                        .setTimeout(START_TIMEOUT)
+                        .connect()) {
+            Session session = client.openSession();
+            try (NodeServer _ = startNode(2, mapFile)) {
+                sendRequests(session, Duration.ZERO);
+            }
+            sendRequests(session, PHASE_DURATION);
+            try (NodeServer restarted = startNode(2, mapFile)) {
+                sendRequests(session, PHASE_DURATION);
+                restarted.fetchStatus().join();
+            }
+        }
+    }
+
+    private static ClusterMap createMap() throws IOException {
+        int basePort = NodePorts.findFreeRange(NODE_COUNT);
+        return Placement.createMap(
+                TopologyReader.parseText("training", TOPOLOGY),
+                1,
+                1,
+                (nodeId, _, _) -> NodePorts.createAddress(NodeConfig.DEFAULT_LISTEN_ADDRESS, basePort, nodeId));
+    }
+
+    private static NodeServer startNode(int nodeId, Path mapFile) throws IOException {
+        Path configFile = mapFile.resolveSibling(nodeId + ".yaml");
+        NodeConfigFile.writeConfig(
+                NodeConfig.createDefault(nodeId, mapFile.resolveSibling("data-" + nodeId), mapFile)
+                        .withStorage(StorageConfig.ofMemoryBytes(STORAGE_MEMORY_BYTES)),
+                configFile);
+        return NodeServer.start(NodeConfigFile.readConfig(configFile), NodeMain.loadServices());
+    }
+
+    /** Sends one round of requests, and further ones until {@code duration} has elapsed. */
+    private static void sendRequests(Session session, Duration duration) {
+        List<Key> keys = IntStream.range(0, KEY_COUNT)
+                .mapToObj(index -> Key.of("training", "key-" + index))
+                .toList();
+        long startNanos = System.nanoTime();
+        do {
+            keys.stream()
+                    .map(key -> session.putValueAsync(key, key.getEncoded()))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+            session.deleteValue(keys.getFirst());
+            session.getValues(keys);
+            var _ = session.streamPartition(keys.getLast()).toList();
+        } while (System.nanoTime() - startNanos < duration.toNanos());
+    }
+}
