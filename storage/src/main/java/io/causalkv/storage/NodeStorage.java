@@ -65,6 +65,7 @@ public final class NodeStorage implements AutoCloseable {
             runtime.getDisk().measureFreeSpace();
             engine.updateMetrics();
             engine.closeDeletedTables();
+            engine.paceCompaction();
         });
         if (!leveled) {
             runtime.schedulePeriodicTask("compaction-space", COMPACTION_SPACE_INTERVAL, () -> {

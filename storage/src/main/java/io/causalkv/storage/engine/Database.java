@@ -31,7 +31,7 @@ import org.rocksdb.WriteOptions;
 /** A RocksDB instance that is written one whole table file at a time. Any thread may read; one thread writes. */
 final class Database implements AutoCloseable {
     /** A write waits for compaction while level 0 has this many files, because every read may visit each of them. */
-    private static final int MAX_LEVEL_ZERO_FILES = 24;
+    static final int MAX_LEVEL_ZERO_FILES = 24;
 
     static {
         loadNativeLibrary();
@@ -78,6 +78,11 @@ final class Database implements AutoCloseable {
     void readValues(List<? extends BatchReader.Request> requests) throws IOException {
         disk.awaitResponsive();
         batchReader.readValues(requests);
+    }
+
+    /** Adapts the speed of compaction to its backlog. One thread calls it periodically. */
+    void paceCompaction() throws IOException {
+        options.getPacer().updateRate(readProperty("live-sst-files-size"), readProperty("num-files-at-level0"));
     }
 
     /** Lets the batch reader follow compaction. One thread calls it periodically. */

@@ -13,11 +13,12 @@ import org.rocksdb.Options;
 
 /** The RocksDB settings, and the native objects that they refer to. journal/storage-engine.md and journal/cold-reads.md have the measurements. */
 final class DatabaseOptions implements AutoCloseable {
-    private static final int LEVEL_ZERO_FILE_COUNT = 8;
+    static final int LEVEL_ZERO_FILE_COUNT = 8;
 
     private final Cache blockCache;
     private final BloomFilter filter = new BloomFilter(10);
     private final CompactionOptionsUniversal compaction = new CompactionOptionsUniversal();
+    private final CompactionPacer pacer = new CompactionPacer();
     private final Options options = new Options();
 
     DatabaseOptions(StorageConfig config, boolean createIfMissing) {
@@ -47,6 +48,7 @@ final class DatabaseOptions implements AutoCloseable {
                 .setUseDirectReads(true)
                 .setUseDirectIoForFlushAndCompaction(true)
                 .setWritableFileMaxBufferSize(WritePacer.CHUNK_BYTES)
+                .setRateLimiter(pacer.getLimiter())
                 .setMaxBackgroundJobs(4)
                 .setOptimizeFiltersForHits(true)
                 .setMaxOpenFiles(2048)
@@ -58,6 +60,10 @@ final class DatabaseOptions implements AutoCloseable {
                 .setMaxManifestFileSize(64L << 20);
     }
 
+    CompactionPacer getPacer() {
+        return pacer;
+    }
+
     Options getOptions() {
         return options;
     }
@@ -65,6 +71,7 @@ final class DatabaseOptions implements AutoCloseable {
     @Override
     public void close() {
         options.close();
+        pacer.close();
         compaction.close();
         filter.close();
         blockCache.close();

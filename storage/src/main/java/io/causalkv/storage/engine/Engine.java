@@ -78,6 +78,11 @@ public final class Engine implements AutoCloseable {
         database.readValues(requests);
     }
 
+    /** Adapts the speed of compaction to its backlog. Call it periodically. */
+    public void paceCompaction() throws IOException {
+        database.paceCompaction();
+    }
+
     public void closeDeletedTables() throws IOException {
         database.closeDeletedTables();
     }
