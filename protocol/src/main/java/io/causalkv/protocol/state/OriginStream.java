@@ -99,14 +99,14 @@ public final class OriginStream {
         if (entry.position() <= complete) {
             return;
         }
-        UnsettledWrite write = findWrite(entry.position());
-        if (write == null) {
-            write = new UnsettledWrite(origin, entry);
-            writes.insert(findFirstAbove(entry.position()), entry.position(), write);
+        int index = findFirstAbove(entry.position() - 1);
+        if (index == writes.size() || writes.getSortKey(index) != entry.position()) {
+            var write = new UnsettledWrite(origin, entry);
+            writes.insert(index, entry.position(), write);
             table.addUndecided(write);
         }
         if (committed) {
-            table.commitWrite(write);
+            table.commitWrite(writes.get(index));
         }
     }
 

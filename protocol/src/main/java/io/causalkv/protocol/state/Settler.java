@@ -13,6 +13,9 @@ import java.util.function.Predicate;
 /** Moves each committed write to the version store once the settle frontier covers it and its dependencies. */
 public final class Settler {
     private static final int MIN_STEP_COUNT = 128;
+    /** No step is taken while the store is full, and the next must not merge the whole backlog into it. */
+    private static final int MAX_STEP_COUNT = 16_384;
+
     private static final int STEP_PER_ARRIVAL = 3;
 
     private final DurableState state;
@@ -35,7 +38,7 @@ public final class Settler {
      */
     public boolean settleSomeWrites() {
         long arrivalCount = countWrites() - lastWriteCount;
-        boolean hasMore = settleWrites(Math.toIntExact(Math.max(MIN_STEP_COUNT, STEP_PER_ARRIVAL * arrivalCount)));
+        boolean hasMore = settleWrites(Math.clamp(STEP_PER_ARRIVAL * arrivalCount, MIN_STEP_COUNT, MAX_STEP_COUNT));
         lastWriteCount = countWrites();
         return hasMore;
     }
@@ -73,10 +76,14 @@ public final class Settler {
 
     private boolean trySettle(UnsettledWrite write) {
         Context frontier = state.getSettleFrontier();
-        if (isSuperseded(write, frontier)) {
+        boolean settled = isSuperseded(write, frontier) || tryStore(write, frontier);
+        if (settled) {
             state.countSettledBytes(write.getByteCount());
-            return true;
         }
+        return settled;
+    }
+
+    private boolean tryStore(UnsettledWrite write, Context frontier) {
         Entry.Write entry = write.getEntry();
         Context dependencies = entry.dependencies();
         boolean covered = write.hasDependenciesWithin(frontier) || frontier.containsLimits(dependencies);
@@ -100,7 +107,6 @@ public final class Settler {
         }
         if (covered) {
             store.mergeRow(new Row(entry.key(), entry.version(), entry.value(), position, residualDots));
-            state.countSettledBytes(write.getByteCount());
         }
         return covered;
     }

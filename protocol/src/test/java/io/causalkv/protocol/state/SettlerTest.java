@@ -56,6 +56,15 @@ class SettlerTest {
         assertThat(state.getUnsettledBytes()).isZero();
     }
 
+    @Test
+    void spreadsABacklogOverSeveralCalls() {
+        applyWrites(50_000);
+        advanceFrontier();
+
+        assertThat(settler.settleSomeWrites()).isTrue();
+        assertThat(state.getUnsettledBytes()).isPositive();
+    }
+
     private void applyWrites(int count) {
         var from = new Watermarks(ORIGIN, position, position);
         var entries = new ArrayList<Entry>();
