@@ -32,7 +32,8 @@ final class BenchClusterOptions {
             "--heap",
             "--storage-memory",
             "--jvm-option",
-            "--cpus");
+            "--cpus",
+            "--first-loop-cpu");
 
     @Mixin
     private TopologyOptions topologyOptions;

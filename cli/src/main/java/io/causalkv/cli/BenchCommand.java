@@ -54,7 +54,9 @@ final class BenchCommand implements Callable<Integer> {
             description = "Microseconds between batches of arrivals (default: ${DEFAULT-VALUE}).")
     private int tickMicros = GeneratorOptions.DEFAULT.tickMicros();
 
-    @Option(names = "--busy-poll", description = "Never let the generator's threads sleep. Each then needs its own core.")
+    @Option(
+            names = "--busy-poll",
+            description = "Never let the generator's threads sleep. Each then needs its own core.")
     private boolean busyPoll;
 
     @Option(

@@ -4,6 +4,7 @@ import io.causalkv.cluster.ClusterOptions;
 import io.causalkv.topology.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The mixin for the node processes of a new local cluster. */
@@ -37,6 +38,12 @@ final class NodeProcessOptions {
             description = "Pin nodes to CPUs, such as 0-1. If repeated, the nodes take the lists in turn.")
     private List<String> cpuLists = new ArrayList<>();
 
+    @Option(
+            names = "--first-loop-cpu",
+            paramLabel = "CPU",
+            description = "Give each node's event loop its own CPU, from this one up. Keep them out of --cpus.")
+    private @Nullable Integer firstLoopCpu;
+
     boolean isSecure() {
         return secure;
     }
@@ -49,6 +56,8 @@ final class NodeProcessOptions {
                 .setHeapBytes(heapBytes)
                 .setStorageMemoryBytes(storageMemoryBytes)
                 .setJvmOptions(jvmOptions)
-                .setCpuLists(nodeId -> cpuLists.isEmpty() ? "" : cpuLists.get(nodeId % cpuLists.size()));
+                .setCpuLists(nodeId -> cpuLists.isEmpty() ? "" : cpuLists.get(nodeId % cpuLists.size()))
+                .setConfigCustomizer(config ->
+                        firstLoopCpu == null ? config : config.withEventLoopCpu(firstLoopCpu + config.nodeId()));
     }
 }

@@ -100,6 +100,7 @@ public final class NodeServer implements NodeContext, AutoCloseable {
             for (NodeService service : services) {
                 resources.addResource(service.start(server));
             }
+
             return server;
         } catch (IOException | RuntimeException e) {
             resources.close();
@@ -188,6 +189,9 @@ public final class NodeServer implements NodeContext, AutoCloseable {
     }
 
     private void startServing() throws IOException {
+        if (config.eventLoopCpu() != null) {
+            resources.addResource(LoopAffinity.pinLoop(loop, config.eventLoopCpu()));
+        }
         startEmulation();
         watchSecurityFiles();
         registerBuiltInCommands();

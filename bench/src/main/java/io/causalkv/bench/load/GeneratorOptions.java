@@ -12,7 +12,8 @@ import io.causalkv.client.engine.EngineConfig;
  * @param busyPoll whether the event loops poll instead of sleeping. On one host this spares the nodes the cost of waking
  *     them. It is off because each thread then takes a whole core; see journal/node-speed.md
  */
-public record GeneratorOptions(GeneratorShare share, int threadCount, int tickMicros, int maxOperations, boolean busyPoll) {
+public record GeneratorOptions(
+        GeneratorShare share, int threadCount, int tickMicros, int maxOperations, boolean busyPoll) {
     public static final GeneratorOptions DEFAULT = new GeneratorOptions(GeneratorShare.WHOLE, 0, 1000);
 
     private static final int MAX_THREADS = 256;

@@ -68,7 +68,9 @@ public final class LoadGenerator implements LoadSource, AutoCloseable {
         shared = new SharedState(plan, access, options);
         int threadCount = options.threadCount() > 0 ? options.threadCount() : chooseThreadCount(plan, options.share());
         ranges = SessionRange.assignRanges(plan, options.share(), threadCount);
-        group = options.busyPoll() ? EventLoops.createPollingGroup("load", threadCount) : EventLoops.createGroup("load", threadCount);
+        group = options.busyPoll()
+                ? EventLoops.createPollingGroup("load", threadCount)
+                : EventLoops.createGroup("load", threadCount);
         long generatorSeed = new SplittableRandom(plan.workload().seed()).nextLong();
         var seeds = new SplittableRandom(generatorSeed + options.share().index());
         for (int index = 0; index < threadCount; index++) {

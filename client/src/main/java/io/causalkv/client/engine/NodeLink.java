@@ -116,7 +116,10 @@ final class NodeLink {
 
     /** Returns the cost of using this node now. Measured round trips are left out, so that noise changes no route. */
     long computeCost(long nowMicros) {
-        long cost = mapRoundTripMicros + getDelayMicros();
+        // The own site wins a tie, which sites with no stated round trip would otherwise all resolve to one node.
+        long cost = mapRoundTripMicros
+                + getDelayMicros()
+                + (node.siteId() == binding.getSite().id() ? 0 : 1);
         if (queue.isEmpty()) {
             return cost;
         }

@@ -43,8 +43,8 @@ final class RequestPacer {
         heldRequests.add(request);
         if (!timerScheduled) {
             timerScheduled = true;
-            var unused =
-                    loop.schedule(this::handleTimer, intervalEndNanos - loop.ticker().nanoTime(), TimeUnit.NANOSECONDS);
+            var unused = loop.schedule(
+                    this::handleTimer, intervalEndNanos - loop.ticker().nanoTime(), TimeUnit.NANOSECONDS);
         }
     }
 

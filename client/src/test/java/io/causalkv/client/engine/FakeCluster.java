@@ -83,6 +83,10 @@ final class FakeCluster implements EngineHost {
     private long eventCount;
 
     static ClusterMap createMap(int epoch, int... memberIds) {
+        return createMapWithSpacing(40_000, epoch, memberIds);
+    }
+
+    static ClusterMap createMapWithSpacing(int spacingMicros, int epoch, int... memberIds) {
         List<Site> sites = IntStream.range(0, 4)
                 .mapToObj(id -> new Site(
                         id,
@@ -90,7 +94,7 @@ final class FakeCluster implements EngineHost {
                         "region",
                         List.of(),
                         IntStream.range(0, 4)
-                                .mapToObj(other -> 40_000 * Math.abs(id - other))
+                                .mapToObj(other -> spacingMicros * Math.abs(id - other))
                                 .toList()))
                 .toList();
         List<Node> nodes = IntStream.range(0, 4)

@@ -30,6 +30,16 @@ class RoutingTest extends EngineFixture {
     }
 
     @Test
+    void prefersItsOwnSiteAmongEquallyNearReplicas() {
+        cluster.map = FakeCluster.createMapWithSpacing(0, 0, 0, 1, 2);
+        restartEngine(CONFIG.withSite("s2"));
+
+        runGet().getResult();
+
+        assertThat(cluster.listReceivers(Request.Get.class)).containsExactly(2);
+    }
+
+    @Test
     void skipsReplicasThatAreNotLive() {
         cluster.liveNodes = NodeSet.of(0, 1, 3);
         restartEngine(CONFIG.withSite("s3"));

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param clusterMapFile the encoded initial map; a newer map in the node's log takes precedence
  * @param listenAddress the address that all ports bind to
  * @param emulation null in production
+ * @param eventLoopCpu the CPU that only the event loop uses, or null. It lowers the latency of a node that is near its
+ *     capacity. It is off because only the operator knows which CPU is free; see journal/node-speed.md
  */
 public record NodeConfig(
         int nodeId,
@@ -22,8 +24,12 @@ public record NodeConfig(
         StorageConfig storage,
         ServerLimits limits,
         ProtocolConfig protocol,
-        @Nullable EmulationConfig emulation) {
+        @Nullable EmulationConfig emulation,
+        @Nullable Integer eventLoopCpu) {
     public static final String DEFAULT_LISTEN_ADDRESS = "127.0.0.1";
+
+    /** The highest CPU number of glibc's {@code cpu_set_t}. */
+    public static final int MAX_CPU = 1023;
 
     public static NodeConfig createDefault(int nodeId, Path dataDirectory, Path clusterMapFile) {
         return new NodeConfig(
@@ -35,6 +41,7 @@ public record NodeConfig(
                 StorageConfig.DEFAULT,
                 ServerLimits.DEFAULT,
                 ProtocolConfig.DEFAULT,
+                null,
                 null);
     }
 
@@ -45,31 +52,99 @@ public record NodeConfig(
 
     public NodeConfig withListenAddress(String value) {
         return new NodeConfig(
-                nodeId, dataDirectory, clusterMapFile, value, security, storage, limits, protocol, emulation);
+                nodeId,
+                dataDirectory,
+                clusterMapFile,
+                value,
+                security,
+                storage,
+                limits,
+                protocol,
+                emulation,
+                eventLoopCpu);
     }
 
     public NodeConfig withSecurity(SecurityConfig value) {
         return new NodeConfig(
-                nodeId, dataDirectory, clusterMapFile, listenAddress, value, storage, limits, protocol, emulation);
+                nodeId,
+                dataDirectory,
+                clusterMapFile,
+                listenAddress,
+                value,
+                storage,
+                limits,
+                protocol,
+                emulation,
+                eventLoopCpu);
     }
 
     public NodeConfig withStorage(StorageConfig value) {
         return new NodeConfig(
-                nodeId, dataDirectory, clusterMapFile, listenAddress, security, value, limits, protocol, emulation);
+                nodeId,
+                dataDirectory,
+                clusterMapFile,
+                listenAddress,
+                security,
+                value,
+                limits,
+                protocol,
+                emulation,
+                eventLoopCpu);
     }
 
     public NodeConfig withLimits(ServerLimits value) {
         return new NodeConfig(
-                nodeId, dataDirectory, clusterMapFile, listenAddress, security, storage, value, protocol, emulation);
+                nodeId,
+                dataDirectory,
+                clusterMapFile,
+                listenAddress,
+                security,
+                storage,
+                value,
+                protocol,
+                emulation,
+                eventLoopCpu);
     }
 
     public NodeConfig withProtocol(ProtocolConfig value) {
         return new NodeConfig(
-                nodeId, dataDirectory, clusterMapFile, listenAddress, security, storage, limits, value, emulation);
+                nodeId,
+                dataDirectory,
+                clusterMapFile,
+                listenAddress,
+                security,
+                storage,
+                limits,
+                value,
+                emulation,
+                eventLoopCpu);
     }
 
     public NodeConfig withEmulation(@Nullable EmulationConfig value) {
         return new NodeConfig(
-                nodeId, dataDirectory, clusterMapFile, listenAddress, security, storage, limits, protocol, value);
+                nodeId,
+                dataDirectory,
+                clusterMapFile,
+                listenAddress,
+                security,
+                storage,
+                limits,
+                protocol,
+                value,
+                eventLoopCpu);
+    }
+
+    public NodeConfig withEventLoopCpu(@Nullable Integer value) {
+        return new NodeConfig(
+                nodeId,
+                dataDirectory,
+                clusterMapFile,
+                listenAddress,
+                security,
+                storage,
+                limits,
+                protocol,
+                emulation,
+                value);
     }
 }

@@ -37,6 +37,7 @@ public final class NodeConfigFile {
                         "listen_address",
                         "security_directory",
                         "insecure",
+                        "event_loop_cpu",
                         "storage",
                         "limits",
                         "protocol",
@@ -55,7 +56,10 @@ public final class NodeConfigFile {
                         .map(value ->
                                 PROTOCOL.parseRecord(value.asMapping(PROTOCOL.listKeys()), ProtocolConfig.DEFAULT))
                         .orElse(ProtocolConfig.DEFAULT),
-                parseEmulation(file, root));
+                parseEmulation(file, root),
+                root.findValue("event_loop_cpu")
+                        .map(value -> value.asInt(0, NodeConfig.MAX_CPU))
+                        .orElse(null));
     }
 
     /** Writes a file that omits the settings that have their default values. */
@@ -71,6 +75,9 @@ public final class NodeConfigFile {
         }
         if (config.security().insecure()) {
             root.put("insecure", true);
+        }
+        if (config.eventLoopCpu() != null) {
+            root.put("event_loop_cpu", config.eventLoopCpu());
         }
         root.put("storage", STORAGE.formatChanges(config.storage(), StorageConfig.DEFAULT));
         root.put("limits", LIMITS.formatChanges(config.limits(), ServerLimits.DEFAULT));
