@@ -54,7 +54,8 @@ Single runs on 8-core virtual machines:
 | the queue limit shrinks while it overflows | 192,000 ops/s; local read p99 1.0 to 2.5 s | 175,000 ops/s, but 141,000 for 6 s; 1.1 to 3.1 s |
 | and the wait shrinks with it, a shed request is not retried meanwhile, the concurrency limit grows by 1/16 instead of 1/8, and nodes shed without decoding | 208,000; 0.6 to 1.6 s | 201,000 from the second second; 0.6 to 1.5 s |
 
-The four changes of the last row were not measured apart. Shrinking only the queue's length did little: operations that
+Removed one at a time, each of the last row's four changes is [within the noise](ablations.md).
+Shrinking only the queue's length did little: operations that
 were already queued kept their 2.5 s. In `OverloadTest.shortensItsQueuesWhileOverloadLasts`, the slowest success fell
 from 2.2 s to under 1 s.
 

@@ -40,7 +40,7 @@ large differences mean anything. 200,000 sessions, 1,000,000 keys, 85% reads.
 | --- | --- | --- |
 | first | 30 million operations, 100 ms of staleness | 42 to 46 s |
 | first, with huge pages for the heap | the same | 41 s |
-| links computed in parallel, a primitive merge heap, and prefetching in the filter (not measured separately) | the same | 29 s |
+| links computed in parallel, a primitive merge heap, and prefetching in the filter (each alone is [within the noise](ablations.md)) | the same | 29 s |
 | the same | 30 million, 500 ms of staleness, two halves that never communicate | 43 s |
 | the same | 200 million, 100 ms; 18 GB resident with a 16 GB heap limit | 223 s |
 

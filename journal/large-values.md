@@ -16,7 +16,8 @@ A temporary thread sampled the event loop's stack in every iteration of more tha
 | a cursor of the digest comparison copying unflushed rows | 3 to 17 ms | it adds up their sizes first, and copies nothing if they are too many |
 | a young collection | 28 ms, once in 5 s | none |
 
-The three changes were measured together only. Alternating runs of `bench-operations` on a quiet 8-core machine, p99 in ms:
+Each change alone is [within the noise](ablations.md). All three together, in alternating runs of
+`bench-operations` on a quiet 8-core machine, p99 in ms:
 
 | | get alone | get beside large | put alone | put beside large |
 | --- | --- | --- | --- | --- |

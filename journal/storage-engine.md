@@ -77,7 +77,8 @@ at 7 TB a node the disk space may matter more than 2 µs a write.
 | reading a cursor one chunk ahead of its consumer | none under this load: 8.1-9.5 s for 1,000,000 rows against 8.0-9.8 | yes; it should overlap the two on an idle host |
 | 1 MiB read-ahead for long cursors | 6.2 and 7.0 s against 7.9 and 8.4, for 1 MiB per sorted run and cursor | no |
 
-A prefix filter on the locator lets a scan skip the runs that lack its partition. It was not measured by itself.
+A prefix filter on the locator lets a scan skip the runs that lack its partition. By itself it saved no CPU time with a
+million keys, and about halved the p99 of reads when no scan was cached ([ablations.md](ablations.md)).
 
 ## Result
 
