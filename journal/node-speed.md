@@ -33,15 +33,17 @@ a growing heap touches new pages all the time. Single runs, each on its own 8-co
 | compact object headers | 529,000 | 149,000 |
 | 256 MB young generation | 622,000 | 185,000 |
 
-The machines differ by more than most of these steps, so only pre-touching is an established gain. It adds 1 to 3.6 s
+The machines differ by more than most of these steps, so only pre-touching is an established gain; huge pages and compact
+headers are [within the noise](ablations.md) side by side too. Pre-touching adds 1 to 3.6 s
 to a start with a 1.5 GB heap. The small young generation was not adopted: with WAN delays the unsettled versions live
 for half a second, and would be copied in every collection.
 
 ## The gate and settling
 
 A profile put about 10% of CPU time in pointer chasing through the versions of hot keys. Three changes went in together
-(31871ae), and their separate gains were not measured: the gate decides from fields of one object; a version above the
+(31871ae): the gate decides from fields of one object; a version above the
 settle frontier needs no store lookup; and a version whose successor is already visible to all is dropped unstored.
+[Measured alone](ablations.md), the second saves 2.5% of the event loop's time, and the others are within the noise.
 
 ## A million operations a second
 
@@ -76,10 +78,10 @@ about 100, and the zeros of new segments up to 87, the last two in bursts at ful
 
 | change | measurement | result |
 | --- | --- | --- |
-| background writes paced at twice the log's rate, in 256 KiB pieces (`WritePacer`) | 1,000,000 ops/s offered, three alternating runs | 617,000 to 811,000 ops/s before, 840,000 to 1,005,000 after. **Not evidence:** the host stole 11 to 17 of 32 cores from the first set and 9 to 10 from the second |
-| the loop wakes when a batch is durable, without polling the sockets | 200,000 ops/s on an idle host, one run each | write p50 from 53.5 to 52.2 ms, WAN included, for 6% more CPU time. The share inside the budget did not improve (99.1 and 98.8%), because disk stalls decide it at this rate |
-| settling in steps of 128 writes or more, not 1,024; sort keys in an array of their own; prefetching the table | | not measured alone. The search was 3.1% of the loop's profile, and a step of 1,024 takes about 2 ms of a local read's 5 |
-| the generator draws 16 sessions at a time | | not measured alone. The misses were 16% of its profile |
+| background writes paced at twice the log's rate, in 256 KiB pieces (`WritePacer`) | 1,000,000 ops/s offered, three alternating runs | 617,000 to 811,000 ops/s before, 840,000 to 1,005,000 after. **Not evidence:** the host stole 11 to 17 of 32 cores from the first set and 9 to 10 from the second. With three nodes on a disk it is [within the noise](ablations.md) |
+| the loop wakes when a batch is durable, without polling the sockets | 200,000 ops/s on an idle host, one run each | write p50 from 53.5 to 52.2 ms, WAN included, for 6% more CPU time. The share inside the budget did not improve (99.1 and 98.8%), because disk stalls decide it at this rate. [Longer runs](ablations.md) give 1 to 2 ms for 3% |
+| settling in steps of 128 writes or more, not 1,024; sort keys in an array of their own; prefetching the table | [each alone](ablations.md) | small steps cost about 1% of the loop's time, the array saves 2% for a hot key, and the prefetch saves nothing. The search was 3.1% of the loop's profile, and a step of 1,024 takes about 2 ms of a local read's 5 |
+| the generator draws 16 sessions at a time | [alone](ablations.md) | 10 to 11% more generator CPU time without it. The misses were 16% of its profile |
 | parallel collector with 4 threads | 200,000 ops/s, one run each | pauses of 11 to 19 ms against 23 to 50. Not the default, since its threads need idle cores |
 | ZGC | 300,000 ops/s, side by side in one cluster | the loop needs about 25% more user time. Its heap is shared memory, for which this kernel has no huge pages |
 
