@@ -60,7 +60,7 @@ L and 2 in T.
 | capped contexts without temporary sets (2c59a69) | +2.8% (2.2 to 3.9). P's load at 150,000 ops/s and `--key-scale 0.2` on the unchanged topology, with one site down; 3 runs, switched every 400 ms | gain in an outage |
 | `ScanCache` | the nodes' whole CPU time +50% (48 to 53). `scans-and-multi-gets.yaml` without faults on `three-sites.yaml`; 3 runs, switched every second | gain |
 | the prefix filter, in the same runs with `ScanCache` off | the nodes' whole CPU time 0 to 3% lower. Local read p99 18 to 37 ms, against 10 to 16 | no gain in CPU; a shorter tail |
-| large values: slices; buffers that grow once; a cursor that adds up sizes first | p99 in ms beside large values, as the median of 6 alternating runs of `bench-operations` (5 for the last put). Gets 3.3, 3.9 and 3.6, against 3.6 (2.6 to 5.3). Puts 14.2, 14.8 and 13.8, against 11.6 (10.0 to 21.1) | each within the noise |
+| large values: slices; buffers that grow once; a cursor that adds up sizes first | p99 in ms beside large values, as the median of 6 alternating runs of `bench-operations`. Gets 3.3, 3.9 and 3.6, against 3.6 (2.6 to 5.3). Puts 14.2, 14.8 and 14.6, against 11.6 (10.0 to 21.1) | each within the noise |
 | overload: a wait that shrinks; no retry meanwhile; growth by 1/16; shedding without decoding | thousands of successes a second: 98 to 115, 95 to 117, 97 to 108 and 89 to 101, against 99 to 110. Local read p99 0.8 to 1.4 s, against 0.8 to 1.2. 216,000 offered to three nodes with a core each and only C1; 3 alternating runs | each within the noise; the last may gain 8% |
 | checker: parallel links; a primitive merge heap; prefetching in the filter | 32 to 47 s, 34 to 42 s and 35 to 46 s, against 29 to 45 s. `CheckerBenchmark` with 30 million operations; 5 alternating runs | each within the noise |
 
