@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
 final class AotTraining {
     private static final String TOPOLOGY = "{name: training, sites: {a: {region: r}, b: {region: r}, c: {region: r}},"
             + " default_keyspace: {replicas: 3}}";
-    private static final int NODE_COUNT = 3;
+    private static final int SITE_COUNT = 3;
     private static final int KEY_COUNT = 50;
     private static final long STORAGE_MEMORY_BYTES = 32 << 20;
     private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
@@ -75,7 +75,7 @@ final class AotTraining {
     }
 
     private static ClusterMap createMap() throws IOException {
-        int basePort = NodePorts.findFreeRange(NODE_COUNT);
+        int basePort = NodePorts.findFreeRange(SITE_COUNT);
         return Placement.createMap(
                 TopologyReader.parseText("training", TOPOLOGY),
                 1,
