@@ -165,7 +165,7 @@ final class BenchRunTest {
     void refusesOperationsAboveMaxOperations() throws Exception {
         RunPlan plan = createPlan("seed: 4\nduration_s: 2\nrate_ops_s: 3000");
         // The arrivals of a tick start together, so each tick exceeds the bound on any machine.
-        var options = new GeneratorOptions(GeneratorShare.WHOLE, 1, 100_000, 4, false);
+        var options = new GeneratorOptions(GeneratorShare.WHOLE, 1, 100_000, 4, null);
 
         BenchReport report = runLocally(plan, FaultApplier.createLocal(local), options);
 

@@ -55,9 +55,10 @@ final class BenchCommand implements Callable<Integer> {
     private int tickMicros = GeneratorOptions.DEFAULT.tickMicros();
 
     @Option(
-            names = "--busy-poll",
-            description = "Never let the generator's threads sleep. Each then needs its own core.")
-    private boolean busyPoll;
+            names = "--first-generator-cpu",
+            paramLabel = "CPU",
+            description = "Give each load thread its own CPU, from this one up, on which it polls and never sleeps.")
+    private @Nullable Integer firstGeneratorCpu;
 
     @Option(
             names = "--max-operations",
@@ -107,7 +108,7 @@ final class BenchCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         GeneratorShare share = generatorShare == null ? GeneratorShare.WHOLE : GeneratorShare.parseText(generatorShare);
-        var options = new GeneratorOptions(share, threadCount, tickMicros, maxOperations, busyPoll);
+        var options = new GeneratorOptions(share, threadCount, tickMicros, maxOperations, firstGeneratorCpu);
         Address collector = Address.parseText(collectorAddress);
         checkOptions();
         if (dryRun || !clusterOptions.usesRunningCluster()) {

@@ -3,7 +3,7 @@ package io.causalkv.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import io.causalkv.server.config.NodeConfig;
+import io.causalkv.server.net.LoopAffinity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,8 +32,8 @@ class LoopAffinityTest {
     @Test
     void refusesACpuThatDoesNotExist() {
         assertThatIOException()
-                .isThrownBy(() -> startCluster(NodeConfig.MAX_CPU).close())
-                .withMessageContaining("event_loop_cpu=1023 is not available");
+                .isThrownBy(() -> startCluster(LoopAffinity.MAX_CPU).close())
+                .withMessageContaining("CPU 1023 is not available");
     }
 
     private static LocalCluster startCluster(int cpu) throws IOException {

@@ -18,6 +18,7 @@ import io.causalkv.server.admin.ShardDigest;
 import io.causalkv.server.config.NodeConfig;
 import io.causalkv.server.config.WatchedFile;
 import io.causalkv.server.emulation.Emulator;
+import io.causalkv.server.net.LoopAffinity;
 import io.causalkv.server.net.NodeLoop;
 import io.causalkv.server.security.NodeSecurity;
 import io.causalkv.storage.NodeStorage;
@@ -190,7 +191,7 @@ public final class NodeServer implements NodeContext, AutoCloseable {
 
     private void startServing() throws IOException {
         if (config.eventLoopCpu() != null) {
-            resources.addResource(LoopAffinity.pinLoop(loop, config.eventLoopCpu()));
+            resources.addResource(LoopAffinity.pinLoops(List.of(loop), config.eventLoopCpu()));
         }
         startEmulation();
         watchSecurityFiles();

@@ -2,6 +2,7 @@ package io.causalkv.bench.load;
 
 import io.causalkv.bench.plan.GeneratorShare;
 import io.causalkv.client.engine.EngineConfig;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How one process generates its load.
@@ -9,11 +10,16 @@ import io.causalkv.client.engine.EngineConfig;
  * @param threadCount event loops, or 0 to derive the number from the rate and the machine
  * @param tickMicros how often an event loop starts the arrivals that are due; latencies include this wait
  * @param maxOperations the bound on the operations in progress of each client, of which a thread has one for each site
- * @param busyPoll whether the event loops poll instead of sleeping. On one host this spares the nodes the cost of waking
- *     them. It is off because each thread then takes a whole core; see journal/node-speed.md
+ * @param firstCpu the first of the CPUs that the event loops take, one each, or null. They then poll instead of
+ *     sleeping, which removes their scheduling delay from the latencies and spares nodes on the same host the cost of
+ *     waking them. It is off because it needs that many free CPUs; see journal/node-speed.md
  */
 public record GeneratorOptions(
-        GeneratorShare share, int threadCount, int tickMicros, int maxOperations, boolean busyPoll) {
+        GeneratorShare share,
+        int threadCount,
+        int tickMicros,
+        int maxOperations,
+        @Nullable Integer firstCpu) {
     public static final GeneratorOptions DEFAULT = new GeneratorOptions(GeneratorShare.WHOLE, 0, 1000);
 
     private static final int MAX_THREADS = 256;
@@ -35,6 +41,6 @@ public record GeneratorOptions(
 
     /** Creates options with the client's default bound on operations. */
     public GeneratorOptions(GeneratorShare share, int threadCount, int tickMicros) {
-        this(share, threadCount, tickMicros, EngineConfig.DEFAULT.maxOperations(), false);
+        this(share, threadCount, tickMicros, EngineConfig.DEFAULT.maxOperations(), null);
     }
 }

@@ -15,6 +15,7 @@ import io.causalkv.client.transport.EventLoops;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.Site;
 import io.causalkv.server.ClassPreloader;
+import io.causalkv.server.net.LoopAffinity;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,6 +35,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Generates one share of a run's load: first {@link #preloadKeys}, then {@link #runLoad}. Not thread-safe. */
 public final class LoadGenerator implements LoadSource, AutoCloseable {
@@ -56,6 +58,7 @@ public final class LoadGenerator implements LoadSource, AutoCloseable {
     private final History history;
     private final SharedState shared;
     private final EventLoopGroup group;
+    private final @Nullable LoopAffinity affinity;
     private final List<Worker> workers = new ArrayList<>();
     private final List<SessionRange> ranges;
     private final Map<SessionRange, ClientEngine> engines = new ConcurrentHashMap<>();
@@ -68,7 +71,7 @@ public final class LoadGenerator implements LoadSource, AutoCloseable {
         shared = new SharedState(plan, access, options);
         int threadCount = options.threadCount() > 0 ? options.threadCount() : chooseThreadCount(plan, options.share());
         ranges = SessionRange.assignRanges(plan, options.share(), threadCount);
-        group = options.busyPoll()
+        group = options.firstCpu() != null
                 ? EventLoops.createPollingGroup("load", threadCount)
                 : EventLoops.createGroup("load", threadCount);
         long generatorSeed = new SplittableRandom(plan.workload().seed()).nextLong();
@@ -76,6 +79,10 @@ public final class LoadGenerator implements LoadSource, AutoCloseable {
         for (int index = 0; index < threadCount; index++) {
             workers.add(new Worker(shared, group.next(), history.createRecorder(), seeds.nextLong()));
         }
+        affinity = options.firstCpu() == null
+                ? null
+                : LoopAffinity.pinLoops(
+                        workers.stream().map(worker -> worker.loop).toList(), options.firstCpu());
     }
 
     @Override
@@ -130,6 +137,9 @@ public final class LoadGenerator implements LoadSource, AutoCloseable {
 
     @Override
     public void close() {
+        if (affinity != null) {
+            affinity.close();
+        }
         workers.forEach(worker -> worker.executeTask(worker::stopWork));
         group.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
     }

@@ -37,12 +37,6 @@ public final class GetService {
     /** Loads what gets of {@code keys} will read into the processor's cache, so that their misses overlap. */
     public void prefetchKeys(List<Key> keys) {
         node.host().store().prefetchRows(keys);
-        for (Key key : keys) {
-            Replica replica = node.state().findReplicaByLocator(key.getLocator());
-            if (replica != null) {
-                replica.getTable().prefetchVersions(key.getLocator());
-            }
-        }
     }
 
     /** Returns why a get of {@code key} would be refused even as a last resort, without reading the store, or null. */

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * or a settled version of the same key that is no older.
  */
 public final class OriginStream {
-    private static final int PREFETCH_COUNT = 16;
 
     private final int origin;
     private final UnsettledTable table;
@@ -153,9 +152,6 @@ public final class OriginStream {
         long limit = Math.min(position, complete);
         int count = 0;
         for (; count < maxCount && writes.size() > 0 && writes.getSortKey(0) <= limit; count++) {
-            if (count % PREFETCH_COUNT == 0) {
-                prefetchWrites(Math.min(PREFETCH_COUNT, findFirstAbove(limit)));
-            }
             UnsettledWrite write = writes.get(0);
             writes.remove(0);
             if (!trySettle(write, settler)) {
@@ -177,13 +173,6 @@ public final class OriginStream {
         settledBound = Math.max(settledBound, write.getPosition());
         settledKeys.addWrite(write.getPosition(), write.getKey());
         return true;
-    }
-
-    /** Loads what settling the oldest {@code count} writes will read into the processor's cache, in parallel. */
-    private void prefetchWrites(int count) {
-        for (int index = 0; index < count; index++) {
-            table.prefetchWrite(writes.get(index));
-        }
     }
 
     private int findFirstAbove(long position) {

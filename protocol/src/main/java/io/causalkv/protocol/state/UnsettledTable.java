@@ -8,28 +8,9 @@ public final class UnsettledTable {
     private final Long2ObjectOpenHashMap<VersionList> versionsByLocator = new Long2ObjectOpenHashMap<>(1024, 0.5f);
     private long writeCount;
     private long byteCount;
-    /** Keeps the compiler from removing the loads of a prefetch. */
-    @SuppressWarnings("unused")
-    private long prefetchSum;
 
     public @Nullable VersionList findVersions(long locator) {
         return versionsByLocator.get(locator);
-    }
-
-    /** Loads the newest version under {@code locator} into the processor's cache. Consecutive calls overlap. */
-    public void prefetchVersions(long locator) {
-        VersionList versions = findVersions(locator);
-        if (versions != null) {
-            prefetchSum += versions.get(versions.size() - 1).getEntry().position();
-        }
-    }
-
-    /** Loads {@code write}, its key and its versions into the processor's cache. Consecutive calls overlap. */
-    void prefetchWrite(UnsettledWrite write) {
-        VersionList versions = findVersions(write.getLocator());
-        prefetchSum += write.getEntry().position()
-                + write.getKey().getEncoded().length
-                + (versions == null ? 0 : versions.get(0).getPosition());
     }
 
     public long getWriteCount() {

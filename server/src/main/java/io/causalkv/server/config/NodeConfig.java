@@ -28,9 +28,6 @@ public record NodeConfig(
         @Nullable Integer eventLoopCpu) {
     public static final String DEFAULT_LISTEN_ADDRESS = "127.0.0.1";
 
-    /** The highest CPU number of glibc's {@code cpu_set_t}. */
-    public static final int MAX_CPU = 1023;
-
     public static NodeConfig createDefault(int nodeId, Path dataDirectory, Path clusterMapFile) {
         return new NodeConfig(
                 nodeId,

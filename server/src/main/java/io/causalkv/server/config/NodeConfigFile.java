@@ -2,6 +2,7 @@ package io.causalkv.server.config;
 
 import io.causalkv.core.Limits;
 import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.server.net.LoopAffinity;
 import io.causalkv.storage.StorageConfig;
 import io.causalkv.topology.yaml.YamlMapping;
 import io.causalkv.topology.yaml.YamlParser;
@@ -58,7 +59,7 @@ public final class NodeConfigFile {
                         .orElse(ProtocolConfig.DEFAULT),
                 parseEmulation(file, root),
                 root.findValue("event_loop_cpu")
-                        .map(value -> value.asInt(0, NodeConfig.MAX_CPU))
+                        .map(value -> value.asInt(0, LoopAffinity.MAX_CPU))
                         .orElse(null));
     }
 

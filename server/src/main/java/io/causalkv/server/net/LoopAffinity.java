@@ -1,7 +1,6 @@
-package io.causalkv.server;
+package io.causalkv.server.net;
 
-import io.causalkv.server.config.NodeConfig;
-import io.causalkv.server.net.NodeLoop;
+import io.netty.channel.EventLoop;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,49 +14,46 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Runs a node's event loop on one CPU, and the other threads of its process elsewhere. Linux tends to run a woken
- * thread on the CPU of its waker, so on a busy machine the loop waits behind its own log thread while other CPUs are
+ * Runs each of some event loops on its own CPU, and the other threads of the process elsewhere. Linux tends to run a woken
+ * thread on the CPU of its waker, so on a busy machine a loop waits behind other threads while other CPUs are
  * idle. See journal/node-speed.md.
  */
-final class LoopAffinity implements Closeable {
-    private static final int MASK_WORD_COUNT = (NodeConfig.MAX_CPU + 1) / Long.SIZE;
+public final class LoopAffinity implements Closeable {
+    /** The highest CPU number of glibc's {@code cpu_set_t}. */
+    public static final int MAX_CPU = 1023;
+
+    private static final int MASK_WORD_COUNT = (MAX_CPU + 1) / Long.SIZE;
     private static final int CALLING_THREAD = 0;
     private static final MethodHandle GET_AFFINITY = findFunction("sched_getaffinity");
     private static final MethodHandle SET_AFFINITY = findFunction("sched_setaffinity");
 
-    private final int loopCpu;
-    private final int loopThreadId;
-    private final BitSet otherCpus;
+    private final BitSet loopCpus = new BitSet();
+    private final BitSet otherCpus = readAffinity(CALLING_THREAD);
+    private final Set<Integer> loopThreadIds = new HashSet<>();
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("causalkv-affinity").daemon().factory());
 
-    private LoopAffinity(int loopCpu, int loopThreadId, BitSet otherCpus) {
-        this.loopCpu = loopCpu;
-        this.loopThreadId = loopThreadId;
-        this.otherCpus = otherCpus;
-    }
+    private LoopAffinity() {}
 
-    /** Pins {@code loop} to {@code cpu}, which may be outside the affinity that the process was started with. */
-    static LoopAffinity pinLoop(NodeLoop loop, int cpu) throws IOException {
-        BitSet otherCpus = readAffinity(CALLING_THREAD);
-        otherCpus.clear(cpu);
-        if (otherCpus.isEmpty()) {
-            throw new IllegalArgumentException("event_loop_cpu=%d leaves no CPU for other threads".formatted(cpu));
+    /**
+     * Pins {@code loops} to consecutive CPUs, which may be outside the affinity that the process was started with.
+     *
+     * @throws IllegalArgumentException if a CPU is not available, or none is left for the other threads
+     */
+    public static LoopAffinity pinLoops(List<? extends EventLoop> loops, int firstCpu) {
+        var affinity = new LoopAffinity();
+        for (int index = 0; index < loops.size(); index++) {
+            affinity.pinLoop(loops.get(index), firstCpu + index);
         }
-        int threadId = loop.callAndWait(
-                () -> parseThreadId(Path.of("/proc/thread-self").toRealPath()));
-        var loopCpus = new BitSet();
-        loopCpus.set(cpu);
-        if (!trySetAffinity(threadId, loopCpus)) {
-            throw new IllegalArgumentException("event_loop_cpu=%d is not available to this process".formatted(cpu));
-        }
-        var affinity = new LoopAffinity(cpu, threadId, otherCpus);
-        // A thread inherits the affinity of its creator, and the loop starts threads on demand.
+        // A thread inherits the affinity of its creator, and a loop starts threads on demand.
         var _ = affinity.executor.scheduleWithFixedDelay(affinity::moveOtherThreads, 0, 1, TimeUnit.SECONDS);
         return affinity;
     }
@@ -67,18 +63,41 @@ final class LoopAffinity implements Closeable {
         executor.close();
     }
 
+    private void pinLoop(EventLoop loop, int cpu) {
+        int threadId = loop.submit(
+                        () -> parseThreadId(Path.of("/proc/thread-self").toRealPath()))
+                .syncUninterruptibly()
+                .getNow();
+        if (cpu < 0 || cpu > MAX_CPU || !trySetAffinity(threadId, createMask(cpu))) {
+            throw new IllegalArgumentException("CPU %d is not available for an event loop".formatted(cpu));
+        }
+        loopThreadIds.add(threadId);
+        loopCpus.set(cpu);
+        otherCpus.clear(cpu);
+        if (otherCpus.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "an event loop on CPU %d leaves no CPU for other threads".formatted(cpu));
+        }
+    }
+
     /** Ignores the threads that exit meanwhile. */
     private void moveOtherThreads() {
         try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
             for (Path thread : threads) {
                 int threadId = parseThreadId(thread);
-                if (threadId != loopThreadId && readAffinity(threadId).get(loopCpu)) {
+                if (!loopThreadIds.contains(threadId) && readAffinity(threadId).intersects(loopCpus)) {
                     trySetAffinity(threadId, otherCpus);
                 }
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static BitSet createMask(int cpu) {
+        var mask = new BitSet();
+        mask.set(cpu);
+        return mask;
     }
 
     private static int parseThreadId(Path procDirectory) {
