@@ -33,7 +33,6 @@ final class Dispatcher {
     Site servingSite;
 
     private final TimerTable<Attempt> attempts = new TimerTable<>();
-    private final TimerThrottle timerThrottle;
 
     /** A direct-mapped cache of the keys whose values were large. */
     private final long[] largeLocators = new long[256];
@@ -48,7 +47,6 @@ final class Dispatcher {
     Dispatcher(EngineConfig config, EngineHost host) {
         this.config = config;
         this.host = host;
-        timerThrottle = new TimerThrottle(config.timeoutMicros());
         discovery = new SeedDiscovery(this);
         lastTickMicros = host.getMonotonicMicros();
     }
@@ -132,10 +130,7 @@ final class Dispatcher {
         } else {
             selector.handleTick(nowMicros, elapsedMicros);
         }
-        if (timerThrottle.tryStartRun(nowMicros)) {
-            operations.visitDue(nowMicros, operation -> operation.handleTimer(nowMicros));
-            timerThrottle.recordRun(nowMicros, host.getMonotonicMicros());
-        }
+        operations.visitDue(nowMicros, operation -> operation.handleTimer(nowMicros));
         attempts.visitDue(nowMicros, attempt -> attempt.link.expireAttempt(attempt, nowMicros));
     }
 
