@@ -66,6 +66,41 @@ Two causes of refusals in a mere burst came to light through `refusesNothingWhen
 reads refused, then 688, then none). A shed request failed at once if the retry budget was empty. And a new link has no
 measured rate, so its queue of "one second" was full at one operation. Both describe a rebind.
 
+## Refusals when a paused node resumes
+
+In `node-failure`, the refusals came when the paused node resumed and `bench` began to compare the replicas. A clock skew
+of 1 ms, which changes nothing, separated the two: added as a last fault it postpones the comparison, and in place of
+the pause it leaves only the comparison. Two 8-core virtual machines ran the documented command. Refusals in the 10 s
+after the resumption, one run a cell:
+
+| | 160,000 ops/s | 180,000 | 240,000 |
+| --- | --- | --- | --- |
+| the resumption alone | 0, 0 | 0 | 0 |
+| the comparison alone | 0, 47,611 | 0 | 46,995 |
+| both | 0, 67,800 (the hypervisor took 12% of the CPU time) | | |
+
+The first guess was that the dumps starve the nodes' event loops. They do take 20 to 50% of each node's core for a
+second or two. But in the seconds with refusals the generator's two cores were saturated, and in the runs with the
+comparison alone most nodes were half idle or more. In a trace of such seconds at 220,000 ops/s, no node shed a request: the
+client's own queues overflowed, while its ticks were up to 440 ms apart. The comparison runs in the generator's
+process, where it competes with the load and with collections of 0.5 to 1.5 s. At 240,000 ops/s the same happened once
+with neither a fault nor a comparison.
+
+The client does make it worse. An operation cost about 5 µs before the saturation and 9 µs during it, and 27% of that
+was timers: every reply is overdue when the client is slow to read it. Commit `a524c40` postpones the timers while the ticks
+are late. The test had no fault, and a busy loop on each of the generator's cores for 2 s in every 10. Refusals in 60 s,
+in adjacent runs on one machine:
+
+| | 170,000 ops/s | 200,000, with a profiler | timers' share while saturated |
+| --- | --- | --- | --- |
+| as it is | 413,919; 501,251; 0; 401,765 | 1,483,353; 2,680,829 | 15%, 22% |
+| timers postponed | 0; 44,583; 5,011; 613,799 | 885,203; 2,337,397 | 14%, 9% |
+
+It was better in four pairs of six, which is within the noise, and it lets a timeout expire a tenth late, so the next
+commit removes it. A second machine was discarded when the hypervisor took 9 to 48% of its CPU time; it had given
+306,372 and 6,770,399 without the change and 1,450,248 with it. Most of the remaining cost appears to be cache misses
+on a backlog of up to 65,536 operations. A smaller bound on operations was not tried.
+
 ## Not built
 
 - **Moving traffic off a node before its queue passes the latency budget.** A request moves when the node's delay exceeds
