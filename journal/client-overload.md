@@ -81,8 +81,9 @@ after the resumption, one run a cell:
 
 The first guess was that the dumps starve the nodes' event loops. They do take 20 to 50% of each node's core for a
 second or two. But in the seconds with refusals the generator's two cores were saturated, and in the runs with the
-comparison alone most nodes were half idle or more. In a trace of such seconds at 220,000 ops/s, no node shed a request: the
-client's own queues overflowed, while its ticks were up to 440 ms apart. The comparison runs in the generator's
+comparison alone most nodes were half idle or more. In a trace with both causes at 220,000 ops/s, nodes shed
+requests at the resumption, and the client retried them all. Its refusals began 4 s later: its own queues overflowed,
+while its ticks were up to 440 ms apart. The comparison runs in the generator's
 process, where it competes with the load and with collections of 0.5 to 1.5 s. At 240,000 ops/s the same happened once
 with neither a fault nor a comparison.
 

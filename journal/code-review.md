@@ -132,7 +132,7 @@ A model that had written none of them read these commits with the code around th
 
 | Commit | What was examined | Result |
 | --- | --- | --- |
-| `cadbed0`, settling in steps that follow the arrivals | a table that shrinks, the first call after replay, and a full store | **A fault.** No step runs while the store is full, so the next one was three times all arrivals since then. It merged the whole backlog in one iteration of the loop, past the store's limit |
+| `cadbed0`, settling in steps that follow the arrivals | a table that shrinks, the first call after replay, and a full store | **A fault.** No step runs while the store is full, so the next one was three times all arrivals since then. It merged the whole backlog in one iteration of the loop, past the store's limit. `8fa725f` bounds the step |
 | `275ff4f`, advancing cluster time | the index of the majority for even and odd counts, missing samples, and oscillation | Correct. A majority includes a correct clock, and queueing only lowers a sample, so the target is never ahead of every correct clock. Only an agreeing majority sets the time back |
 | `9b021a7`, holding 512 KiB for a failing peer | messages dropped during a handshake that then succeeds | Correct. A larger message is still accepted first. A dropped append is a gap, and a transfer repeats its last chunk until the peer sees the gap |
 | `8c055c8`, shorter queues in the client | that every branch of `handleShedAttempt` leaves a timer or an outcome, and that a failed write stays indeterminate | Correct. A link without a connection keeps its overflow count, which shortens its queue for two windows after it reconnects |
