@@ -69,7 +69,7 @@ public final class NodeStorage implements AutoCloseable {
         });
         if (!leveled) {
             runtime.schedulePeriodicTask("compaction-space", COMPACTION_SPACE_INTERVAL, () -> {
-                if (space.confirmShortage(getMetric(StorageMetric.STORE_DISK_BYTES))) {
+                if (space.confirmShortage(readLiveTableBytes())) {
                     compactionShortage.complete(true);
                 }
             });
@@ -162,6 +162,11 @@ public final class NodeStorage implements AutoCloseable {
      */
     public CompletableFuture<Boolean> getCompactionShortage() {
         return compactionShortage;
+    }
+
+    /** Returns the most that a compaction copies. */
+    long readLiveTableBytes() throws IOException {
+        return engine.readLiveTableBytes();
     }
 
     /** Thread-safe, and never blocks. */

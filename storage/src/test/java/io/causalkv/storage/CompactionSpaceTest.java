@@ -3,9 +3,14 @@ package io.causalkv.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.Key;
+import io.causalkv.core.map.LocatorSet;
+import io.causalkv.protocol.host.VersionStore;
+import io.causalkv.protocol.message.Row;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -83,6 +88,38 @@ class CompactionSpaceTest {
         try (var node = new TestNode(nodeDirectory, noSpareSpace, UnaryOperator.identity())) {
             assertThat(node.storage.getMetric(StorageMetric.LEVELED_COMPACTION)).isOne();
             assertThat(node.readRow(key)).isNotNull();
+        }
+    }
+
+    @Test
+    void omitsTheReplacedTablesOfAnOpenCursorFromTheLiveBytes() throws IOException {
+        try (var node = new TestNode(directory.resolve("node"))) {
+            IntStream.rangeClosed(1, 6).forEach(timestamp -> overwriteRows(node, timestamp));
+            long pinnedBytes = readLiveBytes(node);
+            VersionStore.RowCursor cursor = node.store.openCursor(LocatorSet.ALL, Long.MIN_VALUE);
+            assertThat(node.<List<Row>>awaitResult(callback -> cursor.readRows(1, callback)))
+                    .isNotEmpty();
+
+            IntStream.rangeClosed(7, 8).forEach(timestamp -> overwriteRows(node, timestamp));
+
+            node.waitUntil(() -> readLiveBytes(node) < pinnedBytes);
+            node.waitUntil(() -> node.storage.getMetric(StorageMetric.STORE_DISK_BYTES) > pinnedBytes);
+            cursor.close();
+        }
+    }
+
+    private static void overwriteRows(TestNode node, long timestamp) {
+        for (int index = 0; index < 20; index++) {
+            node.store.mergeRow(TestNode.createRow(Key.of("items", "key-" + index), timestamp, "v".repeat(500)));
+        }
+        node.flushStore();
+    }
+
+    private static long readLiveBytes(TestNode node) {
+        try {
+            return node.storage.readLiveTableBytes();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

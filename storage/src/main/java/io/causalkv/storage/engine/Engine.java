@@ -63,6 +63,11 @@ public final class Engine implements AutoCloseable {
         metrics.setValue(StorageMetric.COMPACTION_ERRORS, database.readProperty("background-errors"));
     }
 
+    /** Unlike {@link StorageMetric#STORE_DISK_BYTES}, omits the replaced tables that an iterator keeps on disk. */
+    public long readLiveTableBytes() throws IOException {
+        return database.readProperty("live-sst-files-size");
+    }
+
     public @Nullable Row readRow(Key key) throws IOException {
         metrics.addValue(StorageMetric.UNBATCHED_READS, 1);
         byte[] payload = database.readValue(key.getEncoded(), null);
