@@ -11,7 +11,8 @@ get_aot_cache_file() {
 }
 
 # Creates the cache $3 with the JDK $1 and the options in the installation $2, unless it exists or its directory is
-# read-only. A failed training run leaves an empty file, so that it is not repeated.
+# read-only. A failed training run leaves an empty file, so that it is not repeated. An interrupted one leaves none, and
+# returns 130: the JVM handles SIGINT and exits with that status, so the shell does not stop by itself.
 create_aot_cache() (
   local jdk=$1 installation=$2 cache=$3 jar_directory=${3%/*} training_directory
   [[ ! -e $cache && -w $jar_directory ]] || return 0
@@ -27,6 +28,8 @@ create_aot_cache() (
     -XX:-AOTRecordTraining "-XX:AOTCacheOutput=$cache.new" -cp "$jar_directory/*" io.causalkv.cli.AotTraining \
     "$training_directory" </dev/null >"$cache.log" 2>&1 && sync "$cache.new"; then
     mv "$cache.new" "$cache"
+  elif (($? == 130)); then
+    return 130
   else
     echo "causalkv: nodes will start without that cache (log: $cache.log)" >&2
     touch "$cache"
