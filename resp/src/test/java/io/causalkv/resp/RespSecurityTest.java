@@ -16,6 +16,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import javax.net.ssl.SSLSocketFactory;
@@ -118,6 +119,28 @@ class RespSecurityTest {
             assertThat(other.runPipeline(List.of("AUTH shop " + password, "SESSION IMPORT " + token, "GET carts@d/3")))
                     .containsExactly("+OK", "+OK", "x");
             assertThat(other.runCommand("SESSION", "IMPORT", unsigned)).startsWith("-TOKEN_INVALID");
+        }
+    }
+
+    @Test
+    void logsNoPasswordKeyTokenOrValue() throws IOException {
+        String token;
+        try (RawClient client = openClient()) {
+            token = client.runPipeline(List.of(
+                            "AUTH shop private-password",
+                            "AUTH shop " + password,
+                            "SET carts/private-key private-value",
+                            "SET listings/private-key private-value",
+                            "INCRBY carts/private-key private-value",
+                            "SESSION IMPORT private-token",
+                            "SESSION EXPORT"))
+                    .getLast();
+            assertThat(client.runPipeline(List.of("SESSION IMPORT " + token, "GET carts/private-key")))
+                    .containsExactly("+OK", "private-value");
+        }
+
+        for (NodeInfo node : cluster.listNodes()) {
+            assertThat(Path.of(node.logFile())).content().isNotEmpty().doesNotContain("private-", password, token);
         }
     }
 
