@@ -144,3 +144,25 @@ The checker's blind spot for concurrent deletes stays. A "not found" could sound
 causal pasts of all deletes that can explain it. But the checker gives each read one source, and an intersection is not
 a path in its graph, so every stage would change. docs/history-format.md states the limit, and
 `inheritsNothingFromOneOfTwoConcurrentDeletes` shows the case.
+
+## Fourth review: the product changes after `982c356`
+
+A model that had written none of them read the diff, with RocksDB's rate limiter and property documentation and Netty's
+epoll loop. It ran experiments only for the ahead-of-time cache and for the two fixes.
+
+| Change | What was examined | Result |
+| --- | --- | --- |
+| switch to leveled compaction | what the check counts as the store | **A fault, fixed.** It used `total-sst-files-size`, which includes the replaced tables that an open cursor keeps. A full compaction during a catch-up could restart a node whose store took a third of its disk |
+| ahead-of-time cache | Ctrl-C during the training run | **A fault, fixed.** The JVM exits with status 130, which the launcher took for a failed run. It marked the build as having no cache, and started the benchmark |
+| ahead-of-time cache | two concurrent creations, damage at four offsets, truncation, four collectors, a heap of 40 GB | One process trains and the other waits. The JVM logs errors for a file that it cannot use, and runs without it |
+| paced compaction | close, ingestion, reads, and a rate that falls while requests wait | Correct. Table files are written without the limiter, client reads are not charged, and waiting requests get partial grants |
+| paced reads, polling loops | order, a timer that fires after the close, and the time estimate | Correct. A write to a closed channel releases its buffer. Pings, from which the time comes, are not paced |
+| `event_loop_cpu` | threads that a loop starts, child processes, and a restart within the process | Correct. An inherited mask is replaced within a second, and no loop starts a process |
+| split of `Operation`, limit for convergence, tests | equivalence with the old code, and weakened assertions | No difference in behavior from the split, and no assertion was weakened |
+
+Known and left as they are:
+
+- Nodes do not coordinate the restart with leveled compaction, so two replicas on equally full disks can restart together.
+- At a start, the output of a compaction that a crash interrupted counts as part of the store. A store above a quarter of
+  its disk may then get leveled compaction until the next start.
+- `create-aot-cache` does not replace a damaged cache, and `causalkv --help` does not list it.
