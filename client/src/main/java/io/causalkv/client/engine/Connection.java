@@ -7,11 +7,6 @@ public interface Connection {
     /** Sends a request, or buffers it until the connection is established. The reply may arrive within the call. */
     void sendRequest(Request request);
 
-    /** Sends a request that may wait a few milliseconds, to share a socket write with later ones. */
-    default void sendPacedRequest(Request request) {
-        sendRequest(request);
-    }
-
     /** Sends a request that is large or has a large reply, if possible without delaying the others. */
     default void sendBulkRequest(Request request) {
         sendRequest(request);

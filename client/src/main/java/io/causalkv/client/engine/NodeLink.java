@@ -31,9 +31,6 @@ final class NodeLink {
     /** A full queue refuses operations, so any replica whose queue has room must be cheaper. */
     private static final long FULL_QUEUE_PENALTY_MICROS = 1_500_000;
 
-    /** From this distance on, reads are paced. Writes are not, since three log batches use their latency budget. */
-    private static final long MIN_PACED_ROUND_TRIP_MICROS = 20_000;
-
     private static final long HANDSHAKE_MICROS = 30_000;
     private static final long IDLE_TIMEOUT_MICROS = 120_000_000;
     private static final long STATE_REFRESH_MICROS = 100_000;
@@ -192,8 +189,6 @@ final class NodeLink {
         }
         if (bulk) {
             connection.sendBulkRequest(request);
-        } else if (mapRoundTripMicros >= MIN_PACED_ROUND_TRIP_MICROS && !attempt.operation.isWrite()) {
-            connection.sendPacedRequest(request);
         } else {
             connection.sendRequest(request);
         }

@@ -7,6 +7,7 @@ import io.causalkv.core.wire.Fields;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.ReplyCodec;
 import io.causalkv.core.wire.Request;
+import io.causalkv.core.wire.RequestCodec;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -53,15 +54,6 @@ final class NettyConnection implements Connection {
     }
 
     @Override
-    public void sendPacedRequest(Request request) {
-        if (mainLane.pacer == null) {
-            mainLane.writeRequest(request);
-        } else {
-            mainLane.pacer.sendPacedRequest(request);
-        }
-    }
-
-    @Override
     public void sendBulkRequest(Request request) {
         if (bulkLane == null) {
             bulkLane = new Lane();
@@ -99,16 +91,16 @@ final class NettyConnection implements Connection {
         private final List<Request> unsentRequests = new ArrayList<>();
 
         private @Nullable Channel channel;
-        private @Nullable RequestPacer pacer;
+        private @Nullable FrameWriter writer;
 
         void writeRequest(Request request) {
-            if (pacer == null) {
+            if (writer == null) {
                 if (unsentRequests.isEmpty()) {
                     startConnect();
                 }
                 unsentRequests.add(request);
             } else {
-                pacer.sendRequest(request);
+                writer.writeFrame(RequestCodec::writeRequest, request);
             }
         }
 
@@ -162,7 +154,7 @@ final class NettyConnection implements Connection {
         @Override
         public void channelActive(ChannelHandlerContext context) {
             established = true;
-            pacer = new RequestPacer(loop, new FrameWriter(context.channel()));
+            writer = new FrameWriter(context.channel());
             unsentRequests.forEach(this::writeRequest);
             unsentRequests.clear();
         }

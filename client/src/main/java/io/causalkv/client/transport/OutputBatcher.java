@@ -32,11 +32,6 @@ public abstract class OutputBatcher {
         return getUnsentChunkBytes() + (buffer == null ? 0 : buffer.writerIndex());
     }
 
-    /** Returns whether a message that is written now would share the socket write of an earlier one. */
-    public final boolean isFlushScheduled() {
-        return flushScheduled;
-    }
-
     /** Sends {@code message}, and returns the size of its frame. */
     public final <T> int writeFrame(BiConsumer<ByteBuf, T> encoder, T message) {
         return Frames.writeFrame(getBuffer(), encoder, message);
