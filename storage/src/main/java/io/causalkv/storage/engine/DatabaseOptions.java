@@ -48,7 +48,6 @@ final class DatabaseOptions implements AutoCloseable {
                 .setUseDirectReads(true)
                 .setUseDirectIoForFlushAndCompaction(true)
                 .setWritableFileMaxBufferSize(WritePacer.CHUNK_BYTES)
-                .setRateLimiter(pacer.getLimiter())
                 .setMaxBackgroundJobs(4)
                 .setOptimizeFiltersForHits(true)
                 .setMaxOpenFiles(2048)
@@ -58,6 +57,10 @@ final class DatabaseOptions implements AutoCloseable {
                 .setMaxLogFileSize(4L << 20)
                 .setKeepLogFileNum(3)
                 .setMaxManifestFileSize(64L << 20);
+        // Leveled compaction is for disks that are short of space, which a backlog would fill.
+        if (!config.leveledCompaction()) {
+            options.setRateLimiter(pacer.getLimiter());
+        }
     }
 
     CompactionPacer getPacer() {
