@@ -11,14 +11,14 @@ get_aot_cache_file() {
 }
 
 # Creates the cache $3 with the JDK $1 and the options in the installation $2, unless it exists or its directory is
-# read-only. A failed training run leaves an empty file, so that it is not repeated. An interrupted one leaves none, and
+# read-only. An interrupted one leaves none, and
 # returns 130: the JVM handles SIGINT and exits with that status, so the shell does not stop by itself.
 create_aot_cache() (
   local jdk=$1 installation=$2 cache=$3 jar_directory=${3%/*} training_directory
-  [[ ! -e $cache && -w $jar_directory ]] || return 0
+  [[ ! -s $cache && -w $jar_directory ]] || return 0
   exec 9<"$jar_directory"
   flock 9
-  [[ ! -e $cache ]] || return 0
+  [[ ! -s $cache ]] || return 0
   echo "causalkv: creating the nodes' ahead-of-time cache" >&2
   training_directory=$(mktemp -d) || return 0
   trap 'rm -rf "$training_directory" "$cache".new*' EXIT
@@ -31,7 +31,6 @@ create_aot_cache() (
   elif (($? == 130)); then
     return 130
   else
-    echo "causalkv: nodes will start without that cache (log: $cache.log)" >&2
-    touch "$cache"
+    echo "causalkv: the training run failed (log: $cache.log)" >&2
   fi
 )
