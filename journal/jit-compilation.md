@@ -38,9 +38,120 @@ changed the generator's too.
   and 424 to 466 with trap limits of 0. Nodes with the JVM's defaults took 441 and 532, so the noise is large.
 - **Only the first compiler** made the event loop about 40% slower. It remains the choice for crowded local clusters.
 - **Three compiler threads at nice 5.** On starved survivors the compilers took 40 to 60% of the CPU, and nodes left the
-  frontier. With the threads reniced to 10, none did. The gain of nice 5 and of the thread count was not measured alone.
+  frontier. With the threads reniced to 10, none did. Each is measured alone [below](#compiler-threads).
 
-## Not tried
+## The remaining deoptimizations
 
-An ahead-of-time cache with method profiles from a run that includes an outage could remove both the traps and about a
-second of each start. It needs a training run under load in every build.
+The figures from here on are from 8-core AMD EPYC virtual machines whose speed varied by a third within minutes. Unless
+stated, the topology is `seven-sites.yaml` with the nodes on five cores and the generator on three, and the workload is
+`two-group-outage.yaml` at 100,000 ops/s with a tenth of its keys and an outage of 10 s. Shares inside the budget count
+successes only. No run had a violation.
+
+`-Xlog:deoptimization=debug` gave these counts for the busiest survivor and for the generator, in one to three runs each.
+A minus sign turns an option off.
+
+| options | node | generator | what remains |
+| --- | --- | --- | --- |
+| only `-C1ProfileBranches` | over 150 | 66 to 90 | branches that the interpreter had profiled |
+| `-ProfileInterpreter`, `-ProfileExceptionHandlers`, `-UseSwitchProfiling`, and preloaded classes | 114 | 41 | casts, type switches and receivers of calls |
+| and `-C1ProfileCheckcasts`, `-UseTypeSpeculation` | 64 to 69 | 35 to 40 | receivers of calls: a requirement is the second type of entry |
+| and the ahead-of-time cache | 55, 40 of them in the first 3 s | | the same, and the lambdas of a handoff |
+| the second row with `-UseTypeProfile` and `-UseTypeSpeculation` | 15 | 6 | unresolved constants and unlinked lambdas |
+| the same without preloaded classes | 25 | 9 | also uses of classes that are not initialized |
+
+Five alternating runs of each version, on two machines, with 35 s of warm-up. Each cell has the median and the range.
+
+| version | inside the budget: second 2 | second 3 | second 4 | second 5 | nodes' cores in second 2 |
+| --- | --- | --- | --- | --- | --- |
+| 982c356 | 67% (47 to 86) | 88% (79 to 100) | 98.4% (88.6 to 100) | 99.1% (91.4 to 99.5) | 3.9 (3.4 to 4.2) |
+| with the options of the third row | 83% (47 to 93) | 96% (93 to 100) | 97.5% (86.4 to 99.4) | 99.7% (98.7 to 99.9) | 3.5 (2.2 to 4.2) |
+| **and preloading** (40449ad) | 81% (75 to 91) | 97% (87 to 98) | 99.3% (96.2 to 99.9) | 99.0% (98.1 to 99.1) | 3.4 (2.9 to 3.5) |
+
+The gain is in the second and third seconds. From the fourth on, all versions are at the level that these machines
+reached before the outage, 93.7 to 99.8%. Preloading alone is within the noise, except that it had no very bad run.
+
+- **Preloading** (`ClassPreloader`) was expected to remove every trap for an unloaded class, and removes only those for an
+  uninitialized one. A `new` also traps while its entry in the constant pool is unresolved, as does a lambda or a string
+  concatenation that is not linked. Moving the rare branch into a method of its own avoids that, and removed the two such
+  traps from the client's decoding of replies.
+- **No type profiles** gave 84, 89 and 94 to 97% in the first three seconds (80, 80 and 96% in a run with logging). It
+  cost 9 to 30% of the operations per CPU second in six runs of the closed loop, so it was not adopted.
+- **The backlog is not the cause** of the slow seconds at this scale. The rebind p99 was 0.75 to 0.9 s in most runs of
+  every variant, of which 0.5 s is the silence that a client waits for. A second wave of traps comes with the first cap,
+  1 s into the outage, and the share inside the budget recovers when the compilers finish. The client's rebind logic
+  was left alone.
+
+### Cost in the steady state
+
+Consecutive runs differed by more than any of these options. Two clusters therefore ran the closed loop of
+`peer-comparison.yaml` at the same time, each on four cores of one machine, and changed sides after each run. The figure is
+the ratio of operations per CPU second in a pair, with its standard error.
+
+| variant | compared with | pairs | ratio |
+| --- | --- | --- | --- |
+| the options of the second row | the old options | 15 | 1.02 ± 0.02 |
+| the options of the third row | the old options | 6 | 1.01 ± 0.02 |
+| the same with the ahead-of-time cache | the old options, no cache | 12 | 0.97 ± 0.01 |
+| the cache | no cache | 11 | 0.98 ± 0.03 |
+
+The options cost nothing that could be measured. The cache probably costs about 3%, for a reason that was not found.
+`bench` created it by itself at first (a08c3a3); now only `bin/causalkv create-aot-cache` does.
+
+## An ahead-of-time cache
+
+One node was restarted on a copy of its disk, on an idle machine, without touching its heap. Three alternating runs each:
+
+| time to listening; CPU time | empty disk | after 10 s of 100,000 ops/s |
+| --- | --- | --- |
+| no cache | 1.3 to 1.8 s; 2.7 to 3.7 s | 2.2 to 4.1 s; 5.1 to 7.6 s |
+| cache with method profiles | 0.74 to 0.86 s; 1.8 to 1.9 s | 1.3 to 1.5 s; 3.3 to 3.7 s |
+| **cache, profiles not used** | 0.73 to 0.79 s; 1.4 to 1.6 s | 1.2 to 1.7 s; 3.0 to 3.9 s |
+
+- **Under load the gain is within the noise.** With four restarts on six cores, nodes listened after 3.1 to 3.7 s with the
+  cache and 3.6 to 6.1 s without (two runs each, one machine). With two restarts it was 2.1 to 4.7 s against 2.1 to 6.2 s.
+  In one trace with the cache, the store was open after 0.9 s, and the replay of the log took the next 1.9 s.
+- **Profiles from a training run under load with an outage** left 69 deoptimizations, and the shares inside the budget
+  were 77, 66 and 87%, as without them (one run, with only `-C1ProfileBranches`). The cache therefore has no profiles,
+  and its training needs no load: `AotTraining` runs three nodes in one process.
+- **Creating it takes 15 s**, on two cores as on eight. On two cores it shortens the start of 12 nodes from 24 to 29 s to
+  16 to 19 s, and the demo from 91 to 78 s (one run each). A first start would therefore lose more than it gains.
+- **A rejected cache is easy to miss.** Six runs measured nothing, because `-UseTypeSpeculation` had not been set in the
+  training run and the JVM dropped the cache. `-Xlog:class+load` shows whether it is in use.
+- **A damaged cache crashed the JVM**, when 20 MB in its middle were zeroed. With `-XX:+VerifySharedSpaces` the node
+  starts without it, and an intact one costs about 50 ms more (one run). Truncated, random, empty and outdated files, ZGC
+  and the flight recorder all gave a normal start without the cache.
+
+## Refusals after a heal
+
+They follow the CPU that is left for the new JVMs. With two of seven nodes restarting on six cores, most runs had none
+or one. With four on five cores, which stay saturated for 15 s, identical runs had from 200 to over 100,000. In a profile,
+the survivors' event loops spent no visible time on transfers. A restarted node's was 70% in the interpreter in its first
+two seconds, and its compilers took half of its CPU time.
+
+**A slow start in the client** was not adopted. It added 250 ms to the cost of a node that had just returned, decreasing to
+0 over 10 s, so that reads moved to it gradually. Avoidable refusals in alternating runs:
+
+| machine | with it | without it |
+| --- | --- | --- |
+| 1, at 70,000 ops/s | 411; 6,361; 1,744 | 4,820; 23,845; 9,857 |
+| 2 | 6,366; 65,041 | 7,393; 14,693 |
+| 3 | 868; 0 | 1,182; 236 |
+| 4, nodes on six cores | 128; 9,673 | 8,865; 4,861 |
+
+It was better in seven of nine pairs, but had the worst run and a larger sum, lowered the share inside the budget 10 to
+15 s after the heal, and would also apply to warm nodes after a partition. It deserves a test on a quiet machine.
+
+## Compiler threads
+
+Two of seven nodes restarted on six cores, without the cache. Three alternating runs on each of two machines; times are
+from the heal, for the later of the two nodes.
+
+| options | in the frontier, s | convergence, s |
+| --- | --- | --- |
+| **three threads at nice 5** | 7.0, 7.5, 5.0; 4.1, 6.8, 5.7 | 7.5, 8.4, 5.5; 4.7, 7.6, 6.8 |
+| three threads at nice 0 | 7.9, 8.5, 6.1; 4.5, 6.6, 6.6 | 9.1, 9.7, 7.2; 4.7, 7.7, 6.9 |
+| twelve threads at nice 5, the JVM's number on 16 cores | 8.0, 9.2, 8.7; 8.5, 7.8, 6.6 | 9.0, 10.1, 9.6; 9.9, 8.7, 7.5 |
+
+Nice 5 gains about 0.7 s, which is within the noise of one run, and three threads gain about 2 s. Neither changed the
+seconds after the outage measurably. Two threads were no better than three: 40,701, 30,010, 822 and 0 avoidable refusals,
+against 7,393, 14,693, 1,182 and 236.
