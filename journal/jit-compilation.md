@@ -52,7 +52,7 @@ A minus sign turns an option off.
 
 | options | node | generator | what remains |
 | --- | --- | --- | --- |
-| only `-C1ProfileBranches` | over 150 | 66 to 90 | branches that the interpreter had profiled |
+| only `-C1ProfileBranches` | 128 in the earlier log above | 66 to 90 | branches that the interpreter had profiled |
 | `-ProfileInterpreter`, `-ProfileExceptionHandlers`, `-UseSwitchProfiling`, and preloaded classes | 114 | 41 | casts, type switches and receivers of calls |
 | and `-C1ProfileCheckcasts`, `-UseTypeSpeculation` | 64 to 69 | 35 to 40 | receivers of calls: a requirement is the second type of entry |
 | and the ahead-of-time cache | 55, 40 of them in the first 3 s | | the same, and the lambdas of a handoff |
@@ -115,7 +115,7 @@ One node was restarted on a copy of its disk, on an idle machine, without touchi
   and its training needs no load: `AotTraining` runs three nodes in one process.
 - **Creating it takes 15 s**, on two cores as on eight. On two cores it shortens the start of 12 nodes from 24 to 29 s to
   16 to 19 s, and the demo from 91 to 78 s (one run each). A first start would therefore lose more than it gains.
-- **A rejected cache is easy to miss.** Six runs measured nothing, because `-UseTypeSpeculation` had not been set in the
+- **A rejected cache is easy to miss.** Seven runs measured nothing, because `-UseTypeSpeculation` had not been set in the
   training run and the JVM dropped the cache. `-Xlog:class+load` shows whether it is in use.
 - **A damaged cache crashed the JVM**, when 20 MB in its middle were zeroed. With `-XX:+VerifySharedSpaces` the node
   starts without it, and an intact one costs about 50 ms more (one run). Truncated, random, empty and outdated files, ZGC
@@ -138,7 +138,7 @@ two seconds, and its compilers took half of its CPU time.
 | 3 | 868; 0 | 1,182; 236 |
 | 4, nodes on six cores | 128; 9,673 | 8,865; 4,861 |
 
-It was better in seven of nine pairs, but had the worst run and a larger sum, lowered the share inside the budget 10 to
+It was better in seven of nine pairs, but had the worst run and a larger sum, mostly lowered the share inside the budget 10 to
 15 s after the heal, and would also apply to warm nodes after a partition. It deserves a test on a quiet machine.
 
 ## Compiler threads
