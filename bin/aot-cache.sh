@@ -11,8 +11,8 @@ get_aot_cache_file() {
 }
 
 # Creates the cache $3 with the JDK $1 and the options in the installation $2, unless it exists or its directory is
-# read-only. An interrupted one leaves none, and
-# returns 130: the JVM handles SIGINT and exits with that status, so the shell does not stop by itself.
+# read-only. An interrupted training run returns 130: the JVM handles SIGINT and exits with that status, so the shell
+# does not stop by itself.
 create_aot_cache() (
   local jdk=$1 installation=$2 cache=$3 jar_directory=${3%/*} training_directory
   [[ ! -s $cache && -w $jar_directory ]] || return 0
