@@ -15,9 +15,8 @@ class AotCacheScriptTest {
     private static final String HOME = System.getProperty("causalkv.home");
 
     @ParameterizedTest
-    @CsvSource({"1, 0, true", "130, 130, false"})
-    void recordsAFailedTrainingRunButNotAnInterruptedOne(
-            int javaStatus, int expectedStatus, boolean markerExpected, @TempDir Path directory)
+    @CsvSource({"1, 0", "130, 130"})
+    void leavesNoCacheAfterAFailedOrInterruptedTrainingRun(int javaStatus, int expectedStatus, @TempDir Path directory)
             throws IOException, InterruptedException {
         Path java = Files.createDirectory(directory.resolve("bin")).resolve("java");
         Files.writeString(java, "#!/bin/sh\nexit " + javaStatus + "\n");
@@ -27,6 +26,6 @@ class AotCacheScriptTest {
         Process shell = new ProcessBuilder("bash", "-c", script, HOME, directory.toString()).start();
 
         assertThat(shell.waitFor()).isEqualTo(expectedStatus);
-        assertThat(Files.exists(directory.resolve("node.aot"))).isEqualTo(markerExpected);
+        assertThat(directory.resolve("node.aot")).doesNotExist();
     }
 }
