@@ -153,10 +153,10 @@ epoll loop. It ran experiments only for the ahead-of-time cache and for the two 
 | Change | What was examined | Result |
 | --- | --- | --- |
 | switch to leveled compaction | what the check counts as the store | **A fault, fixed.** It used `total-sst-files-size`, which includes the replaced tables that an open cursor keeps. A full compaction during a catch-up could restart a node whose store took a third of its disk |
-| ahead-of-time cache | Ctrl-C during the training run | **A fault, fixed.** The JVM exits with status 130, which the launcher took for a failed run. It marked the build as having no cache, and started the benchmark |
+| ahead-of-time cache | Ctrl-C during the training run | **A fault, fixed.** The JVM exits with status 130, which the launcher took for a failed run. It marked the build as having no cache, and started the benchmark. `bench` has since stopped creating the cache |
 | ahead-of-time cache | two concurrent creations, damage at four offsets, truncation, four collectors, a heap of 40 GB | One process trains and the other waits. The JVM logs errors for a file that it cannot use, and runs without it |
-| paced compaction | close, ingestion, reads, and a rate that falls while requests wait | Correct. Table files are written without the limiter, client reads are not charged, and waiting requests get partial grants |
-| paced reads, polling loops | order, a timer that fires after the close, and the time estimate | Correct. A write to a closed channel releases its buffer. Pings, from which the time comes, are not paced |
+| paced compaction | close, ingestion, reads, and a rate that falls while requests wait | Correct in these: table files are written without the limiter, client reads are not charged, and waiting requests get partial grants. **The review missed a fault** that a load test found: paced leveled compaction fell behind and filled the disk. It is no longer paced |
+| paced reads (since removed), polling loops | order, a timer that fires after the close, and the time estimate | Correct. A write to a closed channel releases its buffer. Pings, from which the time comes, are not paced |
 | `event_loop_cpu` | threads that a loop starts, child processes, and a restart within the process | Correct. An inherited mask is replaced within a second, and no loop starts a process |
 | split of `Operation`, limit for convergence, tests | equivalence with the old code, and weakened assertions | No difference in behavior from the split, and no assertion was weakened |
 
