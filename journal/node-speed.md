@@ -112,3 +112,40 @@ Two ways to remove one of the three log batches were designed and rejected:
 About 4.3 cores of the twelve loops do not depend on the rate: they took 4.9 at 200,000 ops/s and 8.7 at 1,000,000. A third
 of that is system calls, one for each connection in each millisecond. The rest is presumably the cost of running the
 per-shard code with cold caches after each sleep.
+
+## The last percent at a million operations a second
+
+At this point 92 to 96% of operations were inside the budget. Three alternating runs showed that the rule for settling steps
+was not the cause: 91.9 to 94.5% at c8acfe8, and 93.5 to 95.8% with the present rule. The profile of the loop is flat. Its
+largest parts are socket writes with 23% and the application and settling of writes with 20%, and no copy or lookup has 5%.
+The first plan was to remove a tenth of it piece by piece. Two other things mattered more.
+
+**The scheduler.** `/proc/PID/task/TID/schedstat` showed each loop waiting for a CPU 9 to 11% of the time, although a third
+of its 16 CPUs were idle. Presumably Linux stops searching for an idle CPU once their shared cache is busy, and queues a
+woken thread behind a running one. A mask for each process does not help, since it also holds the log's thread and the compilers.
+
+**Compaction.** In every run the misses of writes began at about the same second, when each node had its eighth table and
+compacted at the full speed of the shared disk. Runs with a shorter warm-up had ended before that.
+
+"Side by side" means four nodes for each variant in one cluster, with sites of equal load. The runs at 900,000 ops/s are
+single, on a host that was about a quarter slower than that of the published figures.
+
+| change | measurement | result |
+| --- | --- | --- |
+| **a CPU for each loop** (`event_loop_cpu`) | side by side at 750,000 ops/s | 11% less CPU time in the loop |
+| | 900,000 ops/s, against a mask for each process of one own CPU and four shared ones | waiting from 11% of the time to 0; inside the budget from 77.0 to 96.8% |
+| **the generator polls** (`--first-generator-cpu`) | 900,000 ops/s, with pinned loops | the loops took 7.5 cores against 8.2; inside the budget from 88.5 to 96.8%. Waking a thread had been 5% of a loop's profile |
+| **and its threads are pinned** | 550,000 ops/s, the 10 s before an outage, one run each | from 88.7-97.1% to 97.8-99.7%. With twelve threads on twelve CPUs, its collector had preempted them |
+| **paced compaction** (`CompactionPacer`) | 1,000,000 ops/s, three alternating runs | from 86.1, 56.9 and 88.4% to 99.1, 93.9 and 98.3% |
+| the same with leveled compaction | `larger-than-memory.yaml` on a nearly full disk, two runs | **a loss:** the backlog made a compaction run out of space again and again, and throughput fell from 103,000-190,000 to 61,000 ops/s. Leveled compaction is not paced |
+| reads to a distant node share a socket write every 3 ms (0c6f202) | 600,000 ops/s, three alternating runs | the loops took 6.10 to 6.34 cores, against 6.02 to 6.50. Removed: it delays reads, and writes flush those connections anyway |
+| a time slice of 0.3 ms for the log's thread (`sched_setattr`) | side by side, three runs | halves that thread's wait, which was 0.03 to 0.07 of its time. Not adopted: that is about 0.1 ms a batch |
+| the same for the loop | side by side, one run | no change |
+| Netty's pooled allocator, without checks of reference counts | side by side, one run | within the noise |
+| the JVM's own inlining limits; the same with branch profiles | side by side, one run each | 3% less CPU time or no change, for up to twice the compiler time |
+| a young generation of 200 MB; deeper prefetching in allocation | side by side, one run | no change |
+| the parallel collector in the generator | 750,000 and 1,000,000 ops/s, one run each | about a fifth less CPU time, but pauses of 22 to 33 ms every 5.5 s |
+| four CPUs for all other threads of twelve nodes | 1,000,000 ops/s, one run | a collapse: the compilers starved the logs' threads, and nodes left the frontier. Six are enough |
+
+Replying from the row cache's memory without a copy was not built. It would save about 3% of the loop, and a `Row` would no
+longer be immutable.
