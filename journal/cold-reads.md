@@ -117,3 +117,22 @@ volume of 7.8 GB, 1.2 million keys of 1 KiB, and 15,000 uniform writes and as ma
 The endless repetition did not occur in this short run. The switch is not free: two nodes restarted in the same second,
 and the first leveled compactions of the three still filled the shared volume for a moment. A node judges the free
 space as if it alone used the volume.
+
+## Paced compaction
+
+The closed loop of the comparison, with 1 GiB a site and three nodes on a disk with 24 GB free. The paced version is
+9b0080b, and the unpaced one 982c356. Each machine ran both, in opposite orders. No completed run had a violation.
+
+| ops/s | machine 1 | machine 2 |
+| --- | --- | --- |
+| leveled, 4.2 million keys, 240 s: unpaced | 179,000 * | 103,000 |
+| paced | 62,000, and 37,136 failed operations | 69,000 * |
+| universal, 2.1 million keys, 150 s: unpaced | 207,000 | 121,000 |
+| paced | 208,000 | 113,000 |
+
+\* Stopped after about 120 s.
+
+On machine 1, level 0 grew during the load until one compaction had to merge the whole store. It ran out of space after
+25 s and was repeated for the rest of the run, and writes stalled each time. 9b0080b without the limiter ran at 107,000
+and 149,000 ops/s on two other machines, with no failure, so only universal compaction is paced. That took up to 2 GB
+more disk space at its peak. The disk is marginal without pacing too: the load left as little as 0.6 GB free.
