@@ -142,3 +142,9 @@ took its first cluster time from queued statuses, a second slow. No majority of 
 tolerance, so it never corrected itself, and a peer never joined the frontier. Queueing cannot make a clock look fast, so
 a node now advances to the slowest clock of a majority that is ahead. The same 100,000 seeds had no violation at 275ff4f.
 Their outages had 2,551 avoidable refusals in 15.6 million judged operations, all but 6 from a stranded entry.
+
+Seed 4078142 was the one failure among seeds 4,000,000 to 4,099,999, and 982c356 fails it too. A site of two nodes paused. One
+other site capped the first node a tick before the second, gave a session that frontier, and was cut off. The survivors
+merged both caps at the lower one, 21 ms below the session's limit, so its write stayed hidden until the heal. No answer
+was wrong. Raising a cap on demand would need a new message. Instead the timestamp is merged like a cap, so that the
+intermediate frontier is never issued. The cost is that F can wait half a timeout longer behind a node that is not live.

@@ -17,8 +17,9 @@ final class Intersection {
     }
 
     /**
-     * Returns the intersection, or null if nothing was added. Caps within {@code windowMicros} of a lower one are
-     * lowered to it, so that origins that fail together share one cap in every token.
+     * Returns the intersection, or null if nothing was added. Limits within {@code windowMicros} of a lower cap are
+     * lowered to it, so that origins that fail together share one cap in every token. That includes the timestamp: an
+     * origin that is capped later must not get a cap below a limit that sessions already have.
      */
     @Nullable
     Context toContext(long windowMicros) {
@@ -27,10 +28,14 @@ final class Intersection {
         }
         var shared = new ArrayList<Cap>();
         for (Cap cap : Context.of(0, timestamp, caps).getCaps()) {
-            boolean joinsPrevious =
-                    !shared.isEmpty() && cap.position() - shared.getLast().position() <= windowMicros;
-            shared.add(joinsPrevious ? new Cap(shared.getLast().position(), cap.origins()) : cap);
+            shared.add(new Cap(lowerLimit(cap.position(), shared, windowMicros), cap.origins()));
         }
-        return Context.of(0, timestamp, shared);
+        return Context.of(0, lowerLimit(timestamp, shared, windowMicros), shared);
+    }
+
+    private static long lowerLimit(long limit, List<Cap> lowerCaps, long windowMicros) {
+        return !lowerCaps.isEmpty() && limit - lowerCaps.getLast().position() <= windowMicros
+                ? lowerCaps.getLast().position()
+                : limit;
     }
 }

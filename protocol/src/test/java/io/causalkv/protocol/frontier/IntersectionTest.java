@@ -33,6 +33,17 @@ class IntersectionTest {
                 .isEqualTo(Context.of(0, 1000, List.of(createCap(100, 1, 2), createCap(200, 3))));
     }
 
+    /** Seed 4078142: a session had the earlier result, and its write stayed hidden above the later cap. */
+    @Test
+    void keepsEarlierResultsBelowTheSharedCap() {
+        intersection.addLimits(Context.of(0, 120, List.of(createCap(100, 1))));
+        var later = new Intersection();
+        later.addLimits(Context.of(0, 1000, List.of(createCap(100, 1), createCap(120, 2))));
+
+        assertThat(later.toContext(50).containsLimits(intersection.toContext(50)))
+                .isTrue();
+    }
+
     private static Cap createCap(long position, int... origins) {
         return new Cap(position, NodeSet.of(origins));
     }
