@@ -148,3 +148,10 @@ other site capped the first node a tick before the second, gave a session that f
 merged both caps at the lower one, 21 ms below the session's limit, so its write stayed hidden until the heal. No answer
 was wrong. Raising a cap on demand would need a new message. Instead the timestamp is merged like a cap, so that the
 intermediate frontier is never issued. The cost is that F can wait half a timeout longer behind a node that is not live.
+
+With that change the same 100,000 seeds again have one failure, **which is not fixed**: seed 4085541, an avoidable refusal.
+A shard had one live replica, whose site was cut off 0.4 s after a second replica had returned. That one lacked the last
+append, joined the frontier, and so put the cap 5 ms below the last frontier of the site that was cut off. A session from
+there is refused every write until the heal. The merged timestamp takes no part in it; it only shifts the seed's timing.
+Both alternatives are worse: a higher cap would make the shard unreadable for most sessions, and accepting the write would
+hide it from all others. The guarantees now state the limit, and the oracle is unchanged, so that seed still fails.
