@@ -158,6 +158,7 @@ epoll loop. It ran experiments only for the ahead-of-time cache and for the two 
 | paced compaction | close, ingestion, reads, and a rate that falls while requests wait | Correct in these: table files are written without the limiter, client reads are not charged, and waiting requests get partial grants. **The review missed a fault** that a load test found: paced leveled compaction fell behind and filled the disk. It is no longer paced |
 | paced reads (since removed), polling loops | order, a timer that fires after the close, and the time estimate | Correct. A write to a closed channel releases its buffer. Pings, from which the time comes, are not paced |
 | `event_loop_cpu` | threads that a loop starts, child processes, and a restart within the process | Correct. An inherited mask is replaced within a second, and no loop starts a process |
+| merging the frontier's timestamp into a cap | safety, progress, and the merges at site and cluster level | Correct. It only lowers limits, and the timestamp waits at most half a timeout at each level. Seed 4085541 contradicted two sentences of docs/protocol.md, which now name the exception |
 | split of `Operation`, limit for convergence, tests | equivalence with the old code, and weakened assertions | No difference in behavior from the split, and no assertion was weakened |
 
 Known and left as they are:
@@ -166,3 +167,6 @@ Known and left as they are:
 - At a start, the output of a compaction that a crash interrupted counts as part of the store. A store above a quarter of
   its disk may then get leveled compaction until the next start.
 - `create-aot-cache` does not replace a damaged cache, and `causalkv --help` does not list it.
+
+At `da3a580`, a user other than root followed the README in a fresh clone on two cores: the demo, the commands, and the
+Java example on Java 17. All worked, as did `create-aot-cache` and `event_loop_cpu`.
