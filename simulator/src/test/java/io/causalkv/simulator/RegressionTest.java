@@ -60,8 +60,9 @@ class RegressionTest {
     void keepsTheContextOfARepeatedReadWhileACapRises() {
         var cluster = ScriptedCluster.startCluster();
         cluster.injectFault(LinkAction.dropMessages(Scope.EVERYTHING, Direction.INBOUND), 20 * SECOND, 2);
+        // A stream that trails by less than half a timeout holds the timestamp back, and gets no cap.
         cluster.injectFault(
-                LinkAction.delayMessages(Scope.EVERYTHING, Direction.OUTBOUND, 150 * MILLISECOND), 20 * SECOND, 2);
+                LinkAction.delayMessages(Scope.EVERYTHING, Direction.OUTBOUND, 900 * MILLISECOND), 20 * SECOND, 2);
         cluster.runFor(4 * SECOND);
         Context context = cluster.getDiagnostics(0).frontier();
         cluster.runFor(200 * MILLISECOND);
