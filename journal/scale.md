@@ -128,9 +128,52 @@ What they showed:
 - **The limit is the event loop's share of its core.** In the outage it ran for 65% of the time and waited for a core for
   20%. The tunnel took 0.85 cores a machine, as much as the whole node.
 
-The [published runs](../docs/performance.md#separate-machines) use the fifth row's settings at 4.5 million. They are the only
-three of that commit. Their margin is thin, and one missed 4 million over the outage. Machines with a network that costs no
-CPU time, and a faster first three seconds, are what remains. The collector's check fits in 32 GB with G1 and a heap of 16 GB.
+### Three runs of c8acfe8
+
+They used the fifth row's settings at 4.5 million, and were the only three of that commit.
+
+| successful ops/s | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| before the outage | 4,564,000 | 4,541,000 | 4,566,000 |
+| the 20 s of the outage | 4,141,000 | 3,969,000 | 4,071,000 |
+| its worst second | 1,758,000 | 2,164,000 | 1,949,000 |
+| the 22 s after the heal | 4,412,000 | 4,348,000 | 4,398,000 |
+| their worst second | 3,853,000 | 3,691,000 | 3,802,000 |
+| all 46 s | 4,308,000 | 4,200,000 | 4,270,000 |
+
+None had a violation, but the margin was thin, and one missed 4 million over the outage. The rate was back above 4 million
+5 to 7 s into the outage. The p99 of a second was 0.35 to 0.55 s before it, and at most 2.9 s afterwards. Between 5 and 7.5% of
+the operations failed. The replicas agreed 17 to 22 s after the heal (confirmed at 30 to 34 s). The collector's check fits
+in 32 GB with G1 and a heap of 16 GB.
+
+### Three runs of da3a580
+
+The [published runs](../docs/performance.md#4-million-operations-a-second-through-an-outage) repeat that measurement, and
+are the only three of their commit. The median of the outage's mean rose by 5%, and that of its worst second by 44%. The
+operations per CPU second went from between 58,300 and 62,300 to between 67,700 and 73,100. **These gains cannot be assigned to the code.**
+The commits did not alternate, they ran on different machines three hours apart, and the later runs added the
+ahead-of-time cache and the touching of memory. The earlier generators' heap sizes were not recorded.
+
+A rehearsal at 9b0080b chose the settings: 16 machines of 3 cores, 847,000 ops/s, and one run each, in this order. None had
+a violation.
+
+| nodes | outage: mean | its worst second | 22 s after the heal: mean | restart until listening, median of 5 | replicas agreed |
+| --- | --- | --- | --- | --- | --- |
+| ahead-of-time cache | 768,000 | 545,000 | 832,000 | 4.0 s | 12.1 s |
+| the cache and `event_loop_cpu` | 791,000 | 560,000 | 837,000 | 3.1 s | 14.4 s |
+| neither | 791,000 | 602,000 | 833,000 | 3.3 s | 16.6 s |
+
+- **`event_loop_cpu` gained nothing**, so it was not used. It keeps the node's other threads off the loop's CPU, but not the
+  tunnel, and the pinned loop waited for its CPU longer than in the first run on most machines.
+- **The cache changed no throughput.** It was kept because the replicas agreed sooner in both runs with it, which is weak
+  evidence.
+- **The first run on new machines was the slowest.** Its nodes took 15 s to listen instead of 5 s, presumably for the first
+  touch of their pages. The large machines therefore wrote to their memory beforehand. That gain was not measured alone.
+- **Generators on machines of 2 cores were nearly saturated** at 106,000 ops/s each, which blurs this comparison. About 0.8
+  cores went to the tunnel and the kernel, so we also did not put two generators behind one tunnel.
+
+In the second half of the large outage, a surviving machine spent 0.7 to 0.76 cores on its node and 1.1 outside it, and had
+1.0 to 1.1 idle, on average. Machines with a network that costs no CPU time, and a faster first three seconds, are what remains.
 
 ### Refusals after the heal
 
@@ -138,7 +181,7 @@ CPU time, and a faster first three seconds, are what remains. The collector's ch
 that they were overload. The only live replica was saturated, so its queue cost more than the penalty of a replica that is
 not live. Reads went to the one that was catching up, were refused, timed out in the survivor's queue, and reported the
 refusal as their cause. The client now keeps them in the queue and reports `OVERLOADED`. Catch-up also resent its own
-traffic when it was slow, which fa1f976 fixed. At 4 million ops/s, `REPLICA_BEHIND` fell from about 19,000 failures after the
+traffic when it was slow, which fa1f976 fixed. At 4 million ops/s and c8acfe8, `REPLICA_BEHIND` fell from about 19,000 failures after the
 heal to between 2,100 and 3,900, and the run on 105 cores had 6,900. Those were not traced. Overload remains too:
 2.6 to 4 million operations were refused avoidably while the 25 restarted nodes caught up.
 
