@@ -117,17 +117,32 @@ buffers, which fits the start of the Raft server; that was not confirmed. Live o
 minutes, while more classes were loaded, so a leak of up to 3 MiB an hour is not excluded. Run 101, with no forced collections,
 had the same shape: after minute 10, `malloc` stayed at 111 MiB while the heap and the code added 20 MiB.
 
+Run 601, at da3a580, sampled only `/proc/PID/smaps`. The node that was never restarted after the first episode had, in MiB:
+
+| minute | 3 | 9 | 11 | 15 | 19 | 23 | 25 | 30 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| resident | 327 | 337 | 384 | 415 | 432 | 438 | 454 | 460 |
+| touched pages of the heap | 124 | 126 | 130 | 136 | 142 | 146 | 146 | 150 |
+| compiled code | 16 | 18 | 22 | 24 | 30 | 30 | 30 | 32 |
+| mapped files, with the ahead-of-time cache | 74 | 74 | 75 | 75 | 75 | 75 | 75 | 75 |
+| other native memory | 113 | 119 | 157 | 180 | 185 | 187 | 203 | 203 |
+
+Other native memory grows mostly in steps, and their causes were not identified. Another node stayed at 192 to 194 MiB of it from
+minute 9 until it was stopped at minute 16.
+
 ## Separate machines, and backups
 
 - **The audit is told a schedule** instead of driving the faults, so it needs no access to the machines. A real partition took
   up to 6 s to install, so a fault has three times. Each is a bound on the side that makes no check unsound: availability is
   judged only while the fault is certainly in force, and convergence counts from the earliest possible heal.
+- **The first step of the fault injector writes the schedule** from its own start time, and starts the audit. Runs 503 and 604
+  set `BEGIN` and `HEAL` 3 s early and `COMPLETE` 8 s late. In run 604 every step began on time and took at most 1 s.
 - **A backup is recorded as one read of all keys.** The snapshot rule then checks its cut, with no rule of its own.
 
 ## Later runs
 
-Each had an 8-core virtual machine to itself, except those on 13 machines. They used main as it was between 63974b9 and
-c8acfe8.
+Each had an 8-core virtual machine to itself, except those on 13 machines. Those with no commit used main as it was
+between 63974b9 and c8acfe8.
 
 | seed | cluster | minutes | operations | slowest convergence | result |
 | --- | --- | --- | --- | --- | --- |
@@ -147,11 +162,20 @@ c8acfe8.
 | 202 | 6 sites, 2 nodes each, at c8acfe8 | 15 | 4.3 million | 12.3 s | passed |
 | 203 | 12 sites, TLS, at c8acfe8 | 15 | 2.9 million | 19.6 s | passed |
 | 204 | 13 machines, TLS, at c8acfe8 | 8 | 1.3 million | 17.3 s | passed |
+| 301 | 12 sites, at cadbed0 | 30 | 6.0 million | 10.9 s | passed; peak resident memory by third: 443, 454, 464 MiB |
+| 302 | 6 sites, 2 nodes each, at cadbed0 | 15 | 3.8 million | 16.8 s | passed |
+| 303 | 12 sites, TLS, at cadbed0 | 15 | 2.6 million | 25.8 s | passed |
+| 304 | 13 machines, TLS, at cadbed0 | 7 episodes | 1.3 million | 17.5 s | passed |
+| 401, 402 | 12 sites, at 275ff4f; clock skew, pauses, flapping and overlapping faults, and 8 scenarios | 4 each | 1.4 million | 13.3 s | passed |
+| 501 | 12 sites, ahead-of-time cache, at 9b0080b | 15 | 2.4 million | 15.3 s | passed |
+| 502 | 6 sites, 2 nodes each, at 9b0080b | 15 | 3.7 million | 17.1 s | passed |
+| 503 | 13 machines, TLS, ahead-of-time cache, at 9b0080b | 9 | 1.3 million | 19.4 s | passed |
 
-These runs did not find two bugs that some of them contained: a replica that accepted a backlog from an origin that had lost its
+The runs up to 204 did not find two bugs that some of them contained: a replica that accepted a backlog from an origin that had lost its
 disk (`StreamGapTest`), and a transfer that spun after a map change (`RegressionTest`). Reading the code and the simulator found them.
 
-Seeds 301 to 304 ran at cadbed0, and 401 and 402 at 275ff4f. [Verification](../docs/verification.md#current-result) has their
-figures. Of the simulator's seeds 3,000,000 to 3,099,999 at cadbed0, 3,097,764 failed with `NO_CONVERGENCE`. A node that was
+Seeds 601 to 604 ran at da3a580, and [verification](../docs/verification.md#current-result) has their figures.
+
+Of the simulator's seeds 3,000,000 to 3,099,999 at cadbed0, 3,097,764 failed with `NO_CONVERGENCE`. A node that was
 paused while it started took a cluster time that was 1 s slow. No majority of the wall clocks agreed, so it never corrected
 that, and another node stayed unavailable. 275ff4f is the fix. The audit skews one site at a time, so it could not have found this.
