@@ -85,10 +85,35 @@ compiler had 61% of the CPU and the event loop 27%, of which reads and writes of
 The runs were on two machines and differ mostly in how far compilation had come. The remedy is in the JVM's options
 ([jit-compilation.md](jit-compilation.md)).
 
+## From c8acfe8 to da3a580
+
+The later commit has the ahead-of-time cache and other compiler options. Both sets of runs had twelve nodes and the
+generator on one 8-core machine, but other machines and seeds, so only a change in most rows means anything.
+
+| avoidable refusals | c8acfe8 | da3a580 |
+| --- | --- | --- |
+| `two-group-outage` | 825, 2,629, 4,684 | 0, 0, 700 |
+| `staggered-outage` | 0, 2 | 0, 41,495 |
+| `rolling-outage` | 0, 31,520 | 0, 0 |
+| `one-minute-outage` | 964, 23,042 | 401, 2,125 |
+| `ten-minute-outage` | 501 | 0, 319, 4,479 |
+| the same, 1,000,000 keys | 18,055 | 0, 118, 41,010 |
+| `three-group-outage` | 26,283 | 12,361 |
+| `scans-and-multi-gets` | 282,539 | 329,673 |
+| `rebind-storm`, during the outage | 143,789 | 637,629 |
+
+Runs without a refusal are more frequent, and the worst runs are no better. Overload left 78 to 96% of the best 5 s before,
+and 85 to 92% after. With `-XX:TieredStopAtLevel=1`, `node-failure` at c8acfe8 had 0, 2,803 and 590,256 refusals, against
+100,000 to 219,000 with the default JVM.
+
+The overload runs need `--threads`. On five or six CPUs `bench` chooses one or two load threads, which fell up to 5 s
+behind in four trial runs, and the nodes then served 63 to 89% of their best 5 s.
+
 ## Open
 
-- The final runs on one 8-core machine had refusals after most healed crashes, and the same workloads with two nodes on
-  each machine had none. What remains is the CPU that a new JVM needs, not the protocol.
-- With a core for each node, `node-failure` had up to 219,000 `OVERLOADED` refusals in the seconds after a paused node
-  resumed, although the cluster used under half of its cores before. The suspects are the comparison of replicas, which starts
-  then on the nodes' cores and the generator's, recompilation, and the client's shortened queues. None was ruled out.
+- On one 8-core machine, about half of the healed crashes have refusals, and the same workloads with two nodes on
+  each machine have none. What remains is the CPU that a new JVM needs, not the protocol.
+- With a core for each node, `node-failure` has `OVERLOADED` refusals in the seconds after a paused node resumes. The
+  resumption alone caused no refusal in four runs at 160,000 to 240,000 ops/s. The comparison of replicas, which starts
+  then, did in two of four: it saturates the generator's two cores, and the client's queues then overflow while the nodes
+  have CPU time to spare.
