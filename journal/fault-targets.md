@@ -21,7 +21,7 @@ The client took one slow node for an overloaded cluster, in three ways.
 | change | isolated test: before, after | `two-group-outage`, avoidable refusals |
 | --- | --- | --- |
 | none | | 3,189 (a new cluster, beside another) |
-| 1. a shed request moves to an uncongested replica without the retry budget | 12,998 and 50,000 of 50,000 reads served | not run alone |
+| 1. a shed request moves to an uncongested replica without the retry budget | 12,998 and 50,000 of 50,000 reads served | [within the noise](ablations.md) |
 | 2. a replica whose client queue is full is the last choice | some refused, none refused | 1,705 with 1 |
 | 3. a node that reports itself unavailable gets no queue, and its shedding fails nothing | some refused, none refused | 58 with 1 and 2 |
 

@@ -146,6 +146,10 @@ single, on a host that was about a quarter slower than that of the published fig
 | a young generation of 200 MB; deeper prefetching in allocation | side by side, one run | no change |
 | the parallel collector in the generator | 750,000 and 1,000,000 ops/s, one run each | about a fifth less CPU time, but pauses of 22 to 33 ms every 5.5 s |
 | four CPUs for all other threads of twelve nodes | 1,000,000 ops/s, one run | a collapse: the compilers starved the logs' threads, and nodes left the frontier. Six are enough |
+| `--storage-memory 2g`, for half as many flushes | 1,000,000 ops/s, six runs of 9b0080b with 90 s of warm-up | **a loss:** 27.8, 46.2, 27.3, 96.1, 99.2 and 57.9%. Four runs were overloaded at time 0, and recovered within 13 to 23 s. Presumably the zeros of twice as many new segments filled the disk's bandwidth |
+
+The remaining misses are writes, and their share differs twentyfold between identical runs. The next step would be fewer bytes
+on the disk: no zeros for new segments, or the log as the store of values.
 
 Replying from the row cache's memory without a copy was not built. It would save about 3% of the loop, and a `Row` would no
 longer be immutable.

@@ -69,7 +69,7 @@ remote requests arrive on 20, 38 or 96 connections, in ever smaller batches. No 
 ### The collector
 
 Checking 273 million operations took 7.5 minutes on 8 cores, and 28 of the machine's 32 GB. Part of that went to recomputing
-reachable replicas for each of 32 million refusals; the judgement of writes now uses a cache, whose gain was not measured.
+reachable replicas for each of 32 million refusals; the judgement of writes now uses a cache, which [makes that step three times faster](ablations.md).
 
 ## Through the outage
 
