@@ -130,6 +130,14 @@ Run 601, at da3a580, sampled only `/proc/PID/smaps`. The node that was never res
 Other native memory grows mostly in steps, and their causes were not identified. Another node stayed at 192 to 194 MiB of it from
 minute 9 until it was stopped at minute 16.
 
+To separate a leak from first use, three nodes of da3a580 then ran `marketplace.yaml` for 18 minutes on `three-regions.yaml`, at
+40,000 ops/s, with a touched heap of 512 MiB. Every 33 s one was cut off or paused for 8 s, and none restarted. The 44.6 million
+operations had no violation. That run has no topology change, backup or Redis client, so it does not clear those of a leak.
+
+| minute | 1 | 3 | 6 | 9 | 12 | 15 | 18 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| resident memory of the three, MiB | 2,368 | 2,377 | 2,427 | 2,442 | 2,449 | 2,450 | 2,450 |
+
 ## Separate machines, and backups
 
 - **The audit is told a schedule** instead of driving the faults, so it needs no access to the machines. A real partition took
