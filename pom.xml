@@ -16,22 +16,22 @@
   <modules>
     <module>core</module>
     <module>client</module>
-    <module>topology</module>
-    <module>protocol</module>
-    <module>storage</module>
-    <module>simulator</module>
-    <module>server</module>
-    <module>fuzz</module>
-    <module>monitoring</module>
-    <module>control</module>
-    <module>cluster</module>
-    <module>resp</module>
-    <module>checker</module>
-    <module>backup</module>
-    <module>bench</module>
+    <module>server/topology</module>
+    <module>server/protocol</module>
+    <module>server/storage</module>
+    <module>server/node</module>
+    <module>server/resp</module>
+    <module>server/monitoring</module>
+    <module>server/control</module>
+    <module>server/backup</module>
+    <module>testing/simulator</module>
+    <module>testing/checker</module>
+    <module>testing/cluster</module>
+    <module>testing/fuzz</module>
+    <module>benchmarks/bench</module>
     <module>cli</module>
-    <module>ycsb</module>
-    <module>audit</module>
+    <module>benchmarks/ycsb</module>
+    <module>testing/audit</module>
   </modules>
 
   <properties>
@@ -208,7 +208,7 @@
       <!-- The build of bin/compare-peers. Only it downloads the peers' drivers. -->
       <id>comparison</id>
       <modules>
-        <module>comparison</module>
+        <module>benchmarks/comparison</module>
       </modules>
     </profile>
     <profile>
