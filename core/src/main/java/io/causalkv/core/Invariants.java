@@ -30,7 +30,7 @@ public final class Invariants {
         }
     }
 
-    /** Returns the error for the caller to throw, where the message has other values than two or three numbers. */
+    /** Returns the error for the caller to throw, where the message has values other than two or three numbers. */
     @SuppressWarnings("AnnotateFormatMethod")
     public static ViolationError createViolation(String format, Object... values) {
         return new ViolationError(String.format(Locale.ROOT, format, values));
