@@ -1,6 +1,7 @@
 package io.causalkv.monitoring;
 
 import io.causalkv.client.transport.Sockets;
+import io.causalkv.server.admission.ConnectionQuota;
 import io.causalkv.server.security.NodeSecurity;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -19,14 +20,14 @@ import java.util.concurrent.TimeUnit;
 
 /** Accepts HTTP connections, with TLS if the node has security. Each carries one request and has a time limit. */
 final class HttpPort extends ChannelInitializer<Channel> {
-    private static final int MAX_CONNECTIONS = 256;
     private static final int CONNECTION_TIMEOUT_SECONDS = 15;
 
     private final NodeSecurity security;
     private final HttpRoutes routes;
-    private int connectionCount;
+    private final ConnectionQuota connections;
 
-    HttpPort(NodeSecurity security, HttpRoutes routes) {
+    HttpPort(NodeSecurity security, HttpRoutes routes, int maxConnectionCount) {
+        connections = new ConnectionQuota(maxConnectionCount);
         this.security = security;
         this.routes = routes;
     }
@@ -39,17 +40,13 @@ final class HttpPort extends ChannelInitializer<Channel> {
     @Override
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing follows from the result of a close.
     protected void initChannel(Channel channel) {
-        if (connectionCount >= MAX_CONNECTIONS) {
+        if (!connections.tryAdmit(channel)) {
             channel.close();
             return;
         }
-        connectionCount++;
         ScheduledFuture<?> timeout =
                 channel.eventLoop().schedule(() -> channel.close(), CONNECTION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-        channel.closeFuture().addListener(_ -> {
-            connectionCount--;
-            timeout.cancel(false);
-        });
+        channel.closeFuture().addListener(_ -> timeout.cancel(false));
         SslContext sslContext = security.getServerContext();
         if (sslContext != null) {
             channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));

@@ -30,7 +30,11 @@ public final class MonitoringService implements NodeService {
             if (self != null && self.httpPort() != 0) {
                 var address = new InetSocketAddress(
                         InetAddress.getByName(node.getConfig().listenAddress()), self.httpPort());
-                new HttpPort(node.getSecurity(), new HttpRoutes(node, collector, loop)).bindPort(loop, address);
+                new HttpPort(
+                                node.getSecurity(),
+                                new HttpRoutes(node, collector, loop),
+                                node.getAdmission().limits().reservedConnectionCount())
+                        .bindPort(loop, address);
             }
             return stop;
         } catch (IOException | RuntimeException e) {

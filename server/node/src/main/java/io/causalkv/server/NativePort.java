@@ -9,6 +9,8 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.ReplyCodec;
 import io.causalkv.core.wire.Request;
 import io.causalkv.core.wire.RequestCodec;
+import io.causalkv.server.admission.AdmissionControl;
+import io.causalkv.server.admission.ReadAllocator;
 import io.causalkv.server.config.ServerLimits;
 import io.causalkv.server.emulation.Emulator;
 import io.causalkv.server.metrics.ServerMetrics.Counter;
@@ -22,10 +24,8 @@ import io.causalkv.server.security.NodeSecurity;
 import io.causalkv.server.security.Principal;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
@@ -39,40 +39,38 @@ import org.slf4j.LoggerFactory;
 final class NativePort {
     private static final Logger LOGGER = LoggerFactory.getLogger(NativePort.class);
     private static final int MAX_HELLO_BYTES = 4096;
-    private static final int MAX_HANDSHAKES = 1024;
+    private static final int MAX_READ_BYTES = 256 << 10;
+    private static final int MAX_READ_COUNT = 16;
 
     private final NodeRuntime runtime;
     private final NodeLoop loop;
     private final NodeSecurity security;
     private final ServerLimits limits;
+    private final AdmissionControl admission;
     /** The connections that have not sent their first frame, oldest first. */
     private final Set<Handshake> handshakes = new LinkedHashSet<>();
-
-    private int clientCount;
 
     NativePort(NodeRuntime runtime, NodeLoop loop, NodeSecurity security, ServerLimits limits) {
         this.runtime = runtime;
         this.loop = loop;
         this.security = security;
         this.limits = limits;
+        admission = runtime.getAdmission();
     }
 
     /** Starts to listen. Blocks. The port closes with the loop. */
     void bindPort(InetSocketAddress address) throws IOException {
-        ServerBootstrap bootstrap = Sockets.createServerBootstrap(loop)
-                .childOption(
-                        ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(2 << 10, 8 << 10, 256 << 10))
-                .childHandler(new ChannelInitializer<Channel>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        startHandshake(channel);
-                    }
-                });
+        ServerBootstrap bootstrap = Sockets.createServerBootstrap(loop).childHandler(new ChannelInitializer<Channel>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                startHandshake(channel);
+            }
+        });
         Sockets.bindSocket(bootstrap, address, "clients and peers");
     }
 
     private void startHandshake(Channel channel) {
-        if (handshakes.size() >= MAX_HANDSHAKES) {
+        if (handshakes.size() >= admission.limits().handshakeCount()) {
             // Evicting the oldest keeps idle sockets from locking out peers and working clients.
             handshakes
                     .iterator()
@@ -90,11 +88,14 @@ final class NativePort {
         private final Channel channel;
         private final SocketStream socket;
         private final FrameInput input = new FrameInput();
+        private final ReadAllocator readAllocator =
+                new ReadAllocator(admission.memory(), MAX_READ_BYTES, MAX_READ_COUNT);
         private final Future<?> timeout;
         private boolean finished;
 
         Handshake(Channel channel) {
             this.channel = channel;
+            channel.config().setRecvByteBufAllocator(readAllocator);
             socket = new SocketStream(loop, channel, this);
             timeout = loop.schedule(
                     () -> rejectConnection(
@@ -143,6 +144,7 @@ final class NativePort {
                 throw new InvalidInputException(ErrorCode.UNAUTHENTICATED, "a peer must present a node certificate");
             }
             runtime.getPeers().checkHello(hello);
+            readAllocator.exemptFromAccount();
             Emulator emulator = runtime.getEmulator();
             ByteStream stream =
                     emulator == null ? socket : emulator.wrapPeerStream(socket, runtime.getMap(), hello.senderId());
@@ -165,12 +167,13 @@ final class NativePort {
                         ErrorCode.FOREIGN_CLUSTER,
                         "this node is in cluster %d, not %d".formatted(map.getClusterId(), hello.clusterId()));
             }
-            if (clientCount >= limits.maxConnections()) {
+            if (!admission.clientConnections().tryAdmit(channel)) {
                 throw new InvalidInputException(
-                        ErrorCode.OVERLOADED, "the node has its maximum of %d clients".formatted(clientCount));
+                        ErrorCode.OVERLOADED,
+                        "the node has its maximum of %d clients"
+                                .formatted(admission.limits().clientConnectionCount()));
             }
-            clientCount++;
-            channel.closeFuture().addListener(_ -> clientCount--);
+
             Emulator emulator = runtime.getEmulator();
             ByteStream stream = emulator == null ? socket : emulator.wrapClientStream(socket, map, hello.site());
             passStream(stream, runtime.getFrontend().acceptConnection(stream, principal));

@@ -9,6 +9,7 @@ import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.server.admin.AdminCommand;
 import io.causalkv.server.admin.NodeStatus;
+import io.causalkv.server.admission.AdmissionControl;
 import io.causalkv.server.config.NodeConfig;
 import io.causalkv.server.security.NodeSecurity;
 import io.netty.channel.EventLoop;
@@ -42,6 +43,9 @@ public interface NodeContext {
     <T> CompletableFuture<T> queryProtocol(Function<ProtocolNode, T> query);
 
     NodeSecurity getSecurity();
+
+    /** Returns the limits that a service must apply to its clients. Use them on the event loop. */
+    AdmissionControl getAdmission();
 
     /** Starts to connect to the native port of {@code node}, with the rights of a node. */
     default NodeConnection connectToNode(Node node, Duration timeout) {

@@ -9,6 +9,7 @@ import io.causalkv.protocol.host.HostClock;
 import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.server.admin.AdminRegistry;
+import io.causalkv.server.admission.AdmissionControl;
 import io.causalkv.server.config.EmulationConfig;
 import io.causalkv.server.config.NodeConfig;
 import io.causalkv.server.emulation.Emulator;
@@ -51,6 +52,7 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
     private final BatchingPolicy batching;
     private final @Nullable Emulator emulator;
     private final AdminRegistry adminCommands;
+    private final AdmissionControl admission;
     private final ClientFrontend frontend;
     private final PeerTransport peers;
     private final ProtocolNode protocol;
@@ -77,9 +79,10 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
                 : new Emulator(
                         emulation, loop, config.nodeId(), initialMap, storage::injectDiskFault, blockingExecutor);
         adminCommands = new AdminRegistry(loop);
+        admission = AdmissionControl.createControl(config.limits(), loop, metrics);
         frontend = new ClientFrontend(
                 loop,
-                config.limits(),
+                admission,
                 metrics,
                 this::dispatchRequest,
                 keys -> getProtocol().prefetchKeys(keys));
@@ -121,7 +124,7 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
         if (emulator != null) {
             emulator.pollRulesFile();
         }
-        frontend.serveRequests();
+        admission.scheduler().serveRequests();
         long deadlineNanos = nextTickNanos;
         if (loop.getNanos() >= batching.getNextBatchNanos()) {
             if (protocol.hasPendingWork()) {
@@ -136,7 +139,7 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
         loop.flushOutputs();
         long nowNanos = loop.refreshTime();
         metrics.recordDuration(Timer.LOOP_ITERATION, nowNanos - iterationStartNanos);
-        return frontend.hasWaitingRequests() ? nowNanos : deadlineNanos;
+        return admission.scheduler().hasWaitingRequests() ? nowNanos : deadlineNanos;
     }
 
     void handleRequest(Request request, Consumer<Reply> onReply) {
@@ -155,7 +158,7 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
 
     void exportMetrics(Map<String, Long> target) {
         metrics.exportValues(target);
-        frontend.exportGauges(target);
+        admission.exportGauges(target);
         target.put("peer_unsent_bytes", peers.getUnsentBytes());
         for (NodeEvent.Type type : NodeEvent.Type.values()) {
             target.put("events_total{type=\"" + type + "\"}", eventCounts.getOrDefault(type, 0L));
@@ -186,6 +189,10 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
         return peers;
     }
 
+    AdmissionControl getAdmission() {
+        return admission;
+    }
+
     ClientFrontend getFrontend() {
         return frontend;
     }
@@ -211,7 +218,7 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
         loop.setPollInterval(batching.getPollIntervalNanos());
         if (nowNanos >= nextStallCheckNanos) {
             nextStallCheckNanos = nowNanos + STALL_CHECK_NANOS;
-            frontend.closeStalledConnections();
+            admission.memory().closeStalledConnections();
         }
     }
 

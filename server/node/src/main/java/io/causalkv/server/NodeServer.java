@@ -15,6 +15,7 @@ import io.causalkv.server.admin.Json;
 import io.causalkv.server.admin.LookupCommand;
 import io.causalkv.server.admin.NodeStatus;
 import io.causalkv.server.admin.ShardDigest;
+import io.causalkv.server.admission.AdmissionControl;
 import io.causalkv.server.config.NodeConfig;
 import io.causalkv.server.config.WatchedFile;
 import io.causalkv.server.emulation.Emulator;
@@ -175,6 +176,11 @@ public final class NodeServer implements NodeContext, AutoCloseable {
     }
 
     @Override
+    public AdmissionControl getAdmission() {
+        return runtime.getAdmission();
+    }
+
+    @Override
     public NodeSecurity getSecurity() {
         return security;
     }
@@ -203,12 +209,14 @@ public final class NodeServer implements NodeContext, AutoCloseable {
         new NativePort(runtime, loop, security, config.limits())
                 .bindPort(new InetSocketAddress(config.listenAddress(), self.port()));
         LOGGER.info(
-                "event=listening node={} address={} port={} tls={} emulation={}",
+                "event=listening node={} address={} port={} tls={} emulation={} max_connections={} client_buffer_bytes={}",
                 self.id(),
                 config.listenAddress(),
                 self.port(),
                 security.isEnabled(),
-                config.emulation() != null);
+                config.emulation() != null,
+                getAdmission().limits().clientConnectionCount(),
+                getAdmission().limits().memoryBytes());
     }
 
     private void startEmulation() throws IOException {

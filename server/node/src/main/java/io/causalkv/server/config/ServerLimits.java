@@ -1,9 +1,10 @@
 package io.causalkv.server.config;
 
 /**
- * Bounds on what clients and peers can consume.
+ * Bounds on what clients and peers can consume. A node lowers the first three to what its heap and its limit of file
+ * descriptors allow.
  *
- * @param maxConnections connections of native clients
+ * @param maxConnections connections of native and Redis clients
  * @param maxRequestsInFlight client requests that await a reply, over all connections
  * @param clientBufferBytes partly received requests and unsent replies, over all connections
  * @param peerBufferBytes unsent messages on one connection to a peer; further messages are dropped
@@ -22,5 +23,5 @@ public record ServerLimits(
         long groupCommitMicros,
         long pollIntervalMicros) {
     public static final ServerLimits DEFAULT =
-            new ServerLimits(16_384, 65_536, 128L << 20, 32L << 20, 10_000, 100, 2_000, 1_000);
+            new ServerLimits(65_536, 65_536, 128L << 20, 32L << 20, 10_000, 100, 2_000, 1_000);
 }

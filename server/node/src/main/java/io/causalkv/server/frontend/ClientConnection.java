@@ -5,6 +5,8 @@ import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.ReplyCodec;
 import io.causalkv.core.wire.Request;
+import io.causalkv.server.admission.MemoryAccount;
+import io.causalkv.server.admission.RequestScheduler;
 import io.causalkv.server.metrics.ServerMetrics;
 import io.causalkv.server.metrics.ServerMetrics.Counter;
 import io.causalkv.server.net.ByteStream;
@@ -18,7 +20,8 @@ import java.util.function.Consumer;
  * The connection of a native client. Its memory is bounded: it takes no request while the client is slow to read
  * replies, stops reading while requests wait, and refuses large requests and replies for which there is no memory.
  */
-final class ClientConnection implements ByteStream.Listener, Consumer<Reply> {
+final class ClientConnection
+        implements ByteStream.Listener, Consumer<Reply>, RequestScheduler.RequestSource, MemoryAccount.Holder {
     private static final int TURN_REQUEST_COUNT = 128;
     private static final int PREFETCH_REQUEST_COUNT = 16;
     private static final int TURN_REPLY_BYTES = 256 << 10;
@@ -27,13 +30,14 @@ final class ClientConnection implements ByteStream.Listener, Consumer<Reply> {
     private static final int PAUSE_OUTPUT_BYTES = 8 << 20;
     /** The unsent output at which large replies to requests in flight are replaced by refusals. */
     private static final int MAX_OUTPUT_BYTES = 32 << 20;
-    /** Input and output up to this size are allowed even when the memory for all clients is exhausted. */
-    private static final int GUARANTEED_BYTES = 32 << 10;
 
     private static final long NEVER = Long.MAX_VALUE;
 
     private final ClientFrontend frontend;
     private final NodeLoop loop;
+    private final RequestScheduler scheduler;
+    private final MemoryAccount memory;
+    private final MemoryAccount.Charge charge;
     private final ByteStream stream;
     private final Principal principal;
     private final ServerMetrics metrics;
@@ -41,7 +45,6 @@ final class ClientConnection implements ByteStream.Listener, Consumer<Reply> {
     private final FrameOutput output;
     private int requestsInFlight;
     private long turnReplyBytes;
-    private long accountedBytes;
     private boolean scheduled;
     private boolean reading = true;
     private boolean blockedByOutput;
@@ -50,13 +53,15 @@ final class ClientConnection implements ByteStream.Listener, Consumer<Reply> {
     private long incompleteSinceNanos = NEVER;
     private long unsentSinceNanos = NEVER;
 
-    ClientConnection(
-            ClientFrontend frontend, NodeLoop loop, ByteStream stream, Principal principal, ServerMetrics metrics) {
+    ClientConnection(ClientFrontend frontend, ByteStream stream, Principal principal) {
         this.frontend = frontend;
-        this.loop = loop;
         this.stream = stream;
         this.principal = principal;
-        this.metrics = metrics;
+        loop = frontend.loop();
+        metrics = frontend.metrics();
+        scheduler = frontend.admission().scheduler();
+        memory = frontend.admission().memory();
+        charge = memory.createCharge(this);
         output = new FrameOutput(loop, stream);
     }
 
@@ -84,14 +89,13 @@ final class ClientConnection implements ByteStream.Listener, Consumer<Reply> {
         closed = true;
         requests.clear();
         updateAccounting();
-        frontend.removeConnection(this);
     }
 
     /** Receives the reply to a request in flight. */
     @Override
     public void accept(Reply reply) {
         requestsInFlight--;
-        frontend.finishRequest();
+        scheduler.finishRequest();
         if (exceedsMemory(reply)) {
             sendFailure(reply.id(), ErrorCode.OVERLOADED, "the node has no memory for the reply");
         } else {
@@ -100,7 +104,8 @@ final class ClientConnection implements ByteStream.Listener, Consumer<Reply> {
     }
 
     /** Handles a bounded number of requests, and schedules another turn if more are waiting. */
-    void serveRequests() {
+    @Override
+    public void serveRequests() {
         scheduled = false;
         turnReplyBytes = 0;
         try {
@@ -121,7 +126,7 @@ final class ClientConnection implements ByteStream.Listener, Consumer<Reply> {
                     continue; // The reply's bytes count toward the turn.
                 }
                 if (count++ % PREFETCH_REQUEST_COUNT == 0) {
-                    frontend.prefetchRows(requests.peekGetKeys(PREFETCH_REQUEST_COUNT));
+                    frontend.rowPrefetcher().accept(requests.peekGetKeys(PREFETCH_REQUEST_COUNT));
                 }
                 serveRequest();
             }
@@ -133,7 +138,8 @@ final class ClientConnection implements ByteStream.Listener, Consumer<Reply> {
         updateAccounting();
     }
 
-    void closeIfStalled(long timeoutNanos) {
+    @Override
+    public void closeIfStalled(long timeoutNanos) {
         resumeIfUnblocked();
         long nowNanos = loop.getNanos();
         if (unsentSinceNanos == NEVER && output.getUnsentBytes() > 0) {
@@ -159,7 +165,7 @@ final class ClientConnection implements ByteStream.Listener, Consumer<Reply> {
      * limit.
      */
     private boolean tryShedRequest() {
-        String overloadCause = frontend.findOverloadCause(requestsInFlight, getArrivalNanos());
+        String overloadCause = scheduler.findOverloadCause(requestsInFlight, getArrivalNanos());
         if (overloadCause == null || !requests.isDataRequest()) {
             return false;
         }
@@ -179,7 +185,7 @@ final class ClientConnection implements ByteStream.Listener, Consumer<Reply> {
             return;
         }
         requestsInFlight++;
-        frontend.startRequest(request, principal, getArrivalNanos(), this);
+        frontend.handler().handleRequest(request, principal, scheduler.startRequest(request, getArrivalNanos(), this));
     }
 
     private long getArrivalNanos() {
@@ -187,11 +193,12 @@ final class ClientConnection implements ByteStream.Listener, Consumer<Reply> {
     }
 
     private void handleIncompleteRequest() {
-        if (requests.getByteCount() > GUARANTEED_BYTES && frontend.isMemoryExhausted()) {
+        if (requests.getIncompleteBytes() > memory.getGuaranteedBytes() && memory.isExhausted()) {
             sendFailure(requests.peekRequestId(), ErrorCode.OVERLOADED, "the node has no memory for the request");
             requests.discardIncompleteRequest();
         }
-        incompleteSinceNanos = requests.getByteCount() == 0 ? NEVER : Math.min(incompleteSinceNanos, loop.getNanos());
+        incompleteSinceNanos =
+                requests.getIncompleteBytes() == 0 ? NEVER : Math.min(incompleteSinceNanos, loop.getNanos());
     }
 
     private void sendFailure(long requestId, ErrorCode code, String message) {
@@ -206,22 +213,21 @@ final class ClientConnection implements ByteStream.Listener, Consumer<Reply> {
             int byteCount = output.writeFrame(ReplyCodec::writeReply, reply);
             metrics.addCount(Counter.CLIENT_SENT_BYTES, byteCount);
             turnReplyBytes += byteCount;
-            accountedBytes += byteCount;
-            frontend.addBufferedBytes(byteCount);
+            charge.addBytes(byteCount);
         }
     }
 
     private boolean isOutputFull() {
-        return output.getUnsentBytes() >= (frontend.isMemoryExhausted() ? GUARANTEED_BYTES : PAUSE_OUTPUT_BYTES);
+        return output.getUnsentBytes() >= (memory.isExhausted() ? memory.getGuaranteedBytes() : PAUSE_OUTPUT_BYTES);
     }
 
     /** Only the reply to a read may be replaced, because a refusal states that the request had no effect. */
     private boolean exceedsMemory(Reply reply) {
-        if (!frontend.isMemoryExhausted() && output.getUnsentBytes() <= MAX_OUTPUT_BYTES) {
+        if (!memory.isExhausted() && output.getUnsentBytes() <= MAX_OUTPUT_BYTES) {
             return false;
         }
         long payloadBytes = getPayloadBytes(reply);
-        return payloadBytes > 0 && payloadBytes + output.getUnsentBytes() > 2 * GUARANTEED_BYTES;
+        return payloadBytes > 0 && payloadBytes + output.getUnsentBytes() > 2L * memory.getGuaranteedBytes();
     }
 
     private void resumeIfUnblocked() {
@@ -235,16 +241,14 @@ final class ClientConnection implements ByteStream.Listener, Consumer<Reply> {
     private void scheduleTurn() {
         if (!scheduled && !blockedByOutput && !closed) {
             scheduled = true;
-            frontend.scheduleConnection(this);
+            scheduler.scheduleTurn(this);
         }
     }
 
     /** Charges the connection's buffers to the limit for all clients, and pauses or resumes reading. */
     private void updateAccounting() {
-        long byteCount = closed ? 0 : requests.getByteCount() + output.getUnsentBytes();
-        frontend.addBufferedBytes(byteCount - accountedBytes);
-        accountedBytes = byteCount;
-        int maxWaitingBytes = frontend.isMemoryExhausted() ? GUARANTEED_BYTES : MAX_WAITING_INPUT_BYTES;
+        charge.setBytes(closed ? 0 : requests.getMemoryBytes() + output.getUnsentBytes());
+        int maxWaitingBytes = memory.isExhausted() ? memory.getGuaranteedBytes() : MAX_WAITING_INPUT_BYTES;
         if (!closed && reading != (requests.getWaitingBytes() < maxWaitingBytes)) {
             reading = !reading;
             stream.setReading(reading);

@@ -22,7 +22,7 @@ final class RequestQueue {
     private long arrivalNanos;
 
     void addChunk(ByteBuf chunk, long nowNanos) {
-        waitingBytes += chunk.readableBytes();
+        waitingBytes += chunk.capacity();
         chunks.add(new Chunk(chunk, nowNanos));
     }
 
@@ -33,7 +33,7 @@ final class RequestQueue {
             if (chunk == null) {
                 return false;
             }
-            waitingBytes -= chunk.bytes.readableBytes();
+            waitingBytes -= chunk.bytes.capacity();
             arrivalNanos = chunk.arrivalNanos;
             input.addChunk(chunk.bytes);
         }
@@ -94,13 +94,18 @@ final class RequestQueue {
         return arrivalNanos;
     }
 
-    /** Returns the size of the chunks that {@link #hasRequest} has not reached. */
+    /** Returns the memory of the chunks that {@link #hasRequest} has not reached. */
     long getWaitingBytes() {
         return waitingBytes;
     }
 
-    long getByteCount() {
-        return waitingBytes + input.getByteCount();
+    /** Returns the received part of the next request, if {@link #hasRequest} is false. */
+    int getIncompleteBytes() {
+        return input.getByteCount();
+    }
+
+    long getMemoryBytes() {
+        return waitingBytes + input.peekInput().capacity();
     }
 
     void clear() {

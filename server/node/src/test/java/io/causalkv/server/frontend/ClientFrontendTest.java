@@ -11,6 +11,7 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.ReplyCodec;
 import io.causalkv.core.wire.Request;
 import io.causalkv.core.wire.RequestCodec;
+import io.causalkv.server.admission.AdmissionControl;
 import io.causalkv.server.config.ServerLimits;
 import io.causalkv.server.metrics.ServerMetrics;
 import io.causalkv.server.net.ByteStream;
@@ -34,8 +35,10 @@ class ClientFrontendTest {
 
     private long prefetchCount;
     private final NodeLoop loop = new NodeLoop("unused", EventLoops.createHandlerFactory());
-    private final ClientFrontend frontend = new ClientFrontend(
-            loop, ServerLimits.DEFAULT, new ServerMetrics(), this::handleSlowly, _ -> prefetchCount++);
+    private final ServerMetrics metrics = new ServerMetrics();
+    private final AdmissionControl admission = AdmissionControl.createControl(ServerLimits.DEFAULT, loop, metrics);
+    private final ClientFrontend frontend =
+            new ClientFrontend(loop, admission, metrics, this::handleSlowly, _ -> prefetchCount++);
 
     @AfterEach
     void stopLoop() {
@@ -54,7 +57,7 @@ class ClientFrontendTest {
 
         assertThat(other.replies).singleElement().isInstanceOf(Reply.Done.class);
         assertThat(flooding.replies).isNotEmpty().hasSizeLessThan(FLOOD_COUNT / 10);
-        assertThat(frontend.hasWaitingRequests()).isTrue();
+        assertThat(admission.scheduler().hasWaitingRequests()).isTrue();
     }
 
     @Test
@@ -63,7 +66,7 @@ class ClientFrontendTest {
         client.sendRequests(FLOOD_COUNT, ClientFrontendTest::createRequest);
         client.sendRequests(1, Request.Ping::new);
 
-        while (frontend.hasWaitingRequests()) {
+        while (admission.scheduler().hasWaitingRequests()) {
             runIteration();
         }
 
@@ -85,7 +88,7 @@ class ClientFrontendTest {
         var client = new TestClient();
         client.sendRequests(FLOOD_COUNT, ClientFrontendTest::createRequest);
 
-        while (frontend.hasWaitingRequests()) {
+        while (admission.scheduler().hasWaitingRequests()) {
             runIteration();
         }
 
@@ -112,7 +115,7 @@ class ClientFrontendTest {
 
     private void runIteration() {
         loop.refreshTime();
-        frontend.serveRequests();
+        admission.scheduler().serveRequests();
         loop.flushOutputs();
     }
 

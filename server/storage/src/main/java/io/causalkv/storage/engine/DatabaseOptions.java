@@ -1,6 +1,7 @@
 package io.causalkv.storage.engine;
 
 import io.causalkv.storage.StorageConfig;
+import io.causalkv.storage.io.DescriptorLimit;
 import io.causalkv.storage.io.WritePacer;
 import io.causalkv.storage.table.TableFormat;
 import org.rocksdb.BloomFilter;
@@ -50,7 +51,7 @@ final class DatabaseOptions implements AutoCloseable {
                 .setWritableFileMaxBufferSize(WritePacer.CHUNK_BYTES)
                 .setMaxBackgroundJobs(4)
                 .setOptimizeFiltersForHits(true)
-                .setMaxOpenFiles(2048)
+                .setMaxOpenFiles(DescriptorLimit.getMaxOpenTables())
                 .setWriteBufferSize(4L << 20)
                 .setStatsDumpPeriodSec(0)
                 .setStatsPersistPeriodSec(0)

@@ -1,6 +1,7 @@
 package io.causalkv.storage.table;
 
 import io.causalkv.storage.io.AsyncReader;
+import io.causalkv.storage.io.DescriptorLimit;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -15,7 +16,7 @@ public final class BatchReader implements AutoCloseable {
     public static final int MAX_BATCH_SIZE = AsyncReader.MAX_READ_COUNT;
 
     /** Each open table takes a file descriptor and about 10 KiB of heap. A larger store is left to RocksDB. */
-    private static final int MAX_TABLE_COUNT = 2048;
+    private static final int MAX_TABLE_COUNT = DescriptorLimit.getMaxOpenTables();
 
     /** The read of one key. */
     public interface Request {

@@ -1,0 +1,129 @@
+package io.causalkv.server.admission;
+
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+import io.causalkv.server.metrics.ServerMetrics;
+import io.causalkv.server.metrics.ServerMetrics.Counter;
+import io.causalkv.server.metrics.ServerMetrics.Timer;
+import io.causalkv.server.net.NodeLoop;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the connections that have requests in turn, for a bounded time in each iteration of the loop. Replication,
+ * storage callbacks and ticks therefore keep their rate however many requests arrive. It also decides when requests are
+ * shed, and counts them. Only the node's loop may use it.
+ */
+public final class RequestScheduler {
+    private static final long ITERATION_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    /** One pause of the process must not count as overload, so the backlog has to outlast this many iterations. */
+    private static final int OVERLOAD_ITERATION_COUNT = 16;
+
+    /** A prime, so that a periodic mix of requests is sampled evenly. */
+    private static final int LATENCY_SAMPLE_INTERVAL = 31;
+
+    /** A connection with waiting requests. */
+    public interface RequestSource {
+        /** Handles a bounded number of requests, and schedules another turn if more are waiting. */
+        void serveRequests();
+    }
+
+    private final NodeLoop loop;
+    private final ServerMetrics metrics;
+    private final int maxRequestsInFlight;
+    private final long maxQueueDelayNanos;
+    private final ArrayDeque<RequestSource> readySources = new ArrayDeque<>();
+    private int backlogIterationCount;
+    private int requestsUntilSample;
+    private int requestsInFlight;
+
+    RequestScheduler(NodeLoop loop, ServerMetrics metrics, int maxRequestsInFlight, long maxQueueDelayNanos) {
+        this.loop = loop;
+        this.metrics = metrics;
+        this.maxRequestsInFlight = maxRequestsInFlight;
+        this.maxQueueDelayNanos = maxQueueDelayNanos;
+    }
+
+    /** Gives {@code source}, which must not be scheduled already, one turn. */
+    public void scheduleTurn(RequestSource source) {
+        readySources.add(source);
+        loop.requestIteration();
+    }
+
+    /** Runs turns until there are none or the iteration's budget is used. */
+    public void serveRequests() {
+        long deadlineNanos = loop.getNanos() + ITERATION_BUDGET_NANOS;
+        while (!readySources.isEmpty() && loop.getNanos() < deadlineNanos) {
+            readySources.remove().serveRequests();
+            loop.refreshTime();
+        }
+        backlogIterationCount =
+                readySources.isEmpty() ? 0 : Math.min(backlogIterationCount + 1, OVERLOAD_ITERATION_COUNT);
+    }
+
+    public boolean hasWaitingRequests() {
+        return !readySources.isEmpty();
+    }
+
+    /** Returns why a request that has waited since {@code arrivalNanos} must be refused, or null. */
+    public @Nullable String findOverloadCause(int sourceRequestsInFlight, long arrivalNanos) {
+        if (requestsInFlight >= maxRequestsInFlight || 2 * sourceRequestsInFlight >= maxRequestsInFlight) {
+            return "too many requests are in flight";
+        }
+        if (backlogIterationCount == OVERLOAD_ITERATION_COUNT && loop.getNanos() - arrivalNanos > maxQueueDelayNanos) {
+            return "the request waited too long for the event loop";
+        }
+        return null;
+    }
+
+    /**
+     * Counts {@code request} as in flight, and returns the consumer to execute it with. {@code onReply} must call {@link
+     * #finishRequest}.
+     */
+    public Consumer<Reply> startRequest(Request request, long arrivalNanos, Consumer<Reply> onReply) {
+        requestsInFlight++;
+        Counter counter = switch (request) {
+            case Request.Get _ -> Counter.GET_REQUESTS;
+            case Request.Write _ -> Counter.WRITE_REQUESTS;
+            case Request.Scan _ -> Counter.SCAN_REQUESTS;
+            default -> Counter.OTHER_REQUESTS;
+        };
+        metrics.addCount(counter, 1);
+        if (counter == Counter.OTHER_REQUESTS || --requestsUntilSample > 0) {
+            return onReply;
+        }
+        requestsUntilSample = LATENCY_SAMPLE_INTERVAL;
+        Timer timer = switch (counter) {
+            case GET_REQUESTS -> Timer.GET_LATENCY;
+            case SCAN_REQUESTS -> Timer.SCAN_LATENCY;
+            default -> Timer.WRITE_LATENCY;
+        };
+        return reply -> {
+            onReply.accept(reply);
+            metrics.recordDuration(timer, loop.refreshTime() - arrivalNanos);
+        };
+    }
+
+    public void finishRequest() {
+        requestsInFlight--;
+    }
+
+    /** Counts an error that is sent to a client. */
+    public void countRefusal(ErrorCode code) {
+        metrics.countRefusal(code);
+    }
+
+    /** Returns the current time on the clock of {@code arrivalNanos}. */
+    public long readTime() {
+        loop.refreshTimeOnce();
+        return loop.getNanos();
+    }
+
+    int getRequestsInFlight() {
+        return requestsInFlight;
+    }
+}

@@ -1,0 +1,65 @@
+package io.causalkv.server.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class MemoryAccountTest {
+    private static final int CONNECTION_COUNT = 10_000;
+    private static final long LIMIT_BYTES = 32L << 20;
+    private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final ConnectionQuota connections = new ConnectionQuota(CONNECTION_COUNT);
+    private final MemoryAccount memory = new MemoryAccount(LIMIT_BYTES, STALL_TIMEOUT_NANOS, connections);
+
+    @Test
+    void boundsMemoryWhenAllConnectionsReadAtTheirMaximumSize() {
+        int maxReadBytes = 256 << 10;
+        var channel = new EmbeddedChannel();
+        for (int index = 0; index < CONNECTION_COUNT; index++) {
+            assertThat(connections.tryAdmit(channel)).isTrue();
+        }
+        assertThat(connections.tryAdmit(channel)).isFalse();
+
+        for (int index = 0; index < CONNECTION_COUNT; index++) {
+            var handle = new ReadAllocator(memory, maxReadBytes, 1).newHandle();
+            handle.lastBytesRead(maxReadBytes);
+            memory.createCharge(_ -> {}).setBytes(handle.guess());
+        }
+
+        assertThat(memory.getUsedBytes()).isBetween(LIMIT_BYTES, 2 * LIMIT_BYTES);
+    }
+
+    @Test
+    void grantsOnlyTheGuaranteedShareWhileExhausted() {
+        memory.createCharge(_ -> {}).setBytes(LIMIT_BYTES + 1);
+        MemoryAccount.Charge charge = memory.createCharge(_ -> {});
+
+        assertThat(charge.canAdd(memory.getGuaranteedBytes())).isTrue();
+        charge.addBytes(memory.getGuaranteedBytes());
+        assertThat(charge.canAdd(1)).isFalse();
+    }
+
+    @Test
+    void checksOnlyConnectionsThatHoldMemory() {
+        var timeouts = new ArrayList<Long>();
+        MemoryAccount.Charge charge = memory.createCharge(timeouts::add);
+        memory.closeStalledConnections();
+        assertThat(timeouts).isEmpty();
+
+        charge.setBytes(1);
+        memory.closeStalledConnections();
+        charge.setBytes(LIMIT_BYTES + 1);
+        memory.closeStalledConnections();
+        assertThat(timeouts).containsExactly(STALL_TIMEOUT_NANOS, TimeUnit.SECONDS.toNanos(1));
+
+        charge.setBytes(0);
+        memory.closeStalledConnections();
+        timeouts.clear();
+        memory.closeStalledConnections();
+        assertThat(timeouts).isEmpty();
+    }
+}
