@@ -53,7 +53,7 @@ final class WriteOperation extends Operation {
         int nearestMicros = Integer.MAX_VALUE;
         for (int index = 0; index < target.members().size(); index++) {
             Member member = target.members().get(index);
-            if (member.nodeId() != origin.id() && member.isServing() && dispatcher.view.isLive(member.nodeId())) {
+            if (member.nodeId() != origin.id() && member.isActive() && dispatcher.view.isLive(member.nodeId())) {
                 nearestMicros = Math.min(
                         nearestMicros,
                         roundTrips.get(map.getNode(member.nodeId()).siteId()));

@@ -13,7 +13,7 @@ public record Member(int nodeId, Role role, int joinEpoch, long startPosition) {
         JOINING,
         /** Serves reads, coordinates writes and acknowledges the writes of others. */
         ACTIVE,
-        /** Serves reads and acknowledges, but has sealed its stream or is about to. */
+        /** Serves reads, and has sealed its stream or is about to. Its acknowledgments no longer count. */
         LEAVING,
         /** Is ignored by all. The first ACTIVE member collects and seals its stream. */
         DEAD
@@ -32,7 +32,19 @@ public record Member(int nodeId, Role role, int joinEpoch, long startPosition) {
         return role != Role.JOINING;
     }
 
-    /** Returns whether the member answers reads and counts toward durability. */
+    public boolean isActive() {
+        return role == Role.ACTIVE;
+    }
+
+    /**
+     * Returns whether this member's acknowledgment commits a write of {@code originId}. That of a LEAVING member does
+     * not, because a map that drops its copy may already be agreed.
+     */
+    public boolean isSecondCopyFor(int originId, ClusterMap map) {
+        return isActive() && map.getSiteOf(nodeId).isIndependentOf(map.getSiteOf(originId));
+    }
+
+    /** Returns whether the member answers reads. */
     public boolean isServing() {
         return role == Role.ACTIVE || role == Role.LEAVING;
     }

@@ -94,17 +94,21 @@ public final class FaultPeriod {
 
     /** Returns the running members of {@code shard} whose acknowledgment would save a write of {@code origin}. */
     public List<Node> findAcknowledgers(ClusterMap map, Node origin, Shard shard) {
-        return listServingNodes(map, shard).stream()
-                .filter(node -> !downNodeIds.contains(node.id())
-                        && map.getSiteOf(node.id()).isIndependentOf(map.getSiteOf(origin.id()))
-                        && isLinked(toEndpoint(map, origin), toEndpoint(map, node)))
+        return shard.members().stream()
+                .filter(member -> member.isSecondCopyFor(origin.id(), map))
+                .map(member -> map.getNode(member.nodeId()))
+                .filter(node ->
+                        !downNodeIds.contains(node.id()) && isLinked(toEndpoint(map, origin), toEndpoint(map, node)))
                 .toList();
     }
 
     /** Returns whether a client at {@code site} can have a write saved in two failure groups. */
     public boolean isWritable(ClusterMap map, Site site, Shard shard) {
-        return findReachableReplicas(map, site, shard).stream()
-                .anyMatch(origin -> !findAcknowledgers(map, origin, shard).isEmpty());
+        return shard.members().stream()
+                .filter(Member::isActive)
+                .map(member -> map.getNode(member.nodeId()))
+                .anyMatch(origin -> canReach(map, site, origin)
+                        && !findAcknowledgers(map, origin, shard).isEmpty());
     }
 
     private boolean canReach(ClusterMap map, Site site, Node node) {

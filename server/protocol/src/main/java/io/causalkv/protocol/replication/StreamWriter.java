@@ -2,7 +2,6 @@ package io.causalkv.protocol.replication;
 
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.Member;
-import io.causalkv.core.map.Site;
 import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.Watermarks;
@@ -79,10 +78,8 @@ public final class StreamWriter {
 
     /** Applies the failure groups of the current map. */
     void findIndependentPeers() {
-        Site site = node.getMap().getSiteOf(node.id());
         independentPeers = NodeSet.of(replica.listPeers().stream()
-                .filter(peer ->
-                        peer.isServing() && site.isIndependentOf(node.getMap().getSiteOf(peer.nodeId())))
+                .filter(peer -> peer.isSecondCopyFor(node.id(), node.getMap()))
                 .mapToInt(Member::nodeId)
                 .toArray());
     }

@@ -4,7 +4,6 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
-import io.causalkv.core.map.Site;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,16 +44,13 @@ public record Availability(double readable, double writable, Map<String, Shares>
         List<Shard> unreadable = new ArrayList<>();
         List<Shard> unwritable = new ArrayList<>();
         for (Shard shard : map.getShards()) {
-            List<Site> liveSites = new ArrayList<>();
-            boolean writable = false;
-            for (Member member : shard.members()) {
-                if (member.isServing() && isLive.test(member.nodeId())) {
-                    Site site = map.getSiteOf(member.nodeId());
-                    writable = writable || liveSites.stream().anyMatch(site::isIndependentOf);
-                    liveSites.add(site);
-                }
-            }
-            if (liveSites.isEmpty()) {
+            List<Member> live = shard.members().stream()
+                    .filter(member -> member.isServing() && isLive.test(member.nodeId()))
+                    .toList();
+            boolean writable = live.stream()
+                    .filter(Member::isActive)
+                    .anyMatch(origin -> live.stream().anyMatch(peer -> peer.isSecondCopyFor(origin.nodeId(), map)));
+            if (live.isEmpty()) {
                 unreadable.add(shard);
             }
             if (!writable) {
