@@ -1,5 +1,7 @@
 package io.causalkv.core;
 
+import org.jspecify.annotations.Nullable;
+
 /** The cause of a failed request. Names and numbers are stable across releases. */
 public enum ErrorCode {
     /** The replica does not hold everything that the session may have seen. */
@@ -56,8 +58,16 @@ public enum ErrorCode {
 
     private final int number;
     private final boolean retryable;
+    private final @Nullable ErrorCode version1Code;
 
+    /** Declares a code of client wire version 1. */
     ErrorCode(int number, boolean retryable) {
+        this(number, retryable, null);
+    }
+
+    /** Declares a later code. A client of wire version 1 receives {@code version1Code} with the same message. */
+    ErrorCode(int number, boolean retryable, @Nullable ErrorCode version1Code) {
+        this.version1Code = version1Code;
         this.number = number;
         this.retryable = retryable;
     }
@@ -69,6 +79,11 @@ public enum ErrorCode {
     /** Returns whether the same request can succeed later or at another replica. */
     public boolean isRetryable() {
         return retryable;
+    }
+
+    /** Returns this code, or its substitute if client wire version 1 lacks it. */
+    public ErrorCode getVersion1Code() {
+        return version1Code == null ? this : version1Code;
     }
 
     public static ErrorCode fromNumber(int number) {

@@ -52,8 +52,8 @@ public final class NodeConnection implements AutoCloseable {
         this.address = address;
         this.timeout = timeout;
         connection = new NettyConnection(loop, address, sslContext, new Listener());
-        loop.execute(() ->
-                connection.sendRequest(new Request.Hello(HELLO_ID, RequestCodec.WIRE_VERSION, 0, "", user, password)));
+        loop.execute(() -> connection.sendRequest(new Request.Hello(
+                HELLO_ID, RequestCodec.WIRE_VERSION, 0, "", user, password, Request.Hello.ANY_NODE, true)));
     }
 
     /** Starts to connect on a daemon thread that all such connections share. */

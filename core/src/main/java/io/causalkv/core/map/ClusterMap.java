@@ -17,13 +17,14 @@ public final class ClusterMap {
     private final List<Keyspace> keyspaces;
     private final List<Shard> shards;
     private final List<Ring> rings;
+    private final ClusterProperties properties;
 
     private final @Nullable Node[] nodesById;
     /** The upper 32 bits of the locators of each element of {@code rings}, ascending. */
     private final int[] ringKeys;
 
     /**
-     * Creates a map.
+     * Creates a map with default properties. Use {@link #createSuccessor} to derive a map from another.
      *
      * @param clusterId random and nonzero; a restored cluster gets a new one
      * @param rings one for each pair of a keyspace in {@code keyspaces} and a home (every site, and no home)
@@ -36,6 +37,19 @@ public final class ClusterMap {
             List<Keyspace> keyspaces,
             List<Shard> shards,
             List<Ring> rings) {
+        this(clusterId, epoch, sites, nodes, keyspaces, shards, rings, ClusterProperties.DEFAULT);
+    }
+
+    private ClusterMap(
+            int clusterId,
+            int epoch,
+            List<Site> sites,
+            List<Node> nodes,
+            List<Keyspace> keyspaces,
+            List<Shard> shards,
+            List<Ring> rings,
+            ClusterProperties properties) {
+        this.properties = properties;
         this.clusterId = clusterId;
         this.epoch = epoch;
         this.sites = List.copyOf(sites);
@@ -48,6 +62,33 @@ public final class ClusterMap {
         ringKeys = this.rings.stream().mapToInt(ClusterMap::getRingKey).toArray();
         nodesById = new Node[nodes.stream().mapToInt(Node::id).max().orElse(-1) + 1];
         nodes.forEach(node -> nodesById[node.id()] = node);
+    }
+
+    /** Returns the map of the next epoch, which has the cluster id and the properties of this one. */
+    public ClusterMap createSuccessor(
+            List<Site> newSites,
+            List<Node> newNodes,
+            List<Keyspace> newKeyspaces,
+            List<Shard> newShards,
+            List<Ring> newRings) {
+        return new ClusterMap(clusterId, epoch + 1, newSites, newNodes, newKeyspaces, newShards, newRings, properties);
+    }
+
+    /** Returns the map of the next epoch, which differs only in its shards. */
+    public ClusterMap createSuccessor(List<Shard> newShards) {
+        return createSuccessor(sites, nodes, keyspaces, newShards, rings);
+    }
+
+    public ClusterMap withShards(List<Shard> newShards) {
+        return new ClusterMap(clusterId, epoch, sites, nodes, keyspaces, newShards, rings, properties);
+    }
+
+    public ClusterMap withProperties(ClusterProperties newProperties) {
+        return new ClusterMap(clusterId, epoch, sites, nodes, keyspaces, shards, rings, newProperties);
+    }
+
+    public ClusterProperties getProperties() {
+        return properties;
     }
 
     public int getClusterId() {

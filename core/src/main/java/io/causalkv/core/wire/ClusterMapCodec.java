@@ -25,9 +25,14 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.List;
 
-/** The encoding of a {@link ClusterMap}, on the wire and on disk. */
+/**
+ * The encoding of a {@link ClusterMap}, on the wire and on disk. Format version 2 is version 1 followed by {@link
+ * MapSection sections}. A map that needs no section is written as version 1.
+ */
 public final class ClusterMapCodec {
-    private static final int FORMAT_VERSION = 1;
+    private static final int BASE_FORMAT_VERSION = 1;
+    private static final int SECTIONS_FORMAT_VERSION = 2;
+    private static final int END_TAG = 0;
     private static final List<Member.Role> ROLES = List.of(Member.Role.values());
 
     private ClusterMapCodec() {}
@@ -43,7 +48,25 @@ public final class ClusterMapCodec {
     }
 
     public static void writeMap(ByteBuf output, ClusterMap map) {
-        output.writeByte(FORMAT_VERSION).writeInt(map.getClusterId()).writeInt(map.getEpoch());
+        int formatIndex = output.writerIndex();
+        writeBase(output, map);
+        int baseEndIndex = output.writerIndex();
+        for (MapSection section : MapSection.values()) {
+            ByteBuf fields = Unpooled.buffer();
+            section.writeFields(fields, map);
+            if (fields.isReadable()) {
+                writeVarLong(output, section.getTag());
+                Fields.writeBytes(output, ByteBufUtil.getBytes(fields));
+            }
+        }
+        if (output.writerIndex() > baseEndIndex) {
+            output.writeByte(END_TAG).setByte(formatIndex, SECTIONS_FORMAT_VERSION);
+        }
+    }
+
+    /** Writes format version 1, which is all that a client of {@link WireVersion#V1} decodes. */
+    static void writeBase(ByteBuf output, ClusterMap map) {
+        output.writeByte(BASE_FORMAT_VERSION).writeInt(map.getClusterId()).writeInt(map.getEpoch());
         writeList(output, map.getSites(), ClusterMapCodec::writeSite);
         writeList(output, map.getNodes(), ClusterMapCodec::writeNode);
         writeList(output, map.getKeyspaces(), ClusterMapCodec::writeKeyspace);
@@ -53,12 +76,13 @@ public final class ClusterMapCodec {
 
     public static ClusterMap readMap(ByteBuf input) {
         int formatVersion = input.readUnsignedByte();
-        if (formatVersion != FORMAT_VERSION) {
+        if (formatVersion != BASE_FORMAT_VERSION && formatVersion != SECTIONS_FORMAT_VERSION) {
             throw new InvalidInputException(
                     ErrorCode.UNSUPPORTED_VERSION,
-                    "cluster map has format version %d; expected %d".formatted(formatVersion, FORMAT_VERSION));
+                    "cluster map has format version " + formatVersion + "; expected " + BASE_FORMAT_VERSION + " or "
+                            + SECTIONS_FORMAT_VERSION);
         }
-        return new ClusterMap(
+        var map = new ClusterMap(
                 input.readInt(),
                 input.readInt(),
                 readList(input, ClusterMapCodec::readSite),
@@ -66,6 +90,20 @@ public final class ClusterMapCodec {
                 readList(input, ClusterMapCodec::readKeyspace),
                 readList(input, ClusterMapCodec::readShard),
                 readList(input, ClusterMapCodec::readRing));
+        return formatVersion == BASE_FORMAT_VERSION ? map : readSections(input, map);
+    }
+
+    private static ClusterMap readSections(ByteBuf input, ClusterMap base) {
+        ClusterMap map = base;
+        for (int tag = readVarInt(input); tag != END_TAG; tag = readVarInt(input)) {
+            ByteBuf fields = input.readSlice(Fields.readCount(input));
+            for (MapSection section : MapSection.values()) {
+                if (section.getTag() == tag) {
+                    map = section.readFields(fields, map);
+                }
+            }
+        }
+        return map;
     }
 
     private static void writeSite(ByteBuf output, Site site) {

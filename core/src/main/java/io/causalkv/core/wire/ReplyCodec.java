@@ -37,6 +37,11 @@ public final class ReplyCodec {
     private ReplyCodec() {}
 
     public static void writeReply(ByteBuf output, Reply reply) {
+        writeReply(output, reply, WireVersion.LATEST);
+    }
+
+    /** Writes only what a client of {@code wireVersion} decodes. */
+    public static void writeReply(ByteBuf output, Reply reply, WireVersion wireVersion) {
         if (reply instanceof Reply.Value value) {
             writeContext(writeHeader(output, VALUE, reply), value.context());
             Version version = value.version();
@@ -53,8 +58,8 @@ public final class ReplyCodec {
             writeList(output, page.items(), ReplyCodec::writeItem);
             writeNullableBytes(output, page.nextSortKey());
         } else if (reply instanceof Reply.Failure failure) {
-            writeString(
-                    writeHeader(output, FAILURE, reply).writeByte(failure.code().getNumber()), failure.message());
+            ErrorCode code = wireVersion == WireVersion.V1 ? failure.code().getVersion1Code() : failure.code();
+            writeString(writeHeader(output, FAILURE, reply).writeByte(code.getNumber()), failure.message());
         } else if (reply instanceof Reply.NodeState state) {
             writeHeader(output, NODE_STATE, reply)
                     .writeInt(state.nodeId())
@@ -64,7 +69,12 @@ public final class ReplyCodec {
                     .writeBoolean(state.available());
             writeNodeSet(output, state.liveNodes());
         } else if (reply instanceof Reply.CurrentMap current) {
-            ClusterMapCodec.writeMap(writeHeader(output, CURRENT_MAP, reply), current.map());
+            writeHeader(output, CURRENT_MAP, reply);
+            if (wireVersion == WireVersion.V1) {
+                ClusterMapCodec.writeBase(output, current.map());
+            } else {
+                ClusterMapCodec.writeMap(output, current.map());
+            }
         } else {
             writeBytes(writeHeader(output, ADMIN_RESULT, reply), ((Reply.AdminResult) reply).payload());
         }

@@ -16,9 +16,25 @@ public sealed interface Request {
      * @param clusterId the expected cluster, or 0 if the client does not know it yet
      * @param site the client's site, or empty
      * @param user empty if the client has no credentials
+     * @param nodeId the expected node, or {@link #ANY_NODE}; not sent in wire version 1
+     * @param administrative whether the connection is for commands and not for sessions; not sent in wire version 1
      */
-    record Hello(long id, int wireVersion, int clusterId, String site, String user, String password)
+    record Hello(
+            long id,
+            int wireVersion,
+            int clusterId,
+            String site,
+            String user,
+            String password,
+            int nodeId,
+            boolean administrative)
             implements Request {
+        public static final int ANY_NODE = -1;
+
+        public Hello(long id, int wireVersion, int clusterId, String site, String user, String password) {
+            this(id, wireVersion, clusterId, site, user, password, ANY_NODE, false);
+        }
+
         @Override
         public String toString() {
             return "Hello[site=" + site + ", user=" + user + "]";

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * The encoding of a {@link Request}: a type byte, the id and the fields. On a connection, a 4-byte length precedes it.
  */
 public final class RequestCodec {
-    public static final int WIRE_VERSION = 1;
+    public static final int WIRE_VERSION = WireVersion.V1.getNumber();
 
     private static final int HELLO = 1;
     private static final int PING = 2;
@@ -66,6 +66,9 @@ public final class RequestCodec {
             writeString(output, hello.site());
             writeString(output, hello.user());
             writeString(output, hello.password());
+            if (hello.wireVersion() > WireVersion.V1.getNumber()) {
+                output.writeInt(hello.nodeId()).writeBoolean(hello.administrative());
+            }
         } else if (request instanceof Request.Admin admin) {
             writeString(writeHeader(output, ADMIN, request), admin.command());
             writeBytes(output, admin.payload());
@@ -92,14 +95,7 @@ public final class RequestCodec {
                         readContext(input),
                         input.readBoolean());
             case COMPACT -> new Request.Compact(id, readContext(input));
-            case HELLO ->
-                new Request.Hello(
-                        id,
-                        input.readUnsignedShort(),
-                        input.readInt(),
-                        readString(input),
-                        readString(input),
-                        readString(input));
+            case HELLO -> readHello(input, id);
             case PING -> new Request.Ping(id);
             case FETCH_MAP -> new Request.FetchMap(id);
             case ADMIN -> new Request.Admin(id, readString(input), readBytes(input));
@@ -115,6 +111,25 @@ public final class RequestCodec {
     /** Returns whether {@code type}, the first byte of a request, is that of a get, scan, write or compaction. */
     public static boolean isDataRequest(int type) {
         return type == GET || type == SCAN || type == WRITE || type == COMPACT;
+    }
+
+    private static Request.Hello readHello(ByteBuf input, long id) {
+        int wireVersion = input.readUnsignedShort();
+        boolean isVersion1 = WireVersion.fromNumber(wireVersion) == WireVersion.V1;
+        var hello = new Request.Hello(
+                id,
+                wireVersion,
+                input.readInt(),
+                readString(input),
+                readString(input),
+                readString(input),
+                isVersion1 ? Request.Hello.ANY_NODE : input.readInt(),
+                !isVersion1 && input.readBoolean());
+        if (!isVersion1) {
+            // A later client can offer a higher version in trailing fields, and still connect to this release.
+            input.skipBytes(input.readableBytes());
+        }
+        return hello;
     }
 
     private static ByteBuf writeHeader(ByteBuf output, int type, Request request) {

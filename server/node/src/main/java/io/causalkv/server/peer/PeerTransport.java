@@ -102,6 +102,10 @@ public final class PeerTransport implements PeerNetwork {
         }
     }
 
+    public int getNodeId() {
+        return self.id();
+    }
+
     public long getUnsentBytes() {
         return peers.values().stream()
                 .flatMap(peer -> peer.outbound.values().stream())

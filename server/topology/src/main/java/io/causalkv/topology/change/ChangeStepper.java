@@ -52,14 +52,7 @@ public final class ChangeStepper {
         if (reasons.size() == pending.size()) {
             return new Step.Wait(reasons);
         }
-        return new Step.Install(new ClusterMap(
-                current.getClusterId(),
-                current.getEpoch() + 1,
-                current.getSites(),
-                current.getNodes(),
-                current.getKeyspaces(),
-                shards,
-                current.getRings()));
+        return new Step.Install(current.createSuccessor(shards));
     }
 
     /** Returns whether {@code current} is the last map of the change. */

@@ -28,8 +28,7 @@ final class Layout {
                 && target.getKeyspaces().equals(current.getKeyspaces())) {
             return current;
         }
-        return new ClusterMap(
-                current.getClusterId(), epoch, sites, nodes, target.getKeyspaces(), shards, target.getRings());
+        return current.createSuccessor(sites, nodes, target.getKeyspaces(), shards, target.getRings());
     }
 
     /** Returns whether exactly the target's members are in {@code shard}, and all are active. */
