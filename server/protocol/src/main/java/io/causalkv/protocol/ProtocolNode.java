@@ -7,6 +7,7 @@ import io.causalkv.core.map.Member;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.backup.BackupSource;
+import io.causalkv.protocol.backup.PurgeHolds;
 import io.causalkv.protocol.frontier.FrontierTracker;
 import io.causalkv.protocol.host.Host;
 import io.causalkv.protocol.host.NodeEvent;
@@ -66,6 +67,7 @@ public final class ProtocolNode {
     private final TransferSource transferSource;
     private final StreamCollector collector;
     private final GarbageCollector garbageCollector;
+    private final PurgeHolds holds;
     private final AntiEntropy antiEntropy;
     private final HandoffRequester handoffRequester;
     private final HandoffResponder handoffResponder;
@@ -101,6 +103,7 @@ public final class ProtocolNode {
         transferSource = new TransferSource(node);
         collector = new StreamCollector(node, peers);
         garbageCollector = new GarbageCollector(node, peers);
+        holds = new PurgeHolds(node, peers);
         antiEntropy = new AntiEntropy(node);
         handoffRequester = new HandoffRequester(node, frontier);
         handoffResponder = new HandoffResponder(node, streams, this::sendOrDeliver);
@@ -113,7 +116,7 @@ public final class ProtocolNode {
         readAdmission = new ReadAdmission(node, frontier, verifier, parked);
         gets = new GetService(node, readAdmission, compactor);
         scans = new ScanService(node, readAdmission, compactor);
-        writes = new WriteService(node, frontier, verifier, streams, compactor, parked);
+        writes = new WriteService(node, frontier, verifier, streams, compactor, parked, holds);
         resubmitter = new Resubmitter(node, frontier, writes);
     }
 
@@ -302,6 +305,10 @@ public final class ProtocolNode {
         return backup;
     }
 
+    public PurgeHolds getPurgeHolds() {
+        return holds;
+    }
+
     private void closeExpiredBackup() {
         if (backup != null && backup.isExpired()) {
             backup.close();
@@ -343,6 +350,7 @@ public final class ProtocolNode {
             streams.discardBacklogs(senderId);
         }
         peers.handleStatus(senderId, status);
+        status.holds().forEach(holds::mergeHold);
         verifier.handleStatus(status);
         if (verifier.isVerified()) {
             streams.handleStatus(senderId, status);

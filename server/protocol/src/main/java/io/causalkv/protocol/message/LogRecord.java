@@ -14,6 +14,7 @@ public sealed interface LogRecord
                 LogRecord.ShardCleared,
                 LogRecord.ReplicaMarked,
                 LogRecord.HorizonAdvanced,
+                LogRecord.HoldChanged,
                 LogRecord.ReplicaRestored {
     /** Raises the frontier, and the part of it up to which versions settle. */
     record FrontierAdvanced(Context frontier, Context settleFrontier) implements LogRecord {}
@@ -39,9 +40,12 @@ public sealed interface LogRecord
     /** Sets the flags of {@link ReplicaStatus}. */
     record ReplicaMarked(int shardId, boolean initialized, boolean collecting) implements LogRecord {}
 
-    /** Raises the position up to which a shard's tombstones may be purged. */
+    /** Raises a replica's purge horizon to {@code purgeHorizon}, or as far as the purge holds allow. */
     record HorizonAdvanced(int shardId, long purgeHorizon) implements LogRecord {}
 
+    /** Adds a purge hold, or merges it into the one with the same name. */
+    record HoldChanged(PurgeHold hold) implements LogRecord {}
+
     /** A replica in a checkpoint, with the entries that were logged under {@code transferId} 0. */
-    record ReplicaRestored(ReplicaStatus status, long purgeHorizon, List<SettledBound> bounds) implements LogRecord {}
+    record ReplicaRestored(ReplicaStatus status, List<SettledBound> bounds) implements LogRecord {}
 }

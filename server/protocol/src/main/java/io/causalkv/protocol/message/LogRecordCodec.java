@@ -29,6 +29,7 @@ public final class LogRecordCodec {
     private static final int REPLICA_MARKED = 8;
     private static final int HORIZON_ADVANCED = 9;
     private static final int REPLICA_RESTORED = 10;
+    private static final int HOLD_CHANGED = 20;
 
     private LogRecordCodec() {}
 
@@ -66,9 +67,10 @@ public final class LogRecordCodec {
                         .writeBoolean(marked.collecting());
             case LogRecord.HorizonAdvanced advanced ->
                 output.writeByte(HORIZON_ADVANCED).writeInt(advanced.shardId()).writeLong(advanced.purgeHorizon());
+            case LogRecord.HoldChanged changed -> PurgeHold.writeHold(output.writeByte(HOLD_CHANGED), changed.hold());
             case LogRecord.ReplicaRestored restored -> {
                 writeReplicaStatus(output.writeByte(REPLICA_RESTORED), restored.status());
-                writeList(output.writeLong(restored.purgeHorizon()), restored.bounds(), ReplicaFields::writeBound);
+                writeList(output, restored.bounds(), ReplicaFields::writeBound);
             }
         }
     }
@@ -91,9 +93,9 @@ public final class LogRecordCodec {
             case REPLICA_MARKED ->
                 new LogRecord.ReplicaMarked(input.readInt(), input.readBoolean(), input.readBoolean());
             case HORIZON_ADVANCED -> new LogRecord.HorizonAdvanced(input.readInt(), input.readLong());
+            case HOLD_CHANGED -> new LogRecord.HoldChanged(PurgeHold.readHold(input));
             case REPLICA_RESTORED ->
-                new LogRecord.ReplicaRestored(
-                        readReplicaStatus(input), input.readLong(), readList(input, ReplicaFields::readBound));
+                new LogRecord.ReplicaRestored(readReplicaStatus(input), readList(input, ReplicaFields::readBound));
             default -> throw createMalformed("unknown log record type " + type);
         };
     }

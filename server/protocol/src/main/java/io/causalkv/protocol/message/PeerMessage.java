@@ -48,9 +48,15 @@ public sealed interface PeerMessage {
      * @param incarnation a random number that identifies this start of the sender
      * @param echoedIncarnation the newest incarnation of the addressee that the sender knows; {@code replicas} reflects
      *     everything that the sender will ever accept from earlier ones
+     * @param holds durable at the sender; all of its active ones, and some that have ended
      */
     record Status(
-            int epoch, long wallClockMicros, long incarnation, long echoedIncarnation, List<ReplicaStatus> replicas)
+            int epoch,
+            long wallClockMicros,
+            long incarnation,
+            long echoedIncarnation,
+            List<ReplicaStatus> replicas,
+            List<PurgeHold> holds)
             implements PeerMessage {}
 
     /**

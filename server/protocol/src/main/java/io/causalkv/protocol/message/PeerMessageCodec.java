@@ -55,6 +55,7 @@ public final class PeerMessageCodec {
                         .writeLong(status.incarnation())
                         .writeLong(status.echoedIncarnation());
                 writeList(output, status.replicas(), ReplicaFields::writeReplicaStatus);
+                writeList(output, status.holds(), PurgeHold::writeHold);
             }
             case PeerMessage.TransferRequest request -> {
                 writeHeader(output, TRANSFER_REQUEST, request)
@@ -124,7 +125,8 @@ public final class PeerMessageCodec {
                         input.readLong(),
                         input.readLong(),
                         input.readLong(),
-                        readList(input, ReplicaFields::readReplicaStatus));
+                        readList(input, ReplicaFields::readReplicaStatus),
+                        readList(input, PurgeHold::readHold));
             case TRANSFER_REQUEST ->
                 new PeerMessage.TransferRequest(
                         input.readInt(),

@@ -98,6 +98,7 @@ final class ReplicaFields {
                 .writeBoolean(status.collecting())
                 .writeLong(status.checkpointedPosition());
         writeList(output, status.streams(), ReplicaFields::writeWatermarks);
+        output.writeLong(status.purgeHorizon());
     }
 
     static ReplicaStatus readReplicaStatus(ByteBuf input) {
@@ -107,7 +108,8 @@ final class ReplicaFields {
                 input.readBoolean(),
                 input.readBoolean(),
                 input.readLong(),
-                readList(input, ReplicaFields::readWatermarks));
+                readList(input, ReplicaFields::readWatermarks),
+                input.readLong());
     }
 
     static <T> void writeNullable(ByteBuf output, @Nullable T value, BiConsumer<ByteBuf, T> writer) {

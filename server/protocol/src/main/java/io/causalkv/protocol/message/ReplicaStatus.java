@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param initialized false from the loss or rollback of the disk, or from joining, until the first catch-up
  * @param collecting whether the replica must collect its own stream from its peers before it continues it
  * @param checkpointedPosition every committed entry at or below it is settled and durable in the version store
+ * @param purgeHorizon no replica of the shard purges a tombstone above it
  */
 public record ReplicaStatus(
         int shardId,
@@ -16,7 +17,8 @@ public record ReplicaStatus(
         boolean initialized,
         boolean collecting,
         long checkpointedPosition,
-        List<Watermarks> streams) {
+        List<Watermarks> streams,
+        long purgeHorizon) {
     public @Nullable Watermarks findStream(int origin) {
         for (Watermarks stream : streams) {
             if (stream.origin() == origin) {

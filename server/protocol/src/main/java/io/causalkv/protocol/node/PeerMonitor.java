@@ -3,6 +3,7 @@ package io.causalkv.protocol.node;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.PurgeHold;
 import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.state.Replica;
 import java.util.ArrayList;
@@ -88,7 +89,8 @@ public final class PeerMonitor {
                             echoes.getOrDefault(peerId, 0L),
                             replicas.stream()
                                     .map(replica -> replicaStatuses.computeIfAbsent(replica, Replica::getStatus))
-                                    .toList())));
+                                    .toList(),
+                            node.state().getHolds().listHoldsForPeer(replicas, getReportedHolds(peerId)))));
             node.clock().updateOffset(replicasByPeer.isEmpty() ? requestClockSamples() : replicasByPeer.size());
         });
     }
@@ -135,6 +137,12 @@ public final class PeerMonitor {
         return found;
     }
 
+    /** Returns the holds in the peer's latest status, however old. */
+    public List<PurgeHold> getReportedHolds(int peerId) {
+        ReceivedStatus received = statuses.get(peerId);
+        return received == null ? List.of() : received.status.holds();
+    }
+
     private void addClockSample(int senderId, PeerMessage.Status status) {
         node.clock().addSample(senderId, status.wallClockMicros() + node.getRoundTripMicros(senderId) / 2);
     }
@@ -158,6 +166,7 @@ public final class PeerMonitor {
                         node.host().clock().getWallClockMicros(),
                         incarnation,
                         echoedIncarnation,
+                        List.of(),
                         List.of()));
     }
 }

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * an undetected rollback or a fault in the storage engine.
  *
  * <p>In each round the node sends one peer the digests of about a mebibyte of one shard. The peer returns its rows in
- * the buckets that differ, and the node stores those that are newer than its own. Only versions below the purge
- * horizon take part, since every replica has settled them.
+ * the buckets that differ, and the node stores those that are newer than its own. Only rows that every replica
+ * has settled take part.
  */
 public final class AntiEntropy {
     private static final int ROUND_INTERVAL_TIMEOUTS = 2;
@@ -58,7 +58,7 @@ public final class AntiEntropy {
         roundStartMicros = node.getMonotonicMicros();
         Replica replica = replicas.get(Math.floorMod(roundCount++, replicas.size()));
         List<Member> peers = replica.listPeers();
-        if (!replica.isInitialized() || replica.getPurgeHorizon() == 0 || peers.isEmpty()) {
+        if (!replica.isInitialized() || replica.getCommonSettledPosition() == 0 || peers.isEmpty()) {
             return;
         }
         Sweep sweep = sweeps.computeIfAbsent(replica.getShard().id(), _ -> createSweep());
@@ -66,7 +66,7 @@ public final class AntiEntropy {
         var range = new PeerMessage.DigestRange(
                 sweep.startHash,
                 Math.min(Locator.PARTITION_HASH_COUNT, sweep.startHash + sweep.hashCount),
-                replica.getPurgeHorizon());
+                replica.getCommonSettledPosition());
         readInFlight = true;
         RowSample.readSample(node, replica, range, _ -> {}, sample -> {
             readInFlight = false;
@@ -132,7 +132,7 @@ public final class AntiEntropy {
         boolean isMissing =
                 own == null ? !theirs.isTombstone() : theirs.version().isNewerThan(own.version());
         // Under a newer horizon, the row may be absent because of a delete that the peer had not settled yet.
-        boolean isRecent = replica.getPurgeHorizon() == reply.maxTimestamp();
+        boolean isRecent = replica.getPurgeHorizon() <= reply.maxTimestamp();
         if (isMissing && isRecent && replica.isInitialized() && !replica.isReplaced()) {
             var settled = new SettledRows(reply.settled().frontier(), List.of(), List.of(theirs));
             node.commits().stageRecord(new LogRecord.RowsReceived(reply.shardId(), reply.rangeEpoch(), settled, true));

@@ -54,6 +54,7 @@ public final class GarbageCollector {
     /**
      * A tombstone at or below the horizon is durably settled at every replica, left out or not, and so is every older
      * version of its key, because a write's position exceeds its timestamp by at most the maximum version age.
+     * The writes of an import are the exception, so its hold limits the horizon when the record is applied.
      */
     private void raisePurgeHorizon(Replica replica) {
         Map<Integer, ReplicaStatus> statuses = peers.findAllStatuses(replica);
@@ -68,11 +69,21 @@ public final class GarbageCollector {
         long horizon =
                 Math.min(checkpointedPosition, node.state().getSettleFrontier().getTimestamp())
                         - node.config().maxVersionAgeMicros();
-        if (horizon > replica.getPurgeHorizon()) {
+        if (horizon > replica.getCommonSettledPosition()) {
             node.commits()
                     .stageRecord(
                             new LogRecord.HorizonAdvanced(replica.getShard().id(), horizon));
         }
+    }
+
+    /** Returns the lowest purge horizon of the shard's replicas, any of which may have a hold that this node lacks. */
+    private long findLowestHorizon(Replica replica) {
+        Map<Integer, ReplicaStatus> statuses = peers.findAllStatuses(replica);
+        return statuses == null
+                ? 0
+                : statuses.values().stream()
+                        .mapToLong(ReplicaStatus::purgeHorizon)
+                        .reduce(replica.getPurgeHorizon(), Math::min);
     }
 
     private VersionStore.PurgePolicy createPurgePolicy(long retainedPosition) {
@@ -81,7 +92,7 @@ public final class GarbageCollector {
         Map<Integer, Long> horizons = node.state().getReplicas().stream()
                 .filter(Replica::isInitialized)
                 .collect(Collectors.toUnmodifiableMap(
-                        replica -> replica.getShard().id(), Replica::getPurgeHorizon));
+                        replica -> replica.getShard().id(), this::findLowestHorizon));
         return tombstone -> {
             Shard shard = map.findShard(tombstone.key().getLocator());
             return shard != null

@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Reads the old rows of one shard in a range of partition hashes, and digests them in buckets. Rows with a newer
- * version than {@code maxTimestamp} are skipped, because replicas may rightly differ in them.
+ * Reads the old rows of one shard in a range of partition hashes, and digests them in buckets. Rows with a higher
+ * position than {@code maxTimestamp} are skipped, because replicas may rightly differ in them.
  */
 final class RowSample {
     static final int BUCKET_COUNT = 256;
@@ -59,7 +59,7 @@ final class RowSample {
         cursor.readRows(READ_BYTES, rows -> {
             for (Row row : rows) {
                 byteCount += row.getByteCount();
-                if (row.version().timestamp() <= maxTimestamp) {
+                if (row.position() <= maxTimestamp) {
                     // Replicas purge tombstones at different times. Version ids are random, so they need no hashing.
                     digests[getBucket(row)] += row.isTombstone()
                             ? 0

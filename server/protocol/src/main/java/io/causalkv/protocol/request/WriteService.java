@@ -9,6 +9,7 @@ import io.causalkv.core.context.Dot;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.backup.PurgeHolds;
 import io.causalkv.protocol.frontier.FrontierTracker;
 import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.node.LocalNode;
@@ -28,6 +29,7 @@ public final class WriteService {
     private final Streams streams;
     private final ContextCompactor compactor;
     private final ParkedRequests parked;
+    private final PurgeHolds holds;
     private boolean shuttingDown;
 
     public WriteService(
@@ -36,13 +38,15 @@ public final class WriteService {
             DiskVerifier verifier,
             Streams streams,
             ContextCompactor compactor,
-            ParkedRequests parked) {
+            ParkedRequests parked,
+            PurgeHolds holds) {
         this.node = node;
         this.tracker = tracker;
         this.verifier = verifier;
         this.streams = streams;
         this.compactor = compactor;
         this.parked = parked;
+        this.holds = holds;
     }
 
     public void beginShutdown() {
@@ -75,10 +79,10 @@ public final class WriteService {
             return;
         }
         Refusal refusal = Refusal.checkContext(node, request.context());
-        refusal = refusal != null ? refusal : checkOrigin(writer);
+        refusal = refusal != null ? refusal : checkOrigin(writer, request.version());
         if (refusal == null) {
             Context dependencies = compactor.compactContext(request.context(), 0);
-            refusal = checkOrder(request.version(), dependencies, writer);
+            refusal = checkOrder(replica, request.version(), dependencies, writer);
             refusal = refusal != null ? refusal : checkCaps(dependencies);
             if (refusal == null) {
                 appendWrite(request, dependencies, writer, onReply);
@@ -96,6 +100,7 @@ public final class WriteService {
         long id = request.id();
         long position = node.clock().assignPosition(getPositionFloor(request.version(), dependencies, writer));
         var entry = new Entry.Write(position, request.key(), request.version(), request.value(), dependencies);
+        holds.countWrite(request.version());
         writer.appendEntry(
                 entry,
                 committed -> onReply.accept(
@@ -122,7 +127,7 @@ public final class WriteService {
         return null;
     }
 
-    private @Nullable Refusal checkOrigin(StreamWriter writer) {
+    private @Nullable Refusal checkOrigin(StreamWriter writer, Version version) {
         if (shuttingDown || !verifier.isVerified() || !node.clock().isEstablished() || !writer.isOpen()) {
             return Refusal.of(
                     ErrorCode.RECOVERING,
@@ -144,7 +149,8 @@ public final class WriteService {
             return Refusal.of(
                     ErrorCode.ORIGIN_CAPPED, "other replicas have not caught up with the stream of node " + node.id());
         }
-        long maxBytes = node.config().maxUnsettledBytes();
+        // An import leaves half of the buffers to the applications' writes.
+        long maxBytes = node.config().maxUnsettledBytes() / (holds.isImported(version) ? 2 : 1);
         if (node.host().store().isFull()
                 || node.commits().getStagedBytes() > maxBytes / 8
                 || node.state().getUnsettledBytes() > maxBytes) {
@@ -153,7 +159,7 @@ public final class WriteService {
         return null;
     }
 
-    private @Nullable Refusal checkOrder(Version version, Context dependencies, StreamWriter writer) {
+    private @Nullable Refusal checkOrder(Replica replica, Version version, Context dependencies, StreamWriter writer) {
         if (dependencies.getDotCount() >= Limits.MAX_WRITE_DOTS) {
             return new Refusal(
                     ErrorCode.TOO_MANY_DEPENDENCIES,
@@ -169,12 +175,10 @@ public final class WriteService {
                     "the version is " + aheadMicros / 1000 + " ms ahead of the cluster's time");
         }
         // Purging a tombstone relies on this bound: no older version of its key can arrive later.
-        long ageMicros =
-                node.clock().peekPosition(getPositionFloor(version, dependencies, writer)) - version.timestamp();
-        if (ageMicros > node.config().maxVersionAgeMicros()) {
-            return Refusal.of(ErrorCode.VERSION_EXPIRED, "the version is " + ageMicros / 1000 + " ms old");
-        }
-        return null;
+        long position = node.clock().peekPosition(getPositionFloor(version, dependencies, writer));
+        return position - version.timestamp() > node.config().maxVersionAgeMicros()
+                ? holds.checkOldVersion(replica, version, position)
+                : null;
     }
 
     /** Refuses dependencies that the frontier will not cover during this outage, since the write would stay hidden. */

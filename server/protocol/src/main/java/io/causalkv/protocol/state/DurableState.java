@@ -36,6 +36,7 @@ public final class DurableState {
     private final ProtocolConfig config;
     private final VersionStore store;
     private final Map<Long, List<HeldEntry>> receivedEntries = new HashMap<>();
+    private final HoldTable holds = new HoldTable();
 
     private ClusterMap map;
     private boolean mapLogged;
@@ -98,6 +99,10 @@ public final class DurableState {
         return settleFrontier;
     }
 
+    public HoldTable getHolds() {
+        return holds;
+    }
+
     public long getUnsettledBytes() {
         long byteCount = 0;
         for (Replica replica : replicas) {
@@ -147,9 +152,11 @@ public final class DurableState {
             case LogRecord.HorizonAdvanced advanced -> {
                 Replica replica = findReplica(advanced.shardId());
                 if (replica != null && replica.isInitialized()) {
-                    replica.raisePurgeHorizon(advanced.purgeHorizon());
+                    replica.raiseCommonSettledPosition(advanced.purgeHorizon());
+                    replica.raisePurgeHorizon(holds.limitHorizon(advanced.purgeHorizon()));
                 }
             }
+            case LogRecord.HoldChanged changed -> holds.mergeHold(changed.hold(), replicas);
             case LogRecord.ReplicaRestored restored -> restoreReplica(restored);
         }
     }
@@ -160,6 +167,7 @@ public final class DurableState {
         var records = new ArrayList<LogRecord>();
         records.add(new PeerMessage.MapUpdate(map));
         records.add(new LogRecord.FrontierAdvanced(frontier, settleFrontier));
+        holds.listHolds().forEach(hold -> records.add(new LogRecord.HoldChanged(hold)));
         for (Replica replica : replicas) {
             for (List<HeldEntry> batch : Batches.splitBySize(
                     replica.listEntries(_ -> 0), held -> held.entry().getByteCount(), Batches.RECORD_BYTES)) {
@@ -171,8 +179,9 @@ public final class DurableState {
                     replica.isInitialized(),
                     replica.isCollecting(),
                     replica.getSettledThrough(),
-                    replica.listWatermarks());
-            records.add(new LogRecord.ReplicaRestored(status, replica.getPurgeHorizon(), replica.listSettledBounds()));
+                    replica.listWatermarks(),
+                    replica.getPurgeHorizon());
+            records.add(new LogRecord.ReplicaRestored(status, replica.listSettledBounds()));
         }
         return records;
     }
@@ -190,12 +199,11 @@ public final class DurableState {
         SettledRows settled = received.settled();
         raiseFrontiers(settled.frontier(), settled.frontier());
         replica.raiseSettledBounds(settled.bounds());
-        // The replica has already had any older version, and may have purged the tombstone that deleted it.
-        long knownThrough = replica.isInitialized() && !received.repair()
-                ? replica.getMinComplete() - config.maxVersionAgeMicros()
-                : 0;
+        // The replica has already had the entries up to knownThrough, and may have purged a tombstone that deleted one.
+        long knownThrough = replica.isInitialized() && !received.repair() ? replica.getMinComplete() : 0;
         for (Row row : settled.rows()) {
-            if (row.version().timestamp() > knownThrough) {
+            if (row.position() > knownThrough
+                    || row.version().timestamp() > knownThrough - config.maxVersionAgeMicros()) {
                 store.mergeRow(row);
             }
         }
@@ -221,7 +229,7 @@ public final class DurableState {
         replica.adoptStreams(status.streams(), takeEntries(SNAPSHOT_TRANSFER_ID));
         replica.raiseSettledBounds(restored.bounds());
         replica.setFlags(status.initialized(), status.collecting());
-        replica.raisePurgeHorizon(restored.purgeHorizon());
+        replica.raisePurgeHorizon(status.purgeHorizon());
         replica.setCheckpointedPosition(status.checkpointedPosition());
     }
 

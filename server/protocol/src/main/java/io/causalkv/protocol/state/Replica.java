@@ -39,6 +39,7 @@ public final class Replica {
     private boolean collecting = true;
     private boolean replaced;
     private long purgeHorizon;
+    private long commonSettledPosition;
     private long checkpointedPosition;
 
     /** Creates an empty replica. */
@@ -108,6 +109,14 @@ public final class Replica {
         return purgeHorizon;
     }
 
+    /**
+     * Returns a position up to which every replica has durably settled every entry. It equals the purge horizon, unless
+     * an import holds that back.
+     */
+    public long getCommonSettledPosition() {
+        return Math.max(commonSettledPosition, purgeHorizon);
+    }
+
     /** Returns the lowest {@code complete} watermark. */
     public long getMinComplete() {
         long position = Watermarks.SEALED;
@@ -159,7 +168,13 @@ public final class Replica {
 
     public ReplicaStatus getStatus() {
         return new ReplicaStatus(
-                shard.id(), shard.rangeEpoch(), initialized, collecting, checkpointedPosition, listWatermarks());
+                shard.id(),
+                shard.rangeEpoch(),
+                initialized,
+                collecting,
+                checkpointedPosition,
+                listWatermarks(),
+                purgeHorizon);
     }
 
     /** Applies the next section of a stream. Ignores one that would leave a gap. */
@@ -222,6 +237,10 @@ public final class Replica {
         }
     }
 
+    void raiseCommonSettledPosition(long position) {
+        commonSettledPosition = Math.max(commonSettledPosition, position);
+    }
+
     void raisePurgeHorizon(long position) {
         purgeHorizon = Math.max(purgeHorizon, position);
     }
@@ -266,6 +285,7 @@ public final class Replica {
         setFlags(old.initialized, old.collecting);
         predecessorShard = old.shard;
         purgeHorizon = old.purgeHorizon;
+        commonSettledPosition = old.commonSettledPosition;
         checkpointedPosition = Math.min(old.checkpointedPosition, getSettledThrough());
     }
 

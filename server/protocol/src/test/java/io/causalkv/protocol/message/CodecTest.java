@@ -44,14 +44,17 @@ class CodecTest {
                     new Row(KEY, new Version(600, 8), new byte[] {3}, 650, List.of(DOT)),
                     new Row(KEY, new Version(601, 9), null, 651, List.of())));
     private static final TransferEnd END = new TransferEnd(List.of(FROM, TO), true, 300);
-    private static final ReplicaStatus STATUS = new ReplicaStatus(1, 2, true, false, 400, List.of(FROM));
+    private static final ReplicaStatus STATUS = new ReplicaStatus(1, 2, true, false, 400, List.of(FROM), 3);
+    private static final PurgeHold HOLD = PurgeHold.createActive("catalog", "alice", 100, 200, 3)
+            .withFinishedPart(1)
+            .withEnd(300);
     private static final PeerMessage.Append APPEND = new PeerMessage.Append(1, 2, FROM, TO, ENTRIES, List.of(810L));
 
     static List<PeerMessage> listMessages() {
         return List.of(
                 APPEND,
                 new PeerMessage.Acknowledge(1, 2, 3),
-                new PeerMessage.Status(1, 2, -3, 4, List.of(STATUS)),
+                new PeerMessage.Status(1, 2, -3, 4, List.of(STATUS), List.of(HOLD)),
                 new PeerMessage.TransferRequest(1, 2, -3, 4, true, List.of(FROM)),
                 new PeerMessage.TransferChunk(1, 2, -3, 4, true, SETTLED, HELD_ENTRIES, END),
                 new PeerMessage.TransferChunk(1, 2, -3, 4, false, null, List.of(), null),
@@ -78,7 +81,8 @@ class CodecTest {
                 new LogRecord.ShardCleared(1, 2),
                 new LogRecord.ReplicaMarked(1, true, false),
                 new LogRecord.HorizonAdvanced(1, 2),
-                new LogRecord.ReplicaRestored(STATUS, 3, BOUNDS));
+                new LogRecord.HoldChanged(HOLD),
+                new LogRecord.ReplicaRestored(STATUS, BOUNDS));
     }
 
     @ParameterizedTest

@@ -1,0 +1,120 @@
+package io.causalkv.protocol.state;
+
+import io.causalkv.core.Version;
+import io.causalkv.protocol.message.PurgeHold;
+import io.causalkv.protocol.message.Watermarks;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link PurgeHold}s that a node has logged. Each applies to all of the node's replicas. */
+public final class HoldTable {
+    /** This many ended holds are kept although no replica needs them, so that a repeated command finds its result. */
+    private static final int HISTORY_SIZE = 256;
+
+    private static final int MAX_REPORTED_ENDED_HOLDS = 8;
+
+    private final Map<String, PurgeHold> holdsByName = new TreeMap<>();
+    private List<PurgeHold> activeHolds = List.of();
+
+    /** In the order of their end positions. */
+    private List<PurgeHold> endedHolds = List.of();
+
+    public List<PurgeHold> listHolds() {
+        return List.copyOf(holdsByName.values());
+    }
+
+    public List<PurgeHold> getActiveHolds() {
+        return activeHolds;
+    }
+
+    public @Nullable PurgeHold findHold(String name) {
+        return holdsByName.get(name);
+    }
+
+    /** Returns whether {@code version} belongs to an active import. */
+    public boolean admitsVersion(Version version) {
+        for (int index = 0; index < activeHolds.size(); index++) {
+            if (activeHolds.get(index).admitsVersion(version)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Returns the holds to report to a peer: the active ones, the ended ones that it has not ended yet, and the oldest
+     * ended ones that still limit a horizon of {@code sharedReplicas}.
+     */
+    public List<PurgeHold> listHoldsForPeer(List<Replica> sharedReplicas, List<PurgeHold> peerHolds) {
+        if (endedHolds.isEmpty()) {
+            return activeHolds;
+        }
+        var holds = new LinkedHashSet<>(activeHolds);
+        for (PurgeHold peerHold : peerHolds) {
+            PurgeHold known = holdsByName.get(peerHold.name());
+            if (peerHold.isActive() && known != null) {
+                holds.add(known);
+            }
+        }
+        int firstIndex = countObsoleteHolds(sharedReplicas);
+        holds.addAll(
+                endedHolds.subList(firstIndex, Math.min(endedHolds.size(), firstIndex + MAX_REPORTED_ENDED_HOLDS)));
+        return List.copyOf(holds);
+    }
+
+    /** Returns the highest purge horizon that the holds allow, given {@link Replica#getCommonSettledPosition()}. */
+    long limitHorizon(long commonSettledPosition) {
+        long horizon = commonSettledPosition;
+        for (PurgeHold hold : holdsByName.values()) {
+            if (hold.isActive() || commonSettledPosition < hold.endPosition()) {
+                horizon = Math.min(horizon, hold.minTimestamp() - 1);
+            }
+        }
+        return horizon;
+    }
+
+    void mergeHold(PurgeHold update, List<Replica> replicas) {
+        PurgeHold known = holdsByName.getOrDefault(update.name(), update);
+        PurgeHold merged = known.mergeWith(update);
+        if (known.isActive() && (merged.isFinished() || !merged.isActive())) {
+            // An imported entry's position is at most the maximum version age above a watermark that this node reported
+            // while the hold was active; see PurgeHolds.checkOldVersion.
+            merged = merged.withEnd(findMaxReceived(replicas));
+        }
+        holdsByName.put(merged.name(), merged);
+        activeHolds = holdsByName.values().stream().filter(PurgeHold::isActive).toList();
+        endedHolds = holdsByName.values().stream()
+                .filter(hold -> !hold.isActive())
+                .sorted(Comparator.comparingLong(PurgeHold::endPosition))
+                .toList();
+        int removedCount = Math.max(0, countObsoleteHolds(replicas) - HISTORY_SIZE);
+        endedHolds.subList(0, removedCount).forEach(hold -> holdsByName.remove(hold.name()));
+        endedHolds = endedHolds.subList(removedCount, endedHolds.size());
+    }
+
+    /** Returns the length of the prefix of {@code endedHolds} that the horizons of all {@code replicas} have passed. */
+    private int countObsoleteHolds(List<Replica> replicas) {
+        long minHorizon = Long.MAX_VALUE;
+        for (Replica replica : replicas) {
+            minHorizon = Math.min(minHorizon, replica.getPurgeHorizon());
+        }
+        int count = endedHolds.size();
+        while (count > 0 && endedHolds.get(count - 1).endPosition() > minHorizon) {
+            count--;
+        }
+        return count;
+    }
+
+    private static long findMaxReceived(List<Replica> replicas) {
+        return replicas.stream()
+                .flatMap(replica -> replica.getStreams().stream())
+                .mapToLong(OriginStream::getReceived)
+                .filter(received -> received != Watermarks.SEALED)
+                .max()
+                .orElse(0);
+    }
+}
