@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * The encoding of a {@link Request}: a type byte, the id and the fields. On a connection, a 4-byte length precedes it.
  */
 public final class RequestCodec {
-    public static final int WIRE_VERSION = WireVersion.V1.getNumber();
+    public static final int WIRE_VERSION = WireVersion.LATEST.getNumber();
 
     private static final int HELLO = 1;
     private static final int PING = 2;

@@ -9,6 +9,7 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.ReplyCodec;
 import io.causalkv.core.wire.Request;
 import io.causalkv.core.wire.RequestCodec;
+import io.causalkv.core.wire.WireVersion;
 import io.causalkv.server.admission.AdmissionControl;
 import io.causalkv.server.admission.ReadAllocator;
 import io.causalkv.server.config.ServerLimits;
@@ -152,12 +153,7 @@ final class NativePort {
         }
 
         private void acceptClient(Request.Hello hello) {
-            if (hello.wireVersion() != RequestCodec.WIRE_VERSION) {
-                throw new InvalidInputException(
-                        ErrorCode.UNSUPPORTED_VERSION,
-                        "client has wire version %d; expected %d"
-                                .formatted(hello.wireVersion(), RequestCodec.WIRE_VERSION));
-            }
+            WireVersion wireVersion = WireVersion.fromNumber(hello.wireVersion());
             Principal principal = hello.user().isEmpty() && security.isNode(channel)
                     ? Principal.UNRESTRICTED
                     : security.authenticate(hello.user(), hello.password());
@@ -166,6 +162,11 @@ final class NativePort {
                 throw new InvalidInputException(
                         ErrorCode.FOREIGN_CLUSTER,
                         "this node is in cluster %d, not %d".formatted(map.getClusterId(), hello.clusterId()));
+            }
+            int nodeId = runtime.getPeers().getNodeId();
+            if (hello.nodeId() != Request.Hello.ANY_NODE && hello.nodeId() != nodeId) {
+                throw new InvalidInputException(
+                        ErrorCode.UNREACHABLE, "this is node " + nodeId + ", not " + hello.nodeId());
             }
             if (!admission.clientConnections().tryAdmit(channel)) {
                 throw new InvalidInputException(
@@ -176,7 +177,7 @@ final class NativePort {
 
             Emulator emulator = runtime.getEmulator();
             ByteStream stream = emulator == null ? socket : emulator.wrapClientStream(socket, map, hello.site());
-            passStream(stream, runtime.getFrontend().acceptConnection(stream, principal));
+            passStream(stream, runtime.getFrontend().acceptConnection(stream, principal, wireVersion));
         }
 
         private void passStream(ByteStream stream, ByteStream.Listener listener) {

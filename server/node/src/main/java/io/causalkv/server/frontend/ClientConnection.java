@@ -5,6 +5,7 @@ import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.ReplyCodec;
 import io.causalkv.core.wire.Request;
+import io.causalkv.core.wire.WireVersion;
 import io.causalkv.server.admission.MemoryAccount;
 import io.causalkv.server.admission.RequestScheduler;
 import io.causalkv.server.metrics.ServerMetrics;
@@ -14,6 +15,7 @@ import io.causalkv.server.net.FrameOutput;
 import io.causalkv.server.net.NodeLoop;
 import io.causalkv.server.security.Principal;
 import io.netty.buffer.ByteBuf;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -43,6 +45,7 @@ final class ClientConnection
     private final ServerMetrics metrics;
     private final RequestQueue requests = new RequestQueue();
     private final FrameOutput output;
+    private final BiConsumer<ByteBuf, Reply> replyEncoder;
     private int requestsInFlight;
     private long turnReplyBytes;
     private boolean scheduled;
@@ -53,7 +56,7 @@ final class ClientConnection
     private long incompleteSinceNanos = NEVER;
     private long unsentSinceNanos = NEVER;
 
-    ClientConnection(ClientFrontend frontend, ByteStream stream, Principal principal) {
+    ClientConnection(ClientFrontend frontend, ByteStream stream, Principal principal, WireVersion wireVersion) {
         this.frontend = frontend;
         this.stream = stream;
         this.principal = principal;
@@ -63,6 +66,7 @@ final class ClientConnection
         memory = frontend.admission().memory();
         charge = memory.createCharge(this);
         output = new FrameOutput(loop, stream);
+        replyEncoder = (buffer, reply) -> ReplyCodec.writeReply(buffer, reply, wireVersion);
     }
 
     @Override
@@ -210,7 +214,7 @@ final class ClientConnection
             metrics.countRefusal(failure.code());
         }
         if (!closed) {
-            int byteCount = output.writeFrame(ReplyCodec::writeReply, reply);
+            int byteCount = output.writeFrame(replyEncoder, reply);
             metrics.addCount(Counter.CLIENT_SENT_BYTES, byteCount);
             turnReplyBytes += byteCount;
             charge.addBytes(byteCount);

@@ -1,6 +1,7 @@
 package io.causalkv.server.frontend;
 
 import io.causalkv.core.Key;
+import io.causalkv.core.wire.WireVersion;
 import io.causalkv.server.admission.AdmissionControl;
 import io.causalkv.server.metrics.ServerMetrics;
 import io.causalkv.server.net.ByteStream;
@@ -22,7 +23,7 @@ public record ClientFrontend(
         Consumer<List<Key>> rowPrefetcher) {
 
     /** Returns the listener for the stream of an authenticated client. */
-    public ByteStream.Listener acceptConnection(ByteStream stream, Principal principal) {
-        return new ClientConnection(this, stream, principal);
+    public ByteStream.Listener acceptConnection(ByteStream stream, Principal principal, WireVersion wireVersion) {
+        return new ClientConnection(this, stream, principal, wireVersion);
     }
 }

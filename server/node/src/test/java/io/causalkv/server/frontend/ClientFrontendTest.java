@@ -11,6 +11,7 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.ReplyCodec;
 import io.causalkv.core.wire.Request;
 import io.causalkv.core.wire.RequestCodec;
+import io.causalkv.core.wire.WireVersion;
 import io.causalkv.server.admission.AdmissionControl;
 import io.causalkv.server.config.ServerLimits;
 import io.causalkv.server.metrics.ServerMetrics;
@@ -132,7 +133,8 @@ class ClientFrontendTest {
         private final FrameInput input = new FrameInput();
         private final ByteStream.Listener connection = frontend.acceptConnection(
                 new StubByteStream(this::receiveChunk, () -> fail("the connection was closed")),
-                Principal.UNRESTRICTED);
+                Principal.UNRESTRICTED,
+                WireVersion.LATEST);
 
         void sendRequests(int count, LongFunction<Request> requestFactory) {
             ByteBuf chunk = Unpooled.buffer();
