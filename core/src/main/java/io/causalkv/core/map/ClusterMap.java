@@ -1,11 +1,15 @@
 package io.causalkv.core.map;
 
+import io.causalkv.core.Key;
 import io.causalkv.core.Locator;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One version of the cluster's sites, nodes and shards. Immutable; the first map has epoch 0. */
@@ -22,6 +26,8 @@ public final class ClusterMap {
     private final @Nullable Node[] nodesById;
     /** The upper 32 bits of the locators of each element of {@code rings}, ascending. */
     private final int[] ringKeys;
+    /** Null if every keyspace is writable. */
+    private final @Nullable Set<String> writableKeyspaceNames;
 
     /**
      * Creates a map with default properties. Use {@link #createSuccessor} to derive a map from another.
@@ -62,6 +68,9 @@ public final class ClusterMap {
         ringKeys = this.rings.stream().mapToInt(ClusterMap::getRingKey).toArray();
         nodesById = new Node[nodes.stream().mapToInt(Node::id).max().orElse(-1) + 1];
         nodes.forEach(node -> nodesById[node.id()] = node);
+        writableKeyspaceNames = Keyspace.isListingRequired(keyspaces)
+                ? keyspaces.stream().map(Keyspace::name).collect(Collectors.toSet())
+                : null;
     }
 
     /** Returns the map of the next epoch, which has the cluster id and the properties of this one. */
@@ -77,6 +86,18 @@ public final class ClusterMap {
     /** Returns the map of the next epoch, which differs only in its shards. */
     public ClusterMap createSuccessor(List<Shard> newShards) {
         return createSuccessor(sites, nodes, keyspaces, newShards, rings);
+    }
+
+    /** Returns the first map after a reset of the control plane: this one, with the epoch {@code firstEpoch}. */
+    public ClusterMap createResetSuccessor(int firstEpoch) {
+        var resets = new ArrayList<>(properties.resets());
+        resets.add(new ClusterProperties.ControlReset(epoch, firstEpoch));
+        return new ClusterMap(
+                clusterId, firstEpoch, sites, nodes, keyspaces, shards, rings, properties.withResets(resets));
+    }
+
+    public ClusterMap withKeyspaces(List<Keyspace> newKeyspaces) {
+        return new ClusterMap(clusterId, epoch, sites, nodes, newKeyspaces, shards, rings, properties);
     }
 
     public ClusterMap withShards(List<Shard> newShards) {
@@ -140,6 +161,11 @@ public final class ClusterMap {
                 .filter(site -> site.name().equals(name))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Returns false if {@link Keyspace#isListingRequired} and the keyspace of {@code key} is not listed. */
+    public boolean hasWritableKeyspace(Key key) {
+        return writableKeyspaceNames == null || writableKeyspaceNames.contains(key.getKeyspace());
     }
 
     /** Returns the shard that holds {@code locator}, or null if its home is not a site. */

@@ -1,11 +1,51 @@
 package io.causalkv.core.map;
 
+import java.util.List;
+
 /**
- * The fields of a {@link ClusterMap} that describe the whole cluster. Each map inherits them from its predecessor.
+ * The fields of a {@link ClusterMap} that describe the whole cluster. Each map inherits them from its predecessor, so
+ * they outlive the control plane's own state.
  *
  * @param featureLevel every node supports the messages and formats of this level, so any node may use them
+ * @param nextNodeId above every node id that the cluster has used, or 0 if no change has recorded it
+ * @param nextIndexes by site id, above every node index that the site has used; empty if no change has recorded them
+ * @param resets the resets of the control plane, oldest first
  */
-public record ClusterProperties(int featureLevel) {
-    /** The properties of a map of format version 1. */
-    public static final ClusterProperties DEFAULT = new ClusterProperties(1);
+public record ClusterProperties(
+        int featureLevel, int nextNodeId, List<Integer> nextIndexes, List<ControlReset> resets) {
+    /** The properties of a map of format version 1. Level 2 is the first that a map can state, so it is implied. */
+    public static final ClusterProperties DEFAULT = new ClusterProperties(2, 0, List.of(), List.of());
+
+    /**
+     * A reset continued from the map of {@code baseEpoch} with that of {@code firstEpoch}. The replaced Raft group may
+     * have committed maps with the epochs between them, which are abandoned.
+     */
+    public record ControlReset(int baseEpoch, int firstEpoch) {}
+
+    public ClusterProperties {
+        nextIndexes = List.copyOf(nextIndexes);
+        resets = List.copyOf(resets);
+    }
+
+    /** Returns the lowest generation of a Raft group that may commit a successor of the map. */
+    public int getMinGeneration() {
+        return resets.isEmpty() ? 0 : resets.get(resets.size() - 1).firstEpoch();
+    }
+
+    /** Returns whether a reset skipped {@code epoch}, so that a map of that epoch is no ancestor of this one. */
+    public boolean isAbandoned(int epoch) {
+        return resets.stream().anyMatch(reset -> reset.baseEpoch() < epoch && epoch < reset.firstEpoch());
+    }
+
+    public ClusterProperties withFeatureLevel(int newFeatureLevel) {
+        return new ClusterProperties(newFeatureLevel, nextNodeId, nextIndexes, resets);
+    }
+
+    public ClusterProperties withNextIds(int newNextNodeId, List<Integer> newNextIndexes) {
+        return new ClusterProperties(featureLevel, newNextNodeId, newNextIndexes, resets);
+    }
+
+    public ClusterProperties withResets(List<ControlReset> newResets) {
+        return new ClusterProperties(featureLevel, nextNodeId, nextIndexes, newResets);
+    }
 }

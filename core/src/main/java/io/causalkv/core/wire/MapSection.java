@@ -1,11 +1,18 @@
 package io.causalkv.core.wire;
 
+import static io.causalkv.core.wire.Fields.readList;
 import static io.causalkv.core.wire.Fields.readVarInt;
+import static io.causalkv.core.wire.Fields.writeList;
 import static io.causalkv.core.wire.Fields.writeVarLong;
 
+import io.causalkv.core.Limits;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.ClusterProperties;
+import io.causalkv.core.map.ClusterProperties.ControlReset;
+import io.causalkv.core.map.Keyspace;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The fields that a {@link ClusterMap} has gained since format version 1. Each section has a tag, which is never reused,
@@ -22,7 +29,58 @@ enum MapSection {
 
         @Override
         ClusterMap readFields(ByteBuf input, ClusterMap map) {
-            return map.withProperties(new ClusterProperties(readVarInt(input)));
+            return map.withProperties(map.getProperties().withFeatureLevel(readVarInt(input)));
+        }
+    },
+    NEXT_IDS(2) {
+        @Override
+        void writeFields(ByteBuf output, ClusterMap map) {
+            ClusterProperties properties = map.getProperties();
+            if (properties.nextNodeId() > 0) {
+                writeVarLong(output, properties.nextNodeId());
+                writeList(output, properties.nextIndexes(), (buffer, index) -> writeVarLong(buffer, index));
+            }
+        }
+
+        @Override
+        ClusterMap readFields(ByteBuf input, ClusterMap map) {
+            return map.withProperties(map.getProperties()
+                    .withNextIds(readVarInt(input, Limits.MAX_NODE_ID + 1), readList(input, Fields::readVarInt)));
+        }
+    },
+    CONTROL_RESETS(3) {
+        @Override
+        void writeFields(ByteBuf output, ClusterMap map) {
+            List<ControlReset> resets = map.getProperties().resets();
+            if (!resets.isEmpty()) {
+                writeList(
+                        output,
+                        resets,
+                        (buffer, reset) -> buffer.writeInt(reset.baseEpoch()).writeInt(reset.firstEpoch()));
+            }
+        }
+
+        @Override
+        ClusterMap readFields(ByteBuf input, ClusterMap map) {
+            List<ControlReset> resets = readList(input, buffer -> new ControlReset(buffer.readInt(), buffer.readInt()));
+            return map.withProperties(map.getProperties().withResets(resets));
+        }
+    },
+    UNLISTED_KEYSPACES(4) {
+        @Override
+        void writeFields(ByteBuf output, ClusterMap map) {
+            if (map.getKeyspaces().stream().anyMatch(Keyspace::allowsUnlisted)) {
+                map.getKeyspaces().forEach(keyspace -> output.writeBoolean(keyspace.allowsUnlisted()));
+            }
+        }
+
+        @Override
+        ClusterMap readFields(ByteBuf input, ClusterMap map) {
+            List<Keyspace> keyspaces = new ArrayList<>();
+            for (Keyspace base : map.getKeyspaces()) {
+                keyspaces.add(new Keyspace(base.name(), base.replicaCount(), base.regions(), input.readBoolean()));
+            }
+            return map.withKeyspaces(keyspaces);
         }
     };
 

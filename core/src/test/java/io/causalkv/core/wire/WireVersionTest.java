@@ -17,7 +17,7 @@ class WireVersionTest {
     private static final String BASE_FIELDS_HEX = "00000007" + "00000003" + "0000000000";
 
     private static final ClusterMap MAP = new ClusterMap(7, 3, List.of(), List.of(), List.of(), List.of(), List.of())
-            .withProperties(new ClusterProperties(5));
+            .withProperties(ClusterProperties.DEFAULT.withFeatureLevel(5));
 
     @Test
     void version1ReceivesOnlyReleasedErrorNumbers() {

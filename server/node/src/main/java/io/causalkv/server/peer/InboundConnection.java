@@ -45,6 +45,10 @@ final class InboundConnection implements ByteStream.Listener {
         return closed;
     }
 
+    boolean hasRecentInput() {
+        return environment.loop().getNanos() - lastInputNanos <= environment.silenceTimeoutNanos();
+    }
+
     @Override
     public void handleChunk(ByteBuf chunk) {
         if (closed) {

@@ -51,6 +51,7 @@ final class OutboundConnection implements ByteStream.Listener {
     private @Nullable ByteBuf heldFrames = ByteBufAllocator.DEFAULT.ioBuffer();
 
     private boolean established;
+    private boolean refused;
     private long acknowledgmentDeadlineNanos;
     private @Nullable String closeCause;
 
@@ -95,6 +96,11 @@ final class OutboundConnection implements ByteStream.Listener {
         return established;
     }
 
+    /** Returns whether the process at the address has rejected the hello. */
+    boolean isRefused() {
+        return refused;
+    }
+
     /** Returns why the connection is closed, or null if it is not. */
     @Nullable
     String getCloseCause() {
@@ -126,6 +132,7 @@ final class OutboundConnection implements ByteStream.Listener {
         try {
             while (closeCause == null && input.hasFrame(MAX_ACKNOWLEDGMENT_BYTES)) {
                 if (input.readFrame(ReplyCodec::readReply) instanceof Reply.Failure failure) {
+                    refused = true;
                     close(failure.code() + ": " + failure.message());
                 } else {
                     handleAcknowledgment();

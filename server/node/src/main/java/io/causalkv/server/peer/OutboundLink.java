@@ -31,6 +31,7 @@ final class OutboundLink {
     private long nextAttemptNanos;
     private long lastUseNanos;
     private boolean failing;
+    private boolean refusalLogged;
 
     OutboundLink(PeerEnvironment environment, Supplier<PeerHello> helloSupplier, InetSocketAddress address) {
         this.environment = environment;
@@ -95,8 +96,10 @@ final class OutboundLink {
         if (connection == null || connection.getCloseCause() == null) {
             return;
         }
-        if (!failing) {
+        // A refusal needs an operator, so it is logged even if the link has already failed for another cause.
+        if (!failing || (connection.isRefused() && !refusalLogged)) {
             failing = true;
+            refusalLogged = connection.isRefused();
             LOGGER.warn("event=peer_disconnected {} cause=\"{}\"", description, connection.getCloseCause());
         }
         backoffNanos =

@@ -2,14 +2,15 @@ package io.causalkv.server.peer;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.wire.Fields;
 import io.causalkv.protocol.host.Lane;
-import io.causalkv.protocol.message.PeerMessageCodec;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 
 /**
- * The first frame of a connection from a node. Its first byte is not the type of any client request.
+ * The first frame of a connection from a node. Its first byte is not the type of any client request. It also carries the
+ * sender's {@link FeatureLevels}, and a later release may append fields.
  *
  * @param incarnation a random number that identifies this start of the sender
  * @param epoch the epoch of the sender's map, which gave {@code host} and {@code port}
@@ -31,7 +32,8 @@ public record PeerHello(
 
     public static void writeHello(ByteBuf output, PeerHello hello) {
         output.writeByte(TYPE)
-                .writeShort(PeerMessageCodec.WIRE_VERSION)
+                .writeShort(FeatureLevels.SUPPORTED.min())
+                .writeShort(FeatureLevels.SUPPORTED.max())
                 .writeInt(hello.clusterId)
                 .writeShort(hello.senderId)
                 .writeShort(hello.receiverId)
@@ -45,13 +47,8 @@ public record PeerHello(
     }
 
     public static PeerHello readHello(ByteBuf input) {
-        int wireVersion = input.skipBytes(1).readUnsignedShort();
-        if (wireVersion != PeerMessageCodec.WIRE_VERSION) {
-            throw new InvalidInputException(
-                    ErrorCode.UNSUPPORTED_VERSION,
-                    "peer has wire version %d; expected %d".formatted(wireVersion, PeerMessageCodec.WIRE_VERSION));
-        }
-        return new PeerHello(
+        checkFeatureLevels(input.skipBytes(1));
+        var hello = new PeerHello(
                 input.readInt(),
                 input.readUnsignedShort(),
                 input.readUnsignedShort(),
@@ -61,5 +58,19 @@ public record PeerHello(
                 Fields.readString(input),
                 input.readUnsignedShort(),
                 new SafetyBounds(input.readLong(), input.readLong()));
+        input.skipBytes(input.readableBytes());
+        return hello;
+    }
+
+    private static void checkFeatureLevels(ByteBuf input) {
+        int minLevel = input.readUnsignedShort();
+        // Release 0.1.0 sends one level instead of a range.
+        var levels = new FeatureLevels(minLevel, minLevel == 1 ? minLevel : input.readUnsignedShort());
+        if (!levels.intersects(FeatureLevels.SUPPORTED)) {
+            throw new InvalidInputException(
+                    ErrorCode.UNSUPPORTED_VERSION,
+                    "the connecting node supports " + levels + " and the accepting node " + FeatureLevels.SUPPORTED
+                            + ", so their releases cannot run in one cluster; see the upgrade steps in CHANGELOG.md");
+        }
     }
 }

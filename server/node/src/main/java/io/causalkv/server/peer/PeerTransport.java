@@ -1,7 +1,9 @@
 package io.causalkv.server.peer;
 
+import io.causalkv.client.model.Address;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.protocol.host.Lane;
@@ -11,6 +13,7 @@ import io.causalkv.server.metrics.ServerMetrics.Counter;
 import io.causalkv.server.net.ByteStream;
 import io.netty.util.collection.IntObjectHashMap;
 import java.net.InetSocketAddress;
+import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
@@ -55,7 +58,7 @@ public final class PeerTransport implements PeerNetwork {
         environment.metrics().addCount(sent ? Counter.PEER_SENT_MESSAGES : Counter.PEER_DROPPED_MESSAGES, 1);
     }
 
-    /** Rejects a hello that is meant for another cluster or node, or that has other safety bounds. */
+    /** Rejects a hello that is meant for another cluster or node, uses another node's id, or has other safety bounds. */
     public void checkHello(PeerHello hello) {
         if (hello.clusterId() != map.getClusterId()) {
             throw new InvalidInputException(
@@ -65,6 +68,15 @@ public final class PeerTransport implements PeerNetwork {
         if (hello.receiverId() != self.id()) {
             throw new InvalidInputException(
                     ErrorCode.INVALID_REQUEST, "this is node %d, not %d".formatted(self.id(), hello.receiverId()));
+        }
+        Node sender = map.findNode(hello.senderId());
+        if (sender != null
+                && map.getProperties().isAbandoned(hello.epoch())
+                && !(sender.host().equals(hello.host()) && sender.port() == hello.port())) {
+            throw new InvalidInputException(
+                    ErrorCode.INVALID_REQUEST,
+                    "node id " + sender.id() + " belongs to " + Address.of(sender)
+                            + "; a reset of the control plane abandoned the map of epoch " + hello.epoch());
         }
         if (!hello.bounds().equals(bounds)) {
             throw new InvalidInputException(
@@ -104,6 +116,14 @@ public final class PeerTransport implements PeerNetwork {
 
     public int getNodeId() {
         return self.id();
+    }
+
+    /** Returns the nodes from which data has arrived within the silence timeout. */
+    public NodeSet getHeardNodes() {
+        var nodeIds = new BitSet();
+        peers.forEach((nodeId, peer) ->
+                nodeIds.set(nodeId, peer.inbound.values().stream().anyMatch(InboundConnection::hasRecentInput)));
+        return NodeSet.copyOf(nodeIds);
     }
 
     public long getUnsentBytes() {

@@ -15,13 +15,22 @@ public final class MapExchange {
         this.node = node;
     }
 
-    /** Queues {@code map} for the log unless the node has it or a newer one. */
+    /**
+     * Queues {@code map} for the log unless the node has it or a newer one, or a replaced Raft group committed it.
+     *
+     * @throws MapCompatibility.IncompatibleMapException if the node must stop
+     */
     public void installMap(ClusterMap map) {
+        MapCompatibility.checkFeatureLevel(node.getMap());
+        ClusterMap newestMap = pendingMap == null ? node.getMap() : pendingMap;
         boolean isNew =
                 !node.state().isMapLogged() || map.getEpoch() > node.getMap().getEpoch();
         if (isNew
                 && map.getClusterId() == node.getMap().getClusterId()
+                && map.getProperties().getMinGeneration()
+                        >= newestMap.getProperties().getMinGeneration()
                 && (pendingMap == null || map.getEpoch() > pendingMap.getEpoch())) {
+            MapCompatibility.checkFeatureLevel(map);
             pendingMap = map;
             nextExchangeMicros = 0;
             node.commits().requestFlush();
@@ -35,6 +44,7 @@ public final class MapExchange {
     public boolean stagePendingMap() {
         ClusterMap map = pendingMap;
         if (map != null) {
+            MapCompatibility.checkSuccession(node.id(), node.getMap(), map);
             pendingMap = null;
             node.commits().stageRecord(new PeerMessage.MapUpdate(map));
             node.commits()

@@ -1,0 +1,25 @@
+package io.causalkv.core.map;
+
+/**
+ * The inclusive range of feature levels that a release supports. A level is a set of peer messages and stored formats;
+ * level 1 is that of release 0.1.0.
+ *
+ * <p>A release that adds a message or a format raises {@code max}, and uses the addition only when {@link
+ * ClusterProperties#featureLevel()} has reached that level. Its nodes can therefore replace older ones one at a time.
+ */
+public record FeatureLevels(int min, int max) {
+    public static final FeatureLevels SUPPORTED = new FeatureLevels(2, 2);
+
+    public boolean contains(int featureLevel) {
+        return min <= featureLevel && featureLevel <= max;
+    }
+
+    public boolean intersects(FeatureLevels other) {
+        return Math.max(min, other.min) <= Math.min(max, other.max);
+    }
+
+    @Override
+    public String toString() {
+        return min == max ? "feature level " + min : "feature levels " + min + " to " + max;
+    }
+}
