@@ -115,6 +115,12 @@ final class TopologyEditCommands {
         @Option(names = "--replicas", paramLabel = "N", description = "3 or 4. Default: unchanged.")
         private @Nullable Integer replicaCount;
 
+        @Option(
+                names = "--allow-unlisted",
+                negatable = true,
+                description = "For '': accept writes to unlisted keyspaces although a listed one has fewer regions.")
+        private @Nullable Boolean allowsUnlisted;
+
         @ArgGroup
         private @Nullable RegionChoice regionChoice;
 
@@ -133,8 +139,11 @@ final class TopologyEditCommands {
             if (regionChoice != null) {
                 regions = regionChoice.anyRegion ? List.of() : regionChoice.regions;
             }
-            planner.setKeyspace(
-                    new Keyspace(keyspace, Objects.requireNonNullElse(replicaCount, current.replicaCount()), regions));
+            planner.setKeyspace(new Keyspace(
+                    keyspace,
+                    Objects.requireNonNullElse(replicaCount, current.replicaCount()),
+                    regions,
+                    Objects.requireNonNullElse(allowsUnlisted, keyspace.isEmpty() && current.allowsUnlisted())));
         }
     }
 

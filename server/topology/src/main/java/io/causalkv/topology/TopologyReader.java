@@ -145,7 +145,9 @@ public final class TopologyReader {
     }
 
     private static Keyspace readKeyspace(String name, YamlValue value, List<Site> sites) {
-        YamlMapping policy = value.asMapping("replicas", "regions");
+        YamlMapping policy = name.isEmpty()
+                ? value.asMapping("replicas", "regions", "allow_unlisted")
+                : value.asMapping("replicas", "regions");
         int replicaCount = policy.getInt(
                 "replicas",
                 TopologyRules.MIN_REPLICA_COUNT,
@@ -155,7 +157,8 @@ public final class TopologyReader {
         List<String> regions = policy.findValue("regions")
                 .map(list -> readNames(list, "region", knownRegions))
                 .orElse(List.of());
-        var keyspace = new Keyspace(name, replicaCount, regions);
+        var keyspace =
+                new Keyspace(name, replicaCount, regions, name.isEmpty() && policy.getBoolean("allow_unlisted", false));
         checkAt(value, () -> TopologyRules.checkPlaceable(keyspace, sites));
         return keyspace;
     }

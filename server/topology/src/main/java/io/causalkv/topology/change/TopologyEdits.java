@@ -19,6 +19,10 @@ final class TopologyEdits {
 
     static Topology setKeyspace(Topology topology, Keyspace keyspace) {
         if (!keyspace.name().isEmpty()) {
+            if (keyspace.allowsUnlisted()) {
+                throw new TopologyException(
+                        "only the default keyspace, whose name is '', can allow unlisted keyspaces");
+            }
             TopologyRules.checkName("keyspace", keyspace.name());
             TopologyRules.checkTagIsUnique("keyspace", keyspace.name(), listKeyspaceNames(topology));
         }
@@ -31,8 +35,7 @@ final class TopologyEdits {
         }
         List<Keyspace> keyspaces = new ArrayList<>(topology.keyspaces());
         keyspaces.removeIf(other -> other.name().equals(keyspace.name()));
-        keyspaces.add(
-                new Keyspace(keyspace.name(), keyspace.replicaCount(), List.copyOf(new TreeSet<>(keyspace.regions()))));
+        keyspaces.add(keyspace.withRegions(List.copyOf(new TreeSet<>(keyspace.regions()))));
         keyspaces.sort(Comparator.comparing(Keyspace::name));
         return new Topology(topology.name(), topology.sites(), keyspaces);
     }
