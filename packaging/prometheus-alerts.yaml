@@ -47,6 +47,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} sheds client requests."
+      - alert: CausalKvCertificateExpiring
+        expr: causalkv_certificate_expiry_timestamp_seconds - time() < 30 * 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+      - alert: CausalKvSecurityReloadFailed
+        expr: causalkv_security_reload_failed == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has rejected its {{ $labels.files }} files, and still uses the previous ones."
       - alert: CausalKvLogStalled
         expr: causalkv_log_stall_seconds > 1
         for: 1m

@@ -3,7 +3,7 @@ package io.causalkv.cli;
 import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.ClientBuilder;
 import io.causalkv.client.model.Address;
-import io.causalkv.client.transport.NettyHost;
+import io.causalkv.client.tls.AuthorityFile;
 import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.cluster.NodeInfo;
@@ -75,8 +75,9 @@ public final class ConnectionOptions {
         ClientCredentials defaults = directory == null
                 ? ClientCredentials.NONE
                 : LocalCluster.open(directory).readCredentials();
-        SslContext sslContext =
-                trustedCertificates == null ? defaults.sslContext() : NettyHost.createSslContext(trustedCertificates);
+        SslContext sslContext = trustedCertificates == null
+                ? defaults.sslContext()
+                : new AuthorityFile(trustedCertificates).getSslContext();
         if (user.isEmpty()) {
             return new ClientCredentials(sslContext, defaults.user(), defaults.password());
         }

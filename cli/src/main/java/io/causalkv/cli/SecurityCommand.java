@@ -30,6 +30,14 @@ final class SecurityCommand {
             return ExitStatus.SUCCESS;
         }
 
+        int reportAuthorities(SecurityStore store, String nextSentence) {
+            String authorityFile = store.getNodeFiles().getAuthorityFile().toString();
+            output.printResult(
+                    Map.of("changed_file", authorityFile),
+                    () -> "Copy " + authorityFile + " to every node and client. " + nextSentence);
+            return ExitStatus.SUCCESS;
+        }
+
         int reportPassword(SecurityStore store, String user) {
             Path usersFile = store.getNodeFiles().getUsersFile();
             Path passwordFile = store.getPasswordFile(user);
@@ -136,10 +144,32 @@ final class SecurityCommand {
         return options.reportChange(store.getNodeFiles().getTokenKeysFile());
     }
 
-    @Command(name = "renew-certificate", description = "Replace the node certificate. List all hosts again.")
+    @Command(name = "renew-certificate", description = "Replace the node key and certificate. List all hosts again.")
     int renewCertificate(@Mixin StoreOptions options, @Mixin CertificateOptions certificate) throws IOException {
         var store = SecurityStore.open(options.directory);
         store.renewCertificate(certificate.hosts, certificate.getLifetime());
-        return options.reportChange(store.getNodeFiles().getCertificateFile());
+        String certificateFile = store.getNodeFiles().getCertificateFile().toString();
+        String keyFile = store.getNodeFiles().getPrivateKeyFile().toString();
+        options.output.printResult(
+                Map.of("changed_file", certificateFile, "key_file", keyFile),
+                () -> "Copy " + certificateFile + " and " + keyFile
+                        + " to every node. Nodes load them without a restart.");
+        return ExitStatus.SUCCESS;
+    }
+
+    @Command(name = "add-authority", description = "Trust a new authority, which signs the next renew-certificate.")
+    int addAuthority(@Mixin StoreOptions options) throws IOException {
+        var store = SecurityStore.open(options.directory);
+        store.addAuthority();
+        return options.reportAuthorities(store, "Then run 'security renew-certificate'.");
+    }
+
+    @Command(
+            name = "remove-old-authorities",
+            description = "Trust only the newest authority, which revokes the certificates of all others.")
+    int removeOldAuthorities(@Mixin StoreOptions options) throws IOException {
+        var store = SecurityStore.open(options.directory);
+        store.removeOldAuthorities();
+        return options.reportAuthorities(store, "They close the connections of older certificates.");
     }
 }

@@ -3,10 +3,10 @@ package io.causalkv.client;
 import io.causalkv.client.engine.EngineConfig;
 import io.causalkv.client.model.Address;
 import io.causalkv.client.model.CausalKvException;
+import io.causalkv.client.tls.AuthorityFile;
 import io.causalkv.client.token.TokenCodec;
 import io.causalkv.client.token.TokenKey;
 import io.causalkv.client.transport.EventLoops;
-import io.causalkv.client.transport.NettyHost;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.netty.channel.EventLoopGroup;
@@ -16,13 +16,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The options of a {@link CausalKvClient}. Only the seeds are required. */
 public final class ClientBuilder {
     private EngineConfig config = EngineConfig.DEFAULT;
-    private @Nullable SslContext sslContext;
+    private Supplier<@Nullable SslContext> sslContexts = () -> null;
+    private @Nullable AuthorityFile authorityFile;
     private List<TokenKey> tokenKeys = List.of();
     private int threadCount = 1;
 
@@ -44,17 +46,21 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** Enables TLS, and trusts the certificate authorities in a PEM file. */
+    /** Enables TLS, and trusts the certificate authorities in a PEM file. The client follows changes of the file. */
     public ClientBuilder setTrustedCertificates(Path pemFile) {
-        return setSslContext(NettyHost.createSslContext(pemFile));
+        authorityFile = new AuthorityFile(pemFile);
+        sslContexts = authorityFile::getSslContext;
+        return this;
     }
 
     /** Enables TLS with a context of the caller's. */
     public ClientBuilder setSslContext(SslContext context) {
-        sslContext = context;
+        authorityFile = null;
+        sslContexts = () -> context;
         return this;
     }
 
+    /** Sets the user and password. {@link #connect} refuses them unless TLS is enabled. */
     public ClientBuilder setCredentials(String user, String password) {
         config = config.withCredentials(user, password);
         return this;
@@ -109,10 +115,13 @@ public final class ClientBuilder {
         EventLoopGroup group = EventLoops.createGroup("causalkv-client", threadCount);
         var threads = new ArrayList<EngineThread>();
         try {
+            if (authorityFile != null) {
+                authorityFile.watchFile(group.next());
+            }
             EngineConfig threadConfig = config;
             int clusterId = 0;
             while (threads.size() < threadCount) {
-                var thread = new EngineThread(group.next(), sslContext, threadConfig);
+                var thread = new EngineThread(group.next(), sslContexts, threadConfig);
                 threads.add(thread);
                 clusterId = thread.awaitMap().getClusterId();
                 threadConfig = config.withSite(thread.getBoundSite());

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An engine on its event loop, and the bounded handoff of operations to it from other threads. */
@@ -36,9 +37,14 @@ final class EngineThread {
     private volatile String boundSite = "";
 
     @SuppressWarnings("FutureReturnValueIgnored") // The periodic task ends with the loop.
-    EngineThread(EventLoop loop, @Nullable SslContext sslContext, EngineConfig config) {
+    EngineThread(EventLoop loop, Supplier<@Nullable SslContext> sslContexts, EngineConfig config) {
         this.loop = loop;
-        host = new NettyHost(loop, sslContext);
+        host = new NettyHost(loop, null) {
+            @Override
+            protected @Nullable SslContext getSslContext() {
+                return sslContexts.get();
+            }
+        };
         handoffPermits = new Semaphore(config.maxOperations());
         engine = loop.submit(() -> host.startEngine(config))
                 .syncUninterruptibly()

@@ -3,6 +3,7 @@ package io.causalkv.client.transport;
 import io.causalkv.client.engine.Connection;
 import io.causalkv.client.engine.ConnectionListener;
 import io.causalkv.client.model.Address;
+import io.causalkv.client.tls.TlsErrors;
 import io.causalkv.core.wire.Fields;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.ReplyCodec;
@@ -18,11 +19,13 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** A TCP connection to one node, with a second socket for bulk requests that opens on first use. */
@@ -80,8 +83,9 @@ final class NettyConnection implements Connection {
 
     private void failConnection(Throwable error) {
         Throwable cause = error instanceof DecoderException && error.getCause() != null ? error.getCause() : error;
-        failConnection(
-                Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName()));
+        String message =
+                Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName());
+        failConnection(Objects.requireNonNullElse(TlsErrors.describeError(cause), message));
     }
 
     /** One socket. */
@@ -175,6 +179,13 @@ final class NettyConnection implements Connection {
                 } catch (RuntimeException | Error e) {
                     NettyHost.reportUncaught(e);
                 }
+            }
+        }
+
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (event instanceof SslHandshakeCompletionEvent handshake && handshake.cause() instanceof SSLException) {
+                failConnection(handshake.cause());
             }
         }
 

@@ -6,17 +6,13 @@ import io.causalkv.client.engine.ConnectionListener;
 import io.causalkv.client.engine.EngineConfig;
 import io.causalkv.client.engine.EngineHost;
 import io.causalkv.client.model.Address;
-import io.causalkv.core.ErrorCode;
-import io.causalkv.core.InvalidInputException;
+import io.causalkv.client.tls.PasswordPolicy;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,21 +30,9 @@ public class NettyHost implements EngineHost {
         this.sslContext = sslContext;
     }
 
-    /** Returns a TLS context that trusts the certificates in a PEM file, and verifies host names. */
-    public static SslContext createSslContext(Path trustedCertificates) {
-        try {
-            return SslContextBuilder.forClient()
-                    .trustManager(trustedCertificates.toFile())
-                    .build();
-        } catch (SSLException | IllegalArgumentException e) {
-            throw new InvalidInputException(
-                    ErrorCode.INVALID_REQUEST,
-                    "cannot read certificates from %s: %s".formatted(trustedCertificates, e.getMessage()));
-        }
-    }
-
     /** Returns a new engine that receives ticks until it is closed. */
     public final ClientEngine startEngine(EngineConfig config) {
+        PasswordPolicy.checkEncrypted(getSslContext(), config.user(), config.password());
         var engine = new ClientEngine(config, this);
         scheduleTick(engine);
         return engine;

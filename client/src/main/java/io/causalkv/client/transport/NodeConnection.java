@@ -5,6 +5,7 @@ import io.causalkv.client.engine.ConnectionListener;
 import io.causalkv.client.model.Address;
 import io.causalkv.client.model.CausalKvException;
 import io.causalkv.client.model.Failure;
+import io.causalkv.client.tls.PasswordPolicy;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.wire.Reply;
@@ -48,6 +49,7 @@ public final class NodeConnection implements AutoCloseable {
             String user,
             String password,
             Duration timeout) {
+        PasswordPolicy.checkEncrypted(sslContext, user, password);
         this.loop = loop;
         this.address = address;
         this.timeout = timeout;

@@ -134,6 +134,11 @@ final class ControlHost implements Closeable {
                 stopLeading();
             } else if (member != null && !member.isRunning()) {
                 stopVoting();
+            } else if (member != null
+                    && member.getTlsMaterial() != node.getSecurity().getTlsMaterial()) {
+                // Only a restart makes Ratis close the connections that the previous certificates have authenticated.
+                stopVoting();
+                resumeVoting();
             } else if (leader == null && member != null && member.isLeader()) {
                 coordinator = new Coordinator(node, member, generation);
                 nextRoundNanos = System.nanoTime();

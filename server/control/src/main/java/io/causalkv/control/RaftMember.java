@@ -4,6 +4,7 @@ import io.causalkv.client.model.Address;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.server.NodeContext;
+import io.causalkv.server.security.TlsMaterial;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,6 +44,7 @@ final class RaftMember implements Closeable {
     private final RaftGroupId groupId;
     private final RaftServer server;
     private final RaftServer.Division division;
+    private final @Nullable TlsMaterial tlsMaterial;
     private long lastCallId;
 
     /**
@@ -57,6 +59,7 @@ final class RaftMember implements Closeable {
         Node self = map.getNode(node.getConfig().nodeId());
         stateMachine = new ControlStateMachine(node::installMap);
         groupId = RaftGroupId.valueOf(new UUID(generation, map.getClusterId()));
+        tlsMaterial = node.getSecurity().getTlsMaterial();
         server = RaftServer.newBuilder()
                 .setServerId(toPeerId(self))
                 .setGroup(RaftGroup.valueOf(groupId, toPeers(founders)))
@@ -64,7 +67,7 @@ final class RaftMember implements Closeable {
                 .setStateMachine(stateMachine)
                 .setProperties(RaftSettings.createProperties(
                         Files.createDirectories(directory), node.getConfig().listenAddress(), self.controlPort()))
-                .setParameters(RaftSettings.createParameters(node.getSecurity().getFiles()))
+                .setParameters(RaftSettings.createParameters(tlsMaterial))
                 .build();
         try {
             server.start();
@@ -88,6 +91,12 @@ final class RaftMember implements Closeable {
         return division.getInfo().isLeaderReady()
                 && division.getRaftConf().getCurrentPeers().stream()
                         .anyMatch(peer -> peer.getId().equals(server.getId()));
+    }
+
+    /** Returns the certificates that the server was started with, or null if security is off. */
+    @Nullable
+    TlsMaterial getTlsMaterial() {
+        return tlsMaterial;
     }
 
     long getTerm() {

@@ -1,6 +1,7 @@
 package io.causalkv.control;
 
-import io.causalkv.server.security.SecurityFiles;
+import io.causalkv.server.security.TlsMaterial;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -46,17 +47,12 @@ final class RaftSettings {
         return properties;
     }
 
-    /** Returns parameters that require a node's certificate from both sides, or none if {@code files} is null. */
-    static Parameters createParameters(@Nullable SecurityFiles files) {
+    /** Returns parameters that require a node's certificate from both sides, or none if {@code material} is null. */
+    static Parameters createParameters(@Nullable TlsMaterial material) throws IOException {
         var parameters = new Parameters();
-        if (files != null) {
+        if (material != null) {
             GrpcConfigKeys.TLS.setConf(
-                    parameters,
-                    new GrpcTlsConfig(
-                            files.getPrivateKeyFile().toFile(),
-                            files.getCertificateFile().toFile(),
-                            files.getAuthorityFile().toFile(),
-                            true));
+                    parameters, new GrpcTlsConfig(material.createKeyManager(), material.createTrustManager(), true));
         }
         return parameters;
     }

@@ -13,14 +13,15 @@ import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
 import io.causalkv.server.admin.AdminClient;
-import io.causalkv.server.security.SecurityFiles;
 import io.causalkv.server.security.SecurityStore;
+import io.causalkv.server.security.TlsMaterial;
 import io.causalkv.topology.change.ChangePlanner;
 import io.causalkv.topology.change.Target;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -110,19 +111,46 @@ class ControlPlaneTest {
     }
 
     @Test
+    void followsTheReplacementOfTheAuthority(@TempDir Path directory) throws IOException {
+        SecurityStore secrets = SecurityStore.create(directory.resolve("secrets"), List.of(HOST), Duration.ofDays(1));
+        secrets.addAuthority();
+        TlsMaterial oldMaterial = secrets.getNodeFiles().readTlsMaterial();
+        try (var cluster = new InProcessCluster(directory, secrets)) {
+            List<Node> voters = createKeyspace(cluster, "first").map().getNodes();
+
+            secrets.renewCertificate(List.of(HOST), Duration.ofDays(1));
+            secrets.removeOldAuthorities();
+
+            TlsMaterial newMaterial = secrets.getNodeFiles().readTlsMaterial();
+            for (Node voter : voters) {
+                await().atMost(InProcessCluster.TIMEOUT).ignoreExceptions().untilAsserted(() -> {
+                    assertThat(listRaftGroups(voter, newMaterial)).hasSize(1);
+                    assertThatThrownBy(() -> listRaftGroups(voter, oldMaterial)).hasStackTraceContaining("UNAVAILABLE");
+                });
+            }
+            assertThat(createKeyspace(cluster, "second").map().getKeyspaces())
+                    .extracting(Keyspace::name)
+                    .contains("first", "second");
+        }
+    }
+
+    @Test
     void requiresANodeCertificateAndRestoresAVoterThatLostItsLog(@TempDir Path directory) throws IOException {
         SecurityStore secrets = SecurityStore.create(directory.resolve("secrets"), List.of(HOST), Duration.ofDays(1));
         SecurityStore foreign = SecurityStore.create(directory.resolve("foreign"), List.of(HOST), Duration.ofDays(1));
         Files.write(
                 foreign.getNodeFiles().getAuthorityFile(),
-                Files.readAllBytes(secrets.getNodeFiles().getAuthorityFile()));
+                Files.readAllBytes(secrets.getNodeFiles().getAuthorityFile()),
+                StandardOpenOption.APPEND);
         try (var cluster = new InProcessCluster(directory, secrets)) {
             ControlStatus status = createKeyspace(cluster, "first");
             Node leader = status.map().getNode(status.voterIds().getFirst());
 
-            assertThat(listRaftGroups(leader, secrets.getNodeFiles())).hasSize(1);
+            assertThat(listRaftGroups(leader, secrets.getNodeFiles().readTlsMaterial()))
+                    .hasSize(1);
             assertThatThrownBy(() -> listRaftGroups(leader, null)).hasStackTraceContaining("UNAVAILABLE");
-            assertThatThrownBy(() -> listRaftGroups(leader, foreign.getNodeFiles()))
+            assertThatThrownBy(
+                            () -> listRaftGroups(leader, foreign.getNodeFiles().readTlsMaterial()))
                     .hasStackTraceContaining("UNAVAILABLE");
 
             int wipedId = status.voterIds().get(1);
@@ -214,7 +242,7 @@ class ControlPlaneTest {
         }
     }
 
-    private static List<RaftGroupId> listRaftGroups(Node node, @Nullable SecurityFiles files) throws IOException {
+    private static List<RaftGroupId> listRaftGroups(Node node, @Nullable TlsMaterial material) throws IOException {
         RaftPeer peer = RaftPeer.newBuilder()
                 .setId("" + node.id())
                 .setAddress(HOST + ":" + node.controlPort())
@@ -222,7 +250,7 @@ class ControlPlaneTest {
         try (RaftClient client = RaftClient.newBuilder()
                 .setRaftGroup(RaftGroup.valueOf(RaftGroupId.valueOf(new UUID(0, 1)), peer))
                 .setProperties(new RaftProperties())
-                .setParameters(RaftSettings.createParameters(files))
+                .setParameters(RaftSettings.createParameters(material))
                 .setRetryPolicy(RetryPolicies.noRetry())
                 .build()) {
             return client.getGroupManagementApi(peer.getId()).list().getGroupIds();

@@ -17,7 +17,6 @@ import io.causalkv.server.admin.NodeStatus;
 import io.causalkv.server.admin.ShardDigest;
 import io.causalkv.server.admission.AdmissionControl;
 import io.causalkv.server.config.NodeConfig;
-import io.causalkv.server.config.WatchedFile;
 import io.causalkv.server.emulation.Emulator;
 import io.causalkv.server.net.LoopAffinity;
 import io.causalkv.server.net.NodeLoop;
@@ -85,7 +84,7 @@ public final class NodeServer implements NodeContext, AutoCloseable {
         });
         self = loop.callAndWait(() -> Objects.requireNonNullElse(
                 runtime.getProtocol().getMap().findNode(config.nodeId()), initialMap.getNode(config.nodeId())));
-        statusReader = new StatusReader(self, runtime, loop, storage, BLOCKING_EXECUTOR);
+        statusReader = new StatusReader(self, runtime, loop, storage, security, BLOCKING_EXECUTOR);
     }
 
     /**
@@ -228,16 +227,11 @@ public final class NodeServer implements NodeContext, AutoCloseable {
     }
 
     private void watchSecurityFiles() {
-        List<WatchedFile> files = security.createWatchedFiles();
-        if (!files.isEmpty()) {
+        if (security.isEnabled()) {
             ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
                     Thread.ofPlatform().name("causalkv-security").daemon().factory());
             resources.addResource(executor::close);
-            var _ = executor.scheduleWithFixedDelay(
-                    () -> files.stream().filter(WatchedFile::checkChanged).forEach(WatchedFile::reloadFile),
-                    1,
-                    1,
-                    TimeUnit.SECONDS);
+            var _ = executor.scheduleWithFixedDelay(security::reloadChangedFiles, 1, 1, TimeUnit.SECONDS);
         }
     }
 

@@ -8,6 +8,7 @@ import io.causalkv.server.admin.Json;
 import io.causalkv.server.admin.NodeStatus;
 import io.causalkv.server.metrics.ProcessMetrics;
 import io.causalkv.server.net.NodeLoop;
+import io.causalkv.server.security.NodeSecurity;
 import io.causalkv.storage.NodeStorage;
 import io.causalkv.storage.StorageMetric;
 import java.util.Map;
@@ -16,7 +17,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** Collects a {@link NodeStatus}: a snapshot on the loop, and everything slow off it. */
-record StatusReader(Node self, NodeRuntime runtime, NodeLoop loop, NodeStorage storage, Executor blockingExecutor) {
+record StatusReader(
+        Node self,
+        NodeRuntime runtime,
+        NodeLoop loop,
+        NodeStorage storage,
+        NodeSecurity security,
+        Executor blockingExecutor) {
     private record Snapshot(
             Reply.NodeState state, NodeDiagnostics diagnostics, Map<String, Long> metrics, long nanos) {}
 
@@ -39,6 +46,7 @@ record StatusReader(Node self, NodeRuntime runtime, NodeLoop loop, NodeStorage s
             snapshot.metrics.put(name, storage.getMetric(metric));
         }
         ProcessMetrics.exportValues(snapshot.metrics);
+        security.exportMetrics(snapshot.metrics);
         return new NodeStatus(
                 self.id(),
                 runtime.getMap().getSites().get(self.siteId()).name(),

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.Session;
 import io.causalkv.client.model.CausalKvException;
+import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Version;
@@ -20,7 +22,6 @@ import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.admin.AdminException;
 import io.causalkv.server.config.NodeConfig;
 import io.causalkv.server.config.SecurityConfig;
-import io.causalkv.server.config.WatchedFile;
 import io.causalkv.server.peer.PeerHello;
 import io.causalkv.server.security.ClientCredentials;
 import io.causalkv.server.security.NodeSecurity;
@@ -134,14 +135,28 @@ class SecureClusterTest {
 
     @Test
     void refusesClientAndPeerWithoutTls() throws Exception {
-        ClientCredentials valid = store.readCredentials("admin");
-        assertThatThrownBy(() -> connectAdmin(new ClientCredentials(null, valid.user(), valid.password())))
+        assertThatThrownBy(() -> connectAdmin(ClientCredentials.NONE))
                 .hasMessageStartingWith(ErrorCode.UNREACHABLE.name())
                 .hasMessageContaining("may require TLS");
         try (var connection = RawConnection.connect(cluster.getAddress(0))) {
             connection.sendFrame(PeerHello::writeHello, createPeerHello());
             assertThat(connection.waitUntilClosed()).as("at most a TLS alert").isLessThan(8);
         }
+    }
+
+    @Test
+    void sendsNoPasswordWithoutTls() {
+        List<ThrowingCallable> attempts = List.of(
+                () -> cluster.createClientBuilder(0)
+                        .setCredentials("admin", "secret")
+                        .connect(),
+                () -> NodeConnection.openConnection(
+                        cluster.getAddress(0), null, "admin", "secret", TestCluster.TIMEOUT),
+                () -> connectAdmin(new ClientCredentials(null, "admin", "secret")));
+
+        attempts.forEach(attempt -> assertThatThrownBy(attempt)
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContainingAll("cleartext", "--ca"));
     }
 
     @Test
@@ -210,7 +225,7 @@ class SecureClusterTest {
         for (Path file : List.of(files.getUsersFile(), files.getTokenKeysFile(), files.getCertificateFile())) {
             Files.writeString(file, "[invalid");
         }
-        security.createWatchedFiles().forEach(WatchedFile::reloadFile);
+        security.reloadChangedFiles();
 
         assertThat(security.authenticate("admin", password)).isNotNull();
         assertThat(security.getTokenKeys()).isSameAs(tokenKeys);

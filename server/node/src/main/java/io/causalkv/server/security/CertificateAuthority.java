@@ -1,23 +1,23 @@
 package io.causalkv.server.security;
 
+import io.causalkv.client.tls.Authorities;
 import io.netty.util.NetUtil;
 import java.io.IOException;
-import java.io.Reader;
 import java.io.StringWriter;
 import java.math.BigInteger;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
-import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -27,18 +27,18 @@ import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
-import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.bc.BcX509ExtensionUtils;
-import org.bouncycastle.openssl.PEMParser;
-import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.cert.jcajce.JcaX500NameUtil;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.openssl.jcajce.JcaMiscPEMGenerator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
 
 /** The authority of one cluster, which signs the certificates of its nodes and nothing else. Keys are ECDSA P-256. */
-record CertificateAuthority(X509CertificateHolder certificate, PrivateKey privateKey) {
+record CertificateAuthority(X509Certificate certificate, PrivateKey privateKey) {
     private static final Duration AUTHORITY_LIFETIME = Duration.ofDays(20 * 365);
     /** A node whose clock is wrong by a year must stay in the cluster. */
     private static final Duration BACKDATING = Duration.ofDays(400);
@@ -54,20 +54,25 @@ record CertificateAuthority(X509CertificateHolder certificate, PrivateKey privat
         return new CertificateAuthority(signCertificate(builder, keys.getPrivate()), keys.getPrivate());
     }
 
+    /** Returns the authority, among those in {@code certificateFile}, whose key is in {@code privateKeyFile}. */
     static CertificateAuthority readFiles(Path certificateFile, Path privateKeyFile) throws IOException {
-        return new CertificateAuthority(
-                readCertificate(certificateFile),
-                new JcaPEMKeyConverter().getPrivateKey(readPem(privateKeyFile, PrivateKeyInfo.class)));
+        for (X509Certificate certificate : Authorities.readCertificates(certificateFile)) {
+            PrivateKey key = CertifiedKey.readMatchingKey(privateKeyFile, certificate.getPublicKey());
+            if (key != null) {
+                return new CertificateAuthority(certificate, key);
+            }
+        }
+        throw new IOException("the key in " + privateKeyFile + " matches no certificate in " + certificateFile);
     }
 
     /** Returns a certificate that is valid for both ends of a connection, and for the names and addresses given. */
-    X509CertificateHolder issueCertificate(SubjectPublicKeyInfo publicKey, Collection<String> hosts, Duration lifetime)
+    X509Certificate issueCertificate(SubjectPublicKeyInfo publicKey, Collection<String> hosts, Duration lifetime)
             throws IOException {
         GeneralName[] names =
                 hosts.stream().map(CertificateAuthority::parseHost).toArray(GeneralName[]::new);
         var purposes = new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         X509v3CertificateBuilder builder = startCertificate(
-                        certificate.getSubject(), new X500Name("CN=causalkv node"), publicKey, lifetime)
+                        JcaX500NameUtil.getSubject(certificate), new X500Name("CN=causalkv node"), publicKey, lifetime)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -75,7 +80,9 @@ record CertificateAuthority(X509CertificateHolder certificate, PrivateKey privat
                 .addExtension(
                         Extension.authorityKeyIdentifier,
                         false,
-                        new BcX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo()));
+                        new BcX509ExtensionUtils()
+                                .createAuthorityKeyIdentifier(SubjectPublicKeyInfo.getInstance(
+                                        certificate.getPublicKey().getEncoded())));
         return signCertificate(builder, privateKey);
     }
 
@@ -93,12 +100,8 @@ record CertificateAuthority(X509CertificateHolder certificate, PrivateKey privat
         return SubjectPublicKeyInfo.getInstance(keys.getPublic().getEncoded());
     }
 
-    static X509CertificateHolder readCertificate(Path file) throws IOException {
-        return readPem(file, X509CertificateHolder.class);
-    }
-
-    static String formatPem(X509CertificateHolder certificate) throws IOException {
-        return formatPem(new PemObject("CERTIFICATE", certificate.getEncoded()));
+    static String formatPem(X509Certificate certificate) throws IOException {
+        return formatPem(new JcaMiscPEMGenerator(certificate).generate());
     }
 
     static String formatPem(PrivateKey key) throws IOException {
@@ -111,16 +114,6 @@ record CertificateAuthority(X509CertificateHolder certificate, PrivateKey privat
             writer.writeObject(object);
         }
         return text.toString();
-    }
-
-    private static <T> T readPem(Path file, Class<T> type) throws IOException {
-        try (Reader reader = Files.newBufferedReader(file)) {
-            Object object = new PEMParser(reader).readObject();
-            if (!type.isInstance(object)) {
-                throw new IOException("%s does not hold a %s in PEM".formatted(file, type.getSimpleName()));
-            }
-            return type.cast(object);
-        }
     }
 
     private static GeneralName parseHost(String host) {
@@ -149,11 +142,12 @@ record CertificateAuthority(X509CertificateHolder certificate, PrivateKey privat
                         new BcX509ExtensionUtils().createSubjectKeyIdentifier(publicKey));
     }
 
-    private static X509CertificateHolder signCertificate(X509v3CertificateBuilder builder, PrivateKey signer)
+    private static X509Certificate signCertificate(X509v3CertificateBuilder builder, PrivateKey signer)
             throws IOException {
         try {
-            return builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signer));
-        } catch (OperatorCreationException e) {
+            return new JcaX509CertificateConverter()
+                    .getCertificate(builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signer)));
+        } catch (OperatorCreationException | CertificateException e) {
             throw new IOException("the authority's key cannot sign with ECDSA", e);
         }
     }

@@ -1,6 +1,7 @@
 package io.causalkv.server.security;
 
 import io.causalkv.client.model.Address;
+import io.causalkv.client.tls.PasswordPolicy;
 import io.causalkv.client.transport.NodeConnection;
 import io.netty.handler.ssl.SslContext;
 import java.time.Duration;
@@ -14,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClientCredentials(@Nullable SslContext sslContext, String user, String password) {
     public static final ClientCredentials NONE = new ClientCredentials(null, "", "");
+
+    public ClientCredentials {
+        PasswordPolicy.checkEncrypted(sslContext, user, password);
+    }
 
     public NodeConnection openConnection(Address address, Duration timeout) {
         return NodeConnection.openConnection(address, sslContext, user, password, timeout);

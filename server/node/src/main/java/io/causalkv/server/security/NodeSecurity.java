@@ -1,34 +1,43 @@
 package io.causalkv.server.security;
 
+import io.causalkv.client.tls.TlsConnections;
 import io.causalkv.client.token.TokenKey;
 import io.causalkv.server.config.NodeConfig;
-import io.causalkv.server.config.WatchedFile;
 import io.netty.channel.Channel;
-import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslProvider;
-import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.List;
-import javax.net.ssl.SSLException;
-import javax.net.ssl.SSLPeerUnverifiedException;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The TLS contexts, users and token keys that all ports of a node share. Thread-safe, and only loading blocks. */
 public final class NodeSecurity {
-    private record Contexts(SslContext nativeServer, SslContext server, SslContext nodeClient) {}
-
-    private final @Nullable SecurityFiles files;
     private final UserRegistry users = new UserRegistry();
-    private volatile @Nullable Contexts contexts;
+    private final @Nullable NodeTls tls;
+    private final List<SecurityReloader> reloaders;
     private volatile List<TokenKey> tokenKeys = List.of();
 
-    private NodeSecurity(@Nullable SecurityFiles files) {
-        this.files = files;
+    private NodeSecurity() {
+        tls = null;
+        reloaders = List.of();
+    }
+
+    private NodeSecurity(SecurityFiles files) throws IOException {
+        tls = new NodeTls(files);
+        loadUsers(files);
+        loadTokenKeys(files);
+        reloaders = List.of(
+                new SecurityReloader("users", () -> loadUsers(files), files.getUsersFile()),
+                new SecurityReloader("token_keys", () -> loadTokenKeys(files), files.getTokenKeysFile()),
+                new SecurityReloader(
+                        "certificates",
+                        tls::reloadFiles,
+                        files.getAuthorityFile(),
+                        files.getCertificateFile(),
+                        files.getPrivateKeyFile()));
     }
 
     /**
@@ -45,27 +54,25 @@ public final class NodeSecurity {
                             + " (see 'causalkv security init'), or 'insecure: true' on a trusted network")
                     .formatted(config.listenAddress()));
         }
-        var security = new NodeSecurity(directory == null ? null : new SecurityFiles(directory));
-        security.reloadCertificates();
-        security.reloadUsers();
-        security.reloadTokenKeys();
-        return security;
+        return directory == null ? new NodeSecurity() : new NodeSecurity(new SecurityFiles(directory));
     }
 
     /** Returns whether every port requires TLS and authentication. */
     public boolean isEnabled() {
-        return files != null;
+        return tls != null;
     }
 
-    /** Returns the files, for a service whose library loads certificates itself, or null if security is off. */
-    public @Nullable SecurityFiles getFiles() {
-        return files;
+    /**
+     * Returns the material for a service that has its own TLS stack, or null if security is off. A rotation replaces
+     * the instance, and the service must then close the connections that it made with the previous one.
+     */
+    public @Nullable TlsMaterial getTlsMaterial() {
+        return tls == null ? null : tls.getContexts().material();
     }
 
     /** Returns the context for a port whose clients authenticate with a password, or null if security is off. */
     public @Nullable SslContext getServerContext() {
-        Contexts current = contexts;
-        return current == null ? null : current.server;
+        return tls == null ? null : tls.getContexts().passwordServer();
     }
 
     /**
@@ -73,8 +80,7 @@ public final class NodeSecurity {
      * certificate, so a native client that uses it with an empty user name has all rights.
      */
     public @Nullable SslContext getNodeClientContext() {
-        Contexts current = contexts;
-        return current == null ? null : current.nodeClient;
+        return tls == null ? null : tls.getContexts().nodeClient();
     }
 
     /** Returns the keys for exported tokens, which change on rotation; none if security is off. */
@@ -93,9 +99,8 @@ public final class NodeSecurity {
 
     /** Adds TLS, if it is enabled, to a connection that the native port accepted. */
     public void addServerTls(Channel channel) {
-        Contexts current = contexts;
-        if (current != null) {
-            channel.pipeline().addLast(current.nativeServer.newHandler(channel.alloc()));
+        if (tls != null) {
+            channel.pipeline().addLast(tls.getContexts().nativeServer().newHandler(channel.alloc()));
         }
     }
 
@@ -112,65 +117,29 @@ public final class NodeSecurity {
         if (!isEnabled()) {
             return true;
         }
-        try {
-            // The handshake has already failed for a certificate that the authority did not sign.
-            return channel.pipeline()
-                            .get(SslHandler.class)
-                            .engine()
-                            .getSession()
-                            .getPeerCertificates()
-                            .length
-                    > 0;
-        } catch (SSLPeerUnverifiedException noCertificate) {
-            return false;
+        // An untrusted certificate has failed the handshake or, if its authority was just removed, closed the channel.
+        return channel.isOpen()
+                && !TlsConnections.getPeerCertificates(channel.pipeline().get(SslHandler.class))
+                        .isEmpty();
+    }
+
+    /** Loads the files that have changed. Invalid ones are logged, and the previous contents stay in use. Blocks. */
+    public synchronized void reloadChangedFiles() {
+        reloaders.forEach(SecurityReloader::reloadIfChanged);
+    }
+
+    public void exportMetrics(Map<String, Long> target) {
+        reloaders.forEach(reloader -> reloader.exportMetrics(target));
+        if (tls != null) {
+            tls.exportMetrics(target);
         }
     }
 
-    /** Returns the files that may change while the node runs. */
-    public List<WatchedFile> createWatchedFiles() {
-        return files == null
-                ? List.of()
-                : List.of(
-                        new WatchedFile(files.getUsersFile(), this::reloadUsers),
-                        new WatchedFile(files.getTokenKeysFile(), this::reloadTokenKeys),
-                        new WatchedFile(files.getCertificateFile(), this::reloadCertificates));
+    private void loadUsers(SecurityFiles files) {
+        users.replaceUsers(files.readUsers());
     }
 
-    private void reloadUsers() {
-        if (files != null) {
-            users.replaceUsers(files.readUsers());
-        }
-    }
-
-    private void reloadTokenKeys() throws IOException {
-        if (files != null) {
-            tokenKeys = files.readTokenKeys();
-        }
-    }
-
-    /** Loads the certificates that new connections use. */
-    private void reloadCertificates() throws IOException {
-        if (files == null) {
-            return;
-        }
-        File authority = files.getAuthorityFile().toFile();
-        File certificate = files.getCertificateFile().toFile();
-        File privateKey = files.getPrivateKeyFile().toFile();
-        contexts = new Contexts(
-                buildContext(SslContextBuilder.forServer(certificate, privateKey)
-                        .trustManager(authority)
-                        .clientAuth(ClientAuth.OPTIONAL)),
-                buildContext(SslContextBuilder.forServer(certificate, privateKey)),
-                // The authority signs only nodes, and a node's address may change, so host names are not checked.
-                buildContext(SslContextBuilder.forClient()
-                        .keyManager(certificate, privateKey)
-                        .trustManager(authority)
-                        .endpointIdentificationAlgorithm(null)));
-    }
-
-    private static SslContext buildContext(SslContextBuilder builder) throws SSLException {
-        return builder.sslProvider(SslProvider.OPENSSL)
-                .protocols("TLSv1.3", "TLSv1.2")
-                .build();
+    private void loadTokenKeys(SecurityFiles files) throws IOException {
+        tokenKeys = files.readTokenKeys();
     }
 }

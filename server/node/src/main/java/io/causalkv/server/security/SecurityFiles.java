@@ -1,5 +1,6 @@
 package io.causalkv.server.security;
 
+import io.causalkv.client.tls.Authorities;
 import io.causalkv.client.token.TokenKey;
 import io.causalkv.topology.yaml.YamlMapping;
 import io.causalkv.topology.yaml.YamlParser;
@@ -7,13 +8,14 @@ import io.causalkv.topology.yaml.YamlValue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.TreeMap;
 
 /** The files of a node's {@code security_directory}. */
 public record SecurityFiles(Path directory) {
-    /** The authority's certificate. Whoever holds a certificate that it signed is trusted as a node. */
+    /** The authorities' certificates. Whoever holds a certificate that one of them signed is trusted as a node. */
     public Path getAuthorityFile() {
         return directory.resolve("ca.pem");
     }
@@ -34,6 +36,15 @@ public record SecurityFiles(Path directory) {
     /** One secret per line, in base64url. The first signs tokens, and all verify them. */
     public Path getTokenKeysFile() {
         return directory.resolve("token-keys.txt");
+    }
+
+    /** Reads the authorities, the certificate and its key, and fails unless they work together now. */
+    public TlsMaterial readTlsMaterial() throws IOException {
+        return new TlsMaterial(
+                CertifiedKey.readFiles(getCertificateFile(), getPrivateKeyFile()),
+                Authorities.readFile(getAuthorityFile()),
+                this,
+                Instant.now());
     }
 
     public List<User> readUsers() {

@@ -1,5 +1,6 @@
 package io.causalkv.server.security;
 
+import io.causalkv.client.tls.Authorities;
 import io.causalkv.core.Limits;
 import io.causalkv.storage.io.Disk;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -11,7 +12,9 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyPair;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
@@ -20,7 +23,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.snakeyaml.engine.v2.api.Dump;
 import org.snakeyaml.engine.v2.api.DumpSettings;
 
@@ -44,9 +46,7 @@ public record SecurityStore(Path directory) {
             throw new IllegalArgumentException(directory + " already contains a cluster's secrets");
         }
         var authority = CertificateAuthority.createAuthority();
-        KeyPair nodeKeys = CertificateAuthority.generateKeyPair();
-        store.writeCertificate(authority, CertificateAuthority.getPublicKey(nodeKeys), hosts, certificateLifetime);
-        writeSecret(files.getPrivateKeyFile(), CertificateAuthority.formatPem(nodeKeys.getPrivate()));
+        store.writeNodeIdentity(authority, hosts, certificateLifetime);
         writeSecret(files.getAuthorityFile(), CertificateAuthority.formatPem(authority.certificate()));
         writeSecret(store.getAuthorityKeyFile(), CertificateAuthority.formatPem(authority.privateKey()));
         store.writeTokenKeys(List.of(generateSecret(), generateSecret()));
@@ -134,28 +134,51 @@ public record SecurityStore(Path directory) {
         writeTokenKeys(keys);
     }
 
-    /** Replaces the node certificate with one for {@code hosts} and loopback. Its key stays the same. */
+    /** Replaces the node's key, and its certificate with one for {@code hosts} and loopback. */
     public void renewCertificate(Collection<String> hosts, Duration lifetime) throws IOException {
+        writeNodeIdentity(readSigningAuthority(), hosts, lifetime);
+    }
+
+    /** Generates the authority that signs from now on, and adds it to the trusted ones. */
+    public void addAuthority() throws IOException {
+        var authority = CertificateAuthority.createAuthority();
+        Path authorityFile = getNodeFiles().getAuthorityFile();
+        // In this order, an interruption leaves a key that matches one of the certificates.
+        writeSecret(
+                authorityFile,
+                CertificateAuthority.formatPem(authority.certificate()) + Files.readString(authorityFile));
+        writeSecret(getAuthorityKeyFile(), CertificateAuthority.formatPem(authority.privateKey()));
+    }
+
+    /** Removes all authorities but the signing one, which revokes every certificate that they have signed. */
+    public void removeOldAuthorities() throws IOException {
         SecurityFiles files = getNodeFiles();
-        writeCertificate(
-                CertificateAuthority.readFiles(files.getAuthorityFile(), getAuthorityKeyFile()),
-                CertificateAuthority.readCertificate(files.getCertificateFile()).getSubjectPublicKeyInfo(),
-                hosts,
-                lifetime);
+        X509Certificate signing = readSigningAuthority().certificate();
+        List<X509Certificate> chain = Authorities.readCertificates(files.getCertificateFile());
+        if (new Authorities(List.of(signing)).findIssuer(chain, Instant.now()) == null) {
+            throw new IllegalArgumentException("the certificate in " + files.getCertificateFile()
+                    + " has expired or is from an old authority; run 'security renew-certificate' first");
+        }
+        writeSecret(files.getAuthorityFile(), CertificateAuthority.formatPem(signing));
     }
 
     private Path getAuthorityKeyFile() {
         return directory.resolve("ca-key.pem");
     }
 
-    private void writeCertificate(
-            CertificateAuthority authority, SubjectPublicKeyInfo publicKey, Collection<String> hosts, Duration lifetime)
+    private CertificateAuthority readSigningAuthority() throws IOException {
+        return CertificateAuthority.readFiles(getNodeFiles().getAuthorityFile(), getAuthorityKeyFile());
+    }
+
+    private void writeNodeIdentity(CertificateAuthority authority, Collection<String> hosts, Duration lifetime)
             throws IOException {
         var names = new LinkedHashSet<>(hosts);
         names.addAll(List.of("localhost", "127.0.0.1", "::1"));
-        writeSecret(
-                getNodeFiles().getCertificateFile(),
-                CertificateAuthority.formatPem(authority.issueCertificate(publicKey, names, lifetime)));
+        KeyPair keys = CertificateAuthority.generateKeyPair();
+        X509Certificate certificate =
+                authority.issueCertificate(CertificateAuthority.getPublicKey(keys), names, lifetime);
+        writeSecret(getNodeFiles().getPrivateKeyFile(), CertificateAuthority.formatPem(keys.getPrivate()));
+        writeSecret(getNodeFiles().getCertificateFile(), CertificateAuthority.formatPem(certificate));
     }
 
     private Map<String, User> readUsers() {

@@ -91,14 +91,14 @@ class SecurityStoreTest {
     }
 
     @Test
-    void renewsCertificateWithTheSameKeyAndAuthority() throws Exception {
+    void renewsCertificateWithNewKeyAndTheSameAuthority() throws Exception {
         X509Certificate before = readCertificate(store.getNodeFiles().getCertificateFile());
 
         store.renewCertificate(List.of("b.example.com", "10.0.0.1"), Duration.ofDays(2));
 
         X509Certificate renewed = readCertificate(store.getNodeFiles().getCertificateFile());
         renewed.verify(readCertificate(store.getNodeFiles().getAuthorityFile()).getPublicKey());
-        assertThat(renewed.getPublicKey()).isEqualTo(before.getPublicKey());
+        assertThat(renewed.getPublicKey()).isNotEqualTo(before.getPublicKey());
         assertThat(renewed.getSubjectAlternativeNames().stream()
                         .map(name -> name.get(1).toString()))
                 .contains("b.example.com", "10.0.0.1", "localhost")

@@ -1,0 +1,5 @@
+/** The certificate authorities that a client or a node trusts, and the connections that depend on them. */
+@NullMarked
+package io.causalkv.client.tls;
+
+import org.jspecify.annotations.NullMarked;
