@@ -1,9 +1,15 @@
 package io.causalkv.client;
 
+import io.causalkv.client.engine.Callback;
 import io.causalkv.client.model.CausalKvException;
+import io.causalkv.client.model.Failure;
+import io.causalkv.client.model.VersionedValue;
 import io.causalkv.client.token.TokenCodec;
 import io.netty.channel.EventLoopGroup;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -39,7 +45,7 @@ public final class CausalKvClient implements AutoCloseable {
 
     /** Returns a session with no past. This sends nothing, and a session needs no closing. */
     public Session openSession() {
-        return new Session(threads.get(Math.floorMod(sessionCount.getAndIncrement(), threads.size())), tokenCodec);
+        return new Session(selectThread(), tokenCodec);
     }
 
     /**
@@ -53,6 +59,33 @@ public final class CausalKvClient implements AutoCloseable {
         return session;
     }
 
+    /**
+     * Writes {@code items} concurrently at their own versions, outside any session, and returns the failures by index.
+     * This serves the commands {@code import} and {@code backup restore}: nodes refuse a version that exceeds the maximum
+     * age unless one of those has registered it.
+     */
+    public CompletableFuture<Map<Integer, Failure>> importValuesAsync(List<VersionedValue> items) {
+        if (items.isEmpty()) {
+            return CompletableFuture.completedFuture(Map.of());
+        }
+        return selectThread().submitTask((engine, callback) -> {
+            var failures = new HashMap<Integer, Failure>();
+            var pendingCount = new AtomicInteger(items.size());
+            Runnable finishItem = () -> {
+                if (pendingCount.decrementAndGet() == 0) {
+                    callback.handleSuccess(failures);
+                }
+            };
+            for (int index = 0; index < items.size(); index++) {
+                int itemIndex = index;
+                engine.importValue(items.get(index), Callback.of(version -> finishItem.run(), failure -> {
+                    failures.put(itemIndex, failure);
+                    finishItem.run();
+                }));
+            }
+        });
+    }
+
     /** Returns the name of the site that the client is bound to, which is not the preferred one during its outage. */
     public String getBoundSite() {
         return threads.get(0).getBoundSite();
@@ -62,6 +95,10 @@ public final class CausalKvClient implements AutoCloseable {
     @Override
     public void close() {
         stopThreads(group, threads);
+    }
+
+    private EngineThread selectThread() {
+        return threads.get(Math.floorMod(sessionCount.getAndIncrement(), threads.size()));
     }
 
     static void stopThreads(EventLoopGroup group, List<EngineThread> threads) {

@@ -4,6 +4,7 @@ import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.Mutation;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.client.model.ScanPage;
+import io.causalkv.client.model.VersionedValue;
 import io.causalkv.client.model.WriteOutcome;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
@@ -118,6 +119,13 @@ public final class ClientEngine {
     public void putValue(SessionState session, Key key, byte[] value, Callback<Version> callback) {
         if (checkValue(value, callback) && checkSession(session, key, callback)) {
             new WriteOperation(dispatcher, session, key, value, callback).startOperation();
+        }
+    }
+
+    /** Writes {@code item} at its own version, outside any session. */
+    public void importValue(VersionedValue item, Callback<Version> callback) {
+        if (checkValue(item.value(), callback)) {
+            WriteOperation.createImport(dispatcher, item, callback).startOperation();
         }
     }
 

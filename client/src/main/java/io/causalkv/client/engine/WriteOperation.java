@@ -1,6 +1,7 @@
 package io.causalkv.client.engine;
 
 import io.causalkv.client.model.Failure;
+import io.causalkv.client.model.VersionedValue;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
@@ -31,6 +32,7 @@ final class WriteOperation extends Operation {
     private final Callback<Version> callback;
     private Context context = Context.EMPTY;
     private @Nullable Version version;
+    private boolean versionIsFixed;
     private boolean mayBeStored;
 
     WriteOperation(
@@ -39,6 +41,14 @@ final class WriteOperation extends Operation {
         this.session = session;
         this.value = value;
         this.callback = callback;
+    }
+
+    /** Returns a put that depends on nothing, and whose attempts all have the version of {@code item}. */
+    static WriteOperation createImport(Dispatcher dispatcher, VersionedValue item, Callback<Version> callback) {
+        var operation = new WriteOperation(dispatcher, new SessionState(), item.key(), item.value(), callback);
+        operation.version = item.version();
+        operation.versionIsFixed = true;
+        return operation;
     }
 
     @Override
@@ -66,7 +76,7 @@ final class WriteOperation extends Operation {
 
     @Override
     Request createRequest(long id, boolean lastResort, long nowMicros) {
-        if (version == null || !isIndeterminate()) {
+        if (version == null || !(versionIsFixed || isIndeterminate())) {
             context = session.getContext();
             long floor = Math.max(context.getMaxPosition(), session.getVersionFloor());
             version = new Version(

@@ -57,6 +57,15 @@ public final class Principal {
         }
     }
 
+    /** Requires {@code userName} with the write right on some keyspace, or else the admin right on all keyspaces. */
+    public void checkWriterOrAdmin(String userName) {
+        if (!name.equals(userName)) {
+            checkClusterAdmin();
+        } else if (getRights().byKeyspace.values().stream().noneMatch(right -> right.includes(Right.WRITE))) {
+            throw createForbidden(Right.WRITE, "every keyspace");
+        }
+    }
+
     public void checkNotRevoked() {
         getRights();
     }

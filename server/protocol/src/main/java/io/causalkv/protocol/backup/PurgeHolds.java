@@ -3,7 +3,6 @@ package io.causalkv.protocol.backup;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Version;
 import io.causalkv.core.map.Member;
-import io.causalkv.core.map.Site;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PurgeHold;
 import io.causalkv.protocol.message.ReplicaStatus;
@@ -92,10 +91,9 @@ public final class PurgeHolds {
                     "the version is " + (position - version.timestamp()) / 1000 + " ms old" + cause,
                     false);
         }
-        Site site = node.getMap().getSiteOf(node.id());
+
         for (Member peer : replica.getShard().members()) {
-            if (peer.isServing()
-                    && site.isIndependentOf(node.getMap().getSiteOf(peer.nodeId()))
+            if (peer.isSecondCopyFor(node.id(), node.getMap())
                     && isHeldByPeer(peer.nodeId(), replica, version, position)) {
                 return null;
             }
