@@ -23,13 +23,13 @@ final class GetOperation extends Operation {
 
     @Override
     Request createRequest(long id, boolean lastResort, long nowMicros) {
-        return new Request.Get(id, key, context, Request.ReadMode.LATEST, lastResort);
+        return new Request.Get(id, key, context, Request.ReadMode.LATEST, lastResort, session.isStable());
     }
 
     @Override
     void completeOperation(Reply reply) {
         var value = (Reply.Value) reply;
-        session.applyReply(context, value.context());
+        session.applyRead(context, value.context(), value.inherited());
         dispatcher.recordValueSize(key.getLocator(), value.value() == null ? 0 : value.value().length);
         callback.handleSuccess(new ReadResult(key, value.version(), value.value()));
     }

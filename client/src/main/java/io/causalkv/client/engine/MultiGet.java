@@ -83,7 +83,7 @@ final class MultiGet {
             }
         }
         if (results.size() == replies.length) {
-            session.applyReply(initialContext, united);
+            session.applyRead(initialContext, united, session.isStable() ? uniteInherited() : null);
             callback.handleSuccess(results);
         } else if (roundCount < MAX_ROUND_COUNT && united.getDotCount() <= Limits.MAX_CONTEXT_DOTS) {
             startRound(united, Request.ReadMode.SNAPSHOT_REPEAT);
@@ -92,6 +92,15 @@ final class MultiGet {
                     ErrorCode.SNAPSHOT_CONTENDED,
                     "found no consistent snapshot of %d keys in %d rounds".formatted(replies.length, roundCount)));
         }
+    }
+
+    private Context uniteInherited() {
+        Context inherited = Context.EMPTY;
+        for (Reply.Value reply : replies) {
+            Context resultPast = Objects.requireNonNull(reply).inherited();
+            inherited = inherited.uniteWith(resultPast == null ? reply.context() : resultPast);
+        }
+        return inherited;
     }
 
     private static int getValueSize(Reply.Value reply) {
@@ -112,7 +121,7 @@ final class MultiGet {
 
         @Override
         Request createRequest(long id, boolean lastResort, long nowMicros) {
-            return new Request.Get(id, key, context, mode, lastResort);
+            return new Request.Get(id, key, context, mode, lastResort, session.isStable());
         }
 
         @Override

@@ -29,7 +29,7 @@ final class ScanOperation extends Operation {
 
     @Override
     Request createRequest(long id, boolean lastResort, long nowMicros) {
-        return new Request.Scan(id, range, limit, context, lastResort);
+        return new Request.Scan(id, range, limit, context, lastResort, session.isStable());
     }
 
     @Override
@@ -41,7 +41,7 @@ final class ScanOperation extends Operation {
             items.add(new ReadResult(key.withSortKey(item.sortKey()), item.version(), item.value()));
             byteCount += item.value().length;
         }
-        session.applyReply(context, page.context());
+        session.applyRead(context, page.context(), page.inherited());
         dispatcher.recordValueSize(key.getLocator(), byteCount);
         byte[] nextSortKey = page.nextSortKey();
         callback.handleSuccess(new ScanPage(

@@ -5,6 +5,7 @@ import io.causalkv.core.context.Dot;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The causal past of one session. It belongs to no engine, so a session moves to another site by using that site's
@@ -19,6 +20,9 @@ public final class SessionState {
     private volatile Context context;
     private volatile long versionFloor;
 
+    /** What the operations of a stable session have written or read; null for any other session. */
+    private @Nullable Context inherited;
+
     public SessionState() {
         this(Context.EMPTY, 0);
     }
@@ -26,6 +30,25 @@ public final class SessionState {
     public SessionState(Context context, long versionFloor) {
         this.context = context;
         this.versionFloor = versionFloor;
+    }
+
+    /**
+     * Returns the state for one command of a session that many clients share. Its reads are stable (see {@link
+     * io.causalkv.core.wire.Request.Get}). Only one thread may use it.
+     */
+    public static SessionState createStable(Context context, long versionFloor) {
+        var session = new SessionState(context, versionFloor);
+        session.inherited = Context.EMPTY;
+        return session;
+    }
+
+    /** Returns the causal past of the operations' results, which for a stable session may omit its initial context. */
+    public Context getInherited() {
+        return inherited == null ? context : inherited;
+    }
+
+    boolean isStable() {
+        return inherited != null;
     }
 
     public Context getContext() {
@@ -54,6 +77,14 @@ public final class SessionState {
 
     /** Records {@code received}, the context of the reply to a request that carried {@code sent}. */
     void applyReply(Context sent, Context received) {
+        applyRead(sent, received, null);
+    }
+
+    /** As {@link #applyReply}, for a reply that may name the causal past of its result alone. */
+    void applyRead(Context sent, Context received, @Nullable Context resultPast) {
+        if (inherited != null) {
+            inherited = inherited.uniteWith(resultPast == null ? received : resultPast);
+        }
         while (true) {
             Context current = context;
             Context updated = mergeReply(current, sent, received);

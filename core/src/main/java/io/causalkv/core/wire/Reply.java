@@ -31,16 +31,37 @@ public sealed interface Reply {
      * @param version null if the replica has no version of the key, not even a tombstone
      * @param value null if the key is absent or deleted
      * @param validUntil see {@link io.causalkv.core.context.ReadValidity}; 0 in the mode LATEST
+     * @param inherited for a stable read, the causal past of the result alone, without the request's context
      */
-    record Value(long id, Context context, @Nullable Version version, byte @Nullable [] value, long validUntil)
-            implements Reply {}
+    record Value(
+            long id,
+            Context context,
+            @Nullable Version version,
+            byte @Nullable [] value,
+            long validUntil,
+            @Nullable Context inherited)
+            implements Reply {
+        public Value(long id, Context context, @Nullable Version version, byte @Nullable [] value, long validUntil) {
+            this(id, context, version, value, validUntil, null);
+        }
+    }
 
     /**
      * The result of a scan. A page may have fewer items than the limit, even none, before the end of the range.
      *
      * @param nextSortKey where the next page starts, inclusive, or null at the end of the range
+     * @param inherited as in {@link Value}
      */
-    record Page(long id, Context context, List<Item> items, byte @Nullable [] nextSortKey) implements Reply {}
+    record Page(
+            long id,
+            Context context,
+            List<Item> items,
+            byte @Nullable [] nextSortKey,
+            @Nullable Context inherited) implements Reply {
+        public Page(long id, Context context, List<Item> items, byte @Nullable [] nextSortKey) {
+            this(id, context, items, nextSortKey, null);
+        }
+    }
 
     /** An element of a {@link Page}. */
     record Item(byte[] sortKey, Version version, byte[] value) {}

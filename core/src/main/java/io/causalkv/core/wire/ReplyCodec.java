@@ -20,7 +20,9 @@ import static io.causalkv.core.wire.Fields.writeVersion;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Version;
+import io.causalkv.core.context.Context;
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The encoding of a {@link Reply}: a type byte, the id and the fields. On a connection, a 4-byte length precedes it.
@@ -51,12 +53,14 @@ public final class ReplyCodec {
             }
             writeNullableBytes(output, value.value());
             writeVarLong(output, value.validUntil());
+            writeInherited(output, value.inherited());
         } else if (reply instanceof Reply.Done done) {
             writeContext(writeHeader(output, DONE, reply), done.context());
         } else if (reply instanceof Reply.Page page) {
             writeContext(writeHeader(output, PAGE, reply), page.context());
             writeList(output, page.items(), ReplyCodec::writeItem);
             writeNullableBytes(output, page.nextSortKey());
+            writeInherited(output, page.inherited());
         } else if (reply instanceof Reply.Failure failure) {
             ErrorCode code = wireVersion == WireVersion.V1 ? failure.code().getVersion1Code() : failure.code();
             writeString(writeHeader(output, FAILURE, reply).writeByte(code.getNumber()), failure.message());
@@ -91,10 +95,16 @@ public final class ReplyCodec {
                         readContext(input),
                         input.readBoolean() ? readVersion(input) : null,
                         readNullableBytes(input),
-                        readVarLong(input));
+                        readVarLong(input),
+                        readInherited(input));
             case DONE -> new Reply.Done(id, readContext(input));
             case PAGE ->
-                new Reply.Page(id, readContext(input), readList(input, ReplyCodec::readItem), readNullableBytes(input));
+                new Reply.Page(
+                        id,
+                        readContext(input),
+                        readList(input, ReplyCodec::readItem),
+                        readNullableBytes(input),
+                        readInherited(input));
             case FAILURE -> readFailure(input, id);
             case NODE_STATE ->
                 new Reply.NodeState(
@@ -118,6 +128,17 @@ public final class ReplyCodec {
 
     private static ByteBuf writeHeader(ByteBuf output, int type, Reply reply) {
         return output.writeByte(type).writeLong(reply.id());
+    }
+
+    /** The field is last and has no marker, so the reply to a read that is not stable has the encoding of version 1. */
+    private static void writeInherited(ByteBuf output, @Nullable Context inherited) {
+        if (inherited != null) {
+            writeContext(output, inherited);
+        }
+    }
+
+    private static @Nullable Context readInherited(ByteBuf input) {
+        return input.isReadable() ? readContext(input) : null;
     }
 
     private static void writeItem(ByteBuf output, Reply.Item item) {

@@ -51,11 +51,23 @@ public sealed interface Request {
      * Answered by {@link Reply.Value}.
      *
      * @param lastResort whether a replica that lags the frontier should answer if it safely can
+     * @param stable whether the read shows no version above the frontier unless {@code context} requires it, and its
+     *     reply has {@code inherited}; for a session that many clients share
      */
-    record Get(long id, Key key, Context context, ReadMode mode, boolean lastResort) implements Request {}
+    record Get(long id, Key key, Context context, ReadMode mode, boolean lastResort, boolean stable)
+            implements Request {
+        public Get(long id, Key key, Context context, ReadMode mode, boolean lastResort) {
+            this(id, key, context, mode, lastResort, false);
+        }
+    }
 
     /** Answered by {@link Reply.Page}, with at most {@code limit} items from one causally consistent snapshot. */
-    record Scan(long id, KeyRange range, int limit, Context context, boolean lastResort) implements Request {}
+    record Scan(long id, KeyRange range, int limit, Context context, boolean lastResort, boolean stable)
+            implements Request {
+        public Scan(long id, KeyRange range, int limit, Context context, boolean lastResort) {
+            this(id, range, limit, context, lastResort, false);
+        }
+    }
 
     /**
      * A put, or a delete if {@code value} is null. Answered by {@link Reply.Done}. Every failure other than {@link

@@ -20,6 +20,7 @@ import static io.causalkv.core.wire.Fields.writeVersion;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Limits;
+import io.causalkv.core.context.Context;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,8 @@ public final class RequestCodec {
     private static final int WRITE = 6;
     private static final int COMPACT = 7;
     private static final int ADMIN = 8;
+    private static final int LAST_RESORT_FLAG = 1;
+    private static final int STABLE_FLAG = 2;
     private static final List<Request.ReadMode> READ_MODES = List.of(Request.ReadMode.values());
 
     private RequestCodec() {}
@@ -46,7 +49,7 @@ public final class RequestCodec {
         if (request instanceof Request.Get get) {
             writeKey(writeHeader(output, GET, request), get.key());
             writeContext(output, get.context());
-            output.writeByte(get.mode().ordinal()).writeBoolean(get.lastResort());
+            output.writeByte(get.mode().ordinal()).writeByte(toReadFlags(get.lastResort(), get.stable()));
         } else if (request instanceof Request.Write write) {
             writeKey(writeHeader(output, WRITE, request), write.key());
             writeNullableBytes(output, write.value());
@@ -58,7 +61,7 @@ public final class RequestCodec {
             writeNullableBytes(output, end == null ? null : end.getSortKey());
             writeVarLong(output, scan.limit());
             writeContext(output, scan.context());
-            output.writeBoolean(scan.lastResort());
+            output.writeByte(toReadFlags(scan.lastResort(), scan.stable()));
         } else if (request instanceof Request.Compact compact) {
             writeContext(writeHeader(output, COMPACT, request), compact.context());
         } else if (request instanceof Request.Hello hello) {
@@ -82,18 +85,10 @@ public final class RequestCodec {
         int type = input.readUnsignedByte();
         long id = input.readLong();
         return switch (type) {
-            case GET ->
-                new Request.Get(
-                        id, readKey(input), readContext(input), readEnum(input, READ_MODES), input.readBoolean());
+            case GET -> readGet(input, id);
             case WRITE ->
                 new Request.Write(id, readKey(input), readValue(input), readVersion(input), readContext(input));
-            case SCAN ->
-                new Request.Scan(
-                        id,
-                        readRange(input),
-                        readVarInt(input, Limits.MAX_SCAN_ITEMS),
-                        readContext(input),
-                        input.readBoolean());
+            case SCAN -> readScan(input, id);
             case COMPACT -> new Request.Compact(id, readContext(input));
             case HELLO -> readHello(input, id);
             case PING -> new Request.Ping(id);
@@ -134,6 +129,26 @@ public final class RequestCodec {
 
     private static ByteBuf writeHeader(ByteBuf output, int type, Request request) {
         return output.writeByte(type).writeLong(request.id());
+    }
+
+    private static int toReadFlags(boolean lastResort, boolean stable) {
+        return (lastResort ? LAST_RESORT_FLAG : 0) | (stable ? STABLE_FLAG : 0);
+    }
+
+    private static Request readGet(ByteBuf input, long id) {
+        Key key = readKey(input);
+        Context context = readContext(input);
+        Request.ReadMode mode = readEnum(input, READ_MODES);
+        int flags = input.readByte();
+        return new Request.Get(id, key, context, mode, (flags & LAST_RESORT_FLAG) != 0, (flags & STABLE_FLAG) != 0);
+    }
+
+    private static Request readScan(ByteBuf input, long id) {
+        KeyRange range = readRange(input);
+        int limit = readVarInt(input, Limits.MAX_SCAN_ITEMS);
+        Context context = readContext(input);
+        int flags = input.readByte();
+        return new Request.Scan(id, range, limit, context, (flags & LAST_RESORT_FLAG) != 0, (flags & STABLE_FLAG) != 0);
     }
 
     private static byte @Nullable [] readValue(ByteBuf input) {

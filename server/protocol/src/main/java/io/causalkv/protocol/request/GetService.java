@@ -106,7 +106,9 @@ public final class GetService {
                     repeats ? node.state().getSettleFrontier() : node.state().getFrontier());
             selected = gate.selectWrite(
                     request.key(),
-                    !repeats && context.getDotCount() < node.config().shortContextDots());
+                    !repeats
+                            && !request.stable()
+                            && context.getDotCount() < node.config().shortContextDots());
             if (request.mode() != Request.ReadMode.LATEST) {
                 admission.recordSnapshotRead();
                 validUntil = gate.findValidUntil(request.key(), selected);
@@ -136,7 +138,7 @@ public final class GetService {
                 refuseRead(Guard.refuseMissingDot(node, missingPosition));
                 return;
             }
-            var result = new ReadResult(context);
+            var result = new ReadResult(context, request.stable());
             result.observeKey(replica, selected, row);
             Refusal refusal =
                     request.lastResort() && result.getVersion() == null ? admission.checkAbsence(replica) : null;
@@ -176,8 +178,13 @@ public final class GetService {
         }
 
         private void sendReply(ReadResult result, Context replyContext) {
-            onReply.accept(
-                    new Reply.Value(request.id(), replyContext, result.getVersion(), result.getValue(), validUntil));
+            onReply.accept(new Reply.Value(
+                    request.id(),
+                    replyContext,
+                    result.getVersion(),
+                    result.getValue(),
+                    validUntil,
+                    result.toInherited(compactor)));
         }
 
         private void refuseRead(Refusal refusal) {

@@ -12,26 +12,34 @@ import org.jspecify.annotations.Nullable;
 /** Accumulates what a session comes to depend on through the versions that one reply returns. */
 final class ReadResult {
     private Context context;
+    /** The part of {@code context} that the versions have added, or null unless the read is stable. */
+    private @Nullable Context inherited;
     /** The frontier, truncated here, covers the settled versions and purged tombstones. */
     private long settledPosition;
 
     private @Nullable Version version;
     private byte @Nullable [] value;
 
-    ReadResult(Context context) {
+    ReadResult(Context context, boolean stable) {
         this.context = context;
+        inherited = stable ? Context.EMPTY : null;
     }
 
     /** Takes the newer of a key's selected unsettled write and its stored row as the current version and value. */
     void observeKey(Replica replica, @Nullable UnsettledWrite write, @Nullable Row row) {
         if (write != null && (row == null || write.getEntry().version().isNewerThan(row.version()))) {
             context = context.uniteWith(write.getEntry().dependencies()).addDot(write.toDot());
+            if (inherited != null) {
+                inherited = inherited.uniteWith(write.getEntry().dependencies()).addDot(write.toDot());
+            }
             version = write.getEntry().version();
             value = write.getEntry().value();
         } else if (row != null) {
             settledPosition = Math.max(settledPosition, row.position());
             if (!row.residualDots().isEmpty()) {
-                context = context.addDots(row.residualDots().toArray(Dot[]::new));
+                Dot[] residualDots = row.residualDots().toArray(Dot[]::new);
+                context = context.addDots(residualDots);
+                inherited = inherited == null ? null : inherited.addDots(residualDots);
             }
             version = row.version();
             value = row.value();
@@ -68,6 +76,11 @@ final class ReadResult {
     Context toRepeatedContext(Context previous, Context frontier) {
         Context united = context.uniteWith(frontier.truncateAt(settledPosition));
         return previous.containsLimits(united) ? united : united.uniteWith(frontier);
+    }
+
+    @Nullable
+    Context toInherited(ContextCompactor compactor) {
+        return inherited == null ? null : compactor.compactContext(inherited, settledPosition);
     }
 
     Context toContext(ContextCompactor compactor) {

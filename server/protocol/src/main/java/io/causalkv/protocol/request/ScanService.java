@@ -103,7 +103,8 @@ public final class ScanService {
             var gate = new Gate(replica, context, node.state().getFrontier());
             selected.clear();
             validUntil = replica.getMinComplete();
-            int optionalCount = round == 0 ? node.config().shortContextDots() - context.getDotCount() : 0;
+            int optionalCount =
+                    round == 0 && !request.stable() ? node.config().shortContextDots() - context.getDotCount() : 0;
             for (Key key : listUnsettledKeys(replica, gate)) {
                 UnsettledWrite write = gate.selectWrite(key, optionalCount > 0);
                 validUntil = Math.min(validUntil, gate.findValidUntil(key, write));
@@ -135,7 +136,7 @@ public final class ScanService {
         }
 
         private void finishPage(Replica replica, VersionStore.RowPage stored) {
-            var result = new ReadResult(context);
+            var result = new ReadResult(context, request.stable());
             result.observeAbsence(replica);
             var items = new ArrayList<Reply.Item>();
             var shownDots = new ArrayList<Dot>();
@@ -143,8 +144,12 @@ public final class ScanService {
             Context united = result.toContext(compactor);
             var validity = new ReadValidity(context.addDots(shownDots.toArray(Dot[]::new)), validUntil);
             if (validity.holdsUnder(united, locator -> Locator.toPartition(locator) == partition)) {
-                onReply.accept(
-                        new Reply.Page(request.id(), united, items, nextKey == null ? null : nextKey.getSortKey()));
+                onReply.accept(new Reply.Page(
+                        request.id(),
+                        united,
+                        items,
+                        nextKey == null ? null : nextKey.getSortKey(),
+                        result.toInherited(compactor)));
             } else if (++round < ReadAdmission.MAX_SNAPSHOT_ROUNDS) {
                 admission.recordSnapshotRead();
                 context = united.uniteWith(node.state().getFrontier());
