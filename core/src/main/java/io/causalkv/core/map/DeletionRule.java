@@ -27,9 +27,8 @@ public final class DeletionRule {
                 .filter(member -> member.isServing() && member.nodeId() != nodeId)
                 .map(Member::nodeId)
                 .toList();
-        List<Site> sites = otherIds.stream().map(map::getSiteOf).toList();
         return otherIds.stream().allMatch(hasReplacement::test)
-                && sites.stream().anyMatch(site -> sites.stream().anyMatch(site::isIndependentOf));
+                && Site.spansTwoGroups(otherIds.stream().map(map::getSiteOf).toList());
     }
 
     /** Fails an invariant unless {@link #canDeleteCopy} holds. */

@@ -16,6 +16,11 @@ public record Site(int id, String name, String region, List<String> failureGroup
         roundTripMicros = List.copyOf(roundTripMicros);
     }
 
+    /** Returns whether two of {@code sites} are independent. */
+    public static boolean spansTwoGroups(List<Site> sites) {
+        return sites.stream().anyMatch(site -> sites.stream().anyMatch(site::isIndependentOf));
+    }
+
     /** Returns whether no single failure group contains both sites. */
     public boolean isIndependentOf(Site other) {
         return id != other.id && Collections.disjoint(failureGroups, other.failureGroups);

@@ -15,6 +15,7 @@ import io.causalkv.simulator.runtime.Counters;
 import io.causalkv.simulator.runtime.Environment;
 import io.causalkv.simulator.runtime.EventQueue;
 import io.causalkv.simulator.runtime.Trace;
+import io.causalkv.simulator.scenario.FaultTrigger;
 import io.causalkv.simulator.scenario.FrontierAdversary;
 import io.causalkv.simulator.scenario.Scenario;
 import io.causalkv.simulator.scenario.ScenarioKind;
@@ -90,6 +91,8 @@ public final class Simulation {
         workload.probeSessions();
         awaitIdle(workload);
         testbed.awaitConvergence(Testbed.CONVERGENCE_MICROS);
+        testbed.awaitNoDefect(
+                testbed.convergence()::findDroppedCopy, Testbed.CONVERGENCE_MICROS, Violation.Kind.UNBOUNDED_STATE);
         if (scenario.config().maxVersionAgeMicros() <= MAX_AWAITED_VERSION_AGE_MICROS) {
             testbed.awaitPurge();
         }
@@ -102,6 +105,12 @@ public final class Simulation {
     private void runFaults() {
         long durationMicros = scenario.getHealMicros();
         scenario.faults().forEach(testbed.faults()::scheduleFault);
+        if (scenario.kind().isOutage()) {
+            events.runFor(durationMicros);
+            return;
+        }
+        var trigger = new FaultTrigger(cluster, testbed.faults(), scenario.kind());
+        cluster.addObserver(trigger);
         if (scenario.kind() == ScenarioKind.ADVERSARIAL_FRONTIER) {
             new FrontierAdversary(cluster).runUntil(events.getNowMicros() + durationMicros);
         }
@@ -112,6 +121,7 @@ public final class Simulation {
         if (changer != null) {
             testbed.awaitNoDefect(changer::findPendingStep, CHANGE_TIMEOUT_MICROS, Violation.Kind.NO_CONVERGENCE);
         }
+        trigger.finishFaults();
     }
 
     private void runRecovery(Workload workload) {

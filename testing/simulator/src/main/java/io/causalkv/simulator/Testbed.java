@@ -9,6 +9,7 @@ import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.simulator.host.HostProfile;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.oracle.ConvergenceChecker;
+import io.causalkv.simulator.oracle.CopyChecker;
 import io.causalkv.simulator.oracle.Violation;
 import io.causalkv.simulator.oracle.WriteLedger;
 import io.causalkv.simulator.runtime.Environment;
@@ -32,6 +33,7 @@ record Testbed(
             Environment environment, ClusterMap map, ProtocolConfig config, HostProfile host, List<Key> keys) {
         var ledger = new WriteLedger(keys, environment.counters());
         var cluster = new SimulatedCluster(environment, map, config, host, ledger);
+        cluster.addObserver(new CopyChecker(cluster, ledger));
         return new Testbed(
                 environment, ledger, cluster, new FaultInjector(cluster), new ConvergenceChecker(cluster, ledger));
     }

@@ -42,7 +42,7 @@ final class ClientConnection implements Connection {
             replies = new Stream(node.getEndpoint(), Endpoint.forClients(site.id()));
             requests.sendAction(this::acceptConnection);
         } else if (original instanceof Request.Write write) {
-            cluster.getObserver().handleWriteSent(write);
+            cluster.notifyObservers(observer -> observer.handleWriteSent(write));
         }
         Request filtered = cluster.getFilter()
                 .filterRequest(
@@ -88,7 +88,7 @@ final class ClientConnection implements Connection {
     private void sendReply(Request request, Reply original) {
         environment.traceMessage(() -> node + " -> client@" + site.name() + " " + original);
         if (request instanceof Request.Write write && original instanceof Reply.Done) {
-            cluster.getObserver().handleWriteAcknowledged(node, write);
+            cluster.notifyObservers(observer -> observer.handleWriteAcknowledged(node, write));
         } else if (original instanceof Reply.Failure failure) {
             environment.counters().incrementSum("reply", failure.code());
         }

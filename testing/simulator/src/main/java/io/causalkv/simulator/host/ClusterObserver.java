@@ -1,5 +1,6 @@
 package io.causalkv.simulator.host;
 
+import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.Row;
@@ -7,12 +8,25 @@ import io.causalkv.protocol.message.Row;
 /** Receives the facts that no client can see. */
 public interface ClusterObserver {
     /** A client is sending an attempt of a write. */
-    void handleWriteSent(Request.Write request);
+    default void handleWriteSent(Request.Write request) {}
 
     /** A node is sending the acknowledgment of a write. */
-    void handleWriteAcknowledged(SimulatedNode node, Request.Write request);
+    default void handleWriteAcknowledged(SimulatedNode node, Request.Write request) {}
 
-    void handleRecordDurable(SimulatedNode node, LogRecord record);
+    /** {@code record} has reached the disk, and {@code node} has not applied it yet. */
+    default void handleRecordDurable(SimulatedNode node, LogRecord record) {}
 
-    void handleTombstonePurged(SimulatedNode node, Row tombstone);
+    default void handleTombstonePurged(SimulatedNode node, Row tombstone) {}
+
+    /** The cluster's map has replaced {@code previousMap}. No node knows it yet. */
+    default void handleMapCommitted(ClusterMap previousMap) {}
+
+    /** The process of {@code node} is about to end. */
+    default void handleNodeStopping(SimulatedNode node) {}
+
+    /** A fault has changed the disk of the stopped {@code node}. */
+    default void handleDiskReplaced(SimulatedNode node) {}
+
+    /** A new process of {@code node} has replayed its log. */
+    default void handleNodeStarted(SimulatedNode node) {}
 }

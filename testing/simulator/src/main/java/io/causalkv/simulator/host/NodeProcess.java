@@ -43,7 +43,8 @@ final class NodeProcess {
                 () -> loop.scheduleRepeating(tickMicros, protocol::handleTick));
         loop.scheduleRepeating(
                 PURGE_INTERVAL_MICROS,
-                () -> store.purgeTombstones(row -> cluster.getObserver().handleTombstonePurged(node, row)));
+                () -> store.purgeTombstones(
+                        row -> cluster.notifyObservers(observer -> observer.handleTombstonePurged(node, row))));
     }
 
     ProtocolNode getProtocol() {

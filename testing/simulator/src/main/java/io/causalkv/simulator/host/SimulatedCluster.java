@@ -4,6 +4,7 @@ import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
+import io.causalkv.core.map.Site;
 import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.simulator.runtime.Environment;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -11,13 +12,14 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /** The machines and the network of one simulation. */
 public final class SimulatedCluster {
     private final Environment environment;
     private final ProtocolConfig config;
     private final HostProfile profile;
-    private final ClusterObserver observer;
+    private final List<ClusterObserver> observers = new ArrayList<>();
     private final Network network;
     /** Includes the nodes that have left the map. An id is skipped if its node is removed before any map has it. */
     private final Int2ObjectMap<SimulatedNode> nodesById = new Int2ObjectOpenHashMap<>();
@@ -37,7 +39,7 @@ public final class SimulatedCluster {
         this.environment = environment;
         this.config = config;
         this.profile = profile;
-        this.observer = observer;
+        observers.add(observer);
         map = initialMap;
         committedMaps.add(initialMap);
         network = new Network(
@@ -64,9 +66,11 @@ public final class SimulatedCluster {
 
     /** Records that {@code newMap} is agreed, and starts the nodes that it adds. Tells no existing node. */
     public void commitMap(ClusterMap newMap) {
+        ClusterMap previousMap = map;
         map = newMap;
         committedMaps.add(newMap);
         startNewNodes();
+        notifyObservers(observer -> observer.handleMapCommitted(previousMap));
     }
 
     /** Returns the time that a perfect wall clock shows. */
@@ -99,8 +103,18 @@ public final class SimulatedCluster {
         this.filter = filter;
     }
 
-    List<ClusterMap> getCommittedMaps() {
-        return committedMaps;
+    public void addObserver(ClusterObserver observer) {
+        observers.add(observer);
+    }
+
+    /** Returns whether two of {@code nodes} share no failure group under some map from {@code minEpoch} on. */
+    public boolean spansTwoGroups(List<SimulatedNode> nodes, int minEpoch) {
+        return committedMaps.reversed().stream()
+                .takeWhile(committed -> committed.getEpoch() >= minEpoch)
+                .map(committed -> nodes.stream()
+                        .map(node -> committed.getSites().get(node.getEndpoint().siteId()))
+                        .toList())
+                .anyMatch(Site::spansTwoGroups);
     }
 
     MessageFilter getFilter() {
@@ -111,8 +125,8 @@ public final class SimulatedCluster {
         return profile;
     }
 
-    ClusterObserver getObserver() {
-        return observer;
+    void notifyObservers(Consumer<ClusterObserver> notification) {
+        observers.forEach(notification);
     }
 
     private void startNewNodes() {

@@ -42,6 +42,7 @@ public final class SimulatedNode {
     private int pauseCount;
     private long sentMessageCount;
     private boolean poweredOff;
+    private boolean declaredDead;
     private boolean rollbackUndetected;
     private boolean recoveringDisk = true;
 
@@ -60,13 +61,6 @@ public final class SimulatedNode {
 
     public Endpoint getEndpoint() {
         return new Endpoint(node.siteId(), node.id());
-    }
-
-    /** Returns whether the two sites share no failure group under some map, which a node may still be using. */
-    public boolean isIndependentOf(SimulatedNode other) {
-        return cluster.getCommittedMaps().stream()
-                .map(ClusterMap::getSites)
-                .anyMatch(sites -> sites.get(node.siteId()).isIndependentOf(sites.get(other.node.siteId())));
     }
 
     public SimulatedClock getClock() {
@@ -132,6 +126,7 @@ public final class SimulatedNode {
             resetConnections();
             clock.resetMonotonicClock();
             process = new NodeProcess(cluster, this, disk, initialMap);
+            cluster.notifyObservers(observer -> observer.handleNodeStarted(this));
             process.setPaused(pauseCount > 0);
             process.runAction(ProtocolNode::start);
         }
@@ -169,10 +164,15 @@ public final class SimulatedNode {
         rollbackUndetected = cluster.getMap().getShards().stream().anyMatch(shard -> shard.findMember(getId()) != null);
     }
 
+    /** Records that the operator has given the node up, so that its disk counts as lost even if the node returns. */
+    public void declareDead() {
+        declaredDead = true;
+    }
+
     /** Returns whether the node has yet to rebuild its replicas after it started on an empty or old disk. */
     public boolean isRecoveringDisk() {
         recoveringDisk = recoveringDisk && !hasRebuiltReplicas();
-        return recoveringDisk;
+        return recoveringDisk || declaredDead;
     }
 
     /** Returns whether the node runs, and reports that each of its replicas is complete and has resumed its stream. */
@@ -232,7 +232,7 @@ public final class SimulatedNode {
 
     void reportDurableRecord(LogRecord record) {
         environment.traceMessage(() -> this + " logged " + record);
-        cluster.getObserver().handleRecordDurable(this, record);
+        cluster.notifyObservers(observer -> observer.handleRecordDurable(this, record));
     }
 
     void reportEvent(NodeEvent event) {
@@ -251,6 +251,7 @@ public final class SimulatedNode {
         stopCount++;
         recoveringDisk = isRecoveringDisk();
         if (process != null) {
+            cluster.notifyObservers(observer -> observer.handleNodeStopping(this));
             process.crashProcess();
             process = null;
         }
@@ -266,6 +267,7 @@ public final class SimulatedNode {
             throw new IllegalStateException(this + " must be stopped before its disk is replaced");
         }
         disk = replacement;
+        cluster.notifyObservers(observer -> observer.handleDiskReplaced(this));
         recoveringDisk = true;
         rollbackUndetected = false;
     }

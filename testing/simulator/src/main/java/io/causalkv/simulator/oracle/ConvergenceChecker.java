@@ -53,6 +53,14 @@ public final class ConvergenceChecker {
                 .map(row -> node + " has not purged " + row));
     }
 
+    /** Finds a row on a node that is no member of the row's shard. */
+    public Optional<String> findDroppedCopy() {
+        return findInNodes(node -> node.getRows().stream()
+                .filter(row -> cluster.getShard(row.key()).findMember(node.getId()) == null)
+                .findFirst()
+                .map(row -> node + " has not freed " + row));
+    }
+
     /** Checks, after convergence, that each key is at least as new as every write that was acknowledged or read. */
     public void checkNoWriteIsLost() {
         for (Key key : ledger.getKeys()) {

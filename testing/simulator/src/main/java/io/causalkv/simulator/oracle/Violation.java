@@ -14,6 +14,8 @@ public final class Violation extends RuntimeException {
         VERSION_ORDER,
         /** A write was acknowledged before it was durable at two independent sites. */
         NOT_DURABLE,
+        /** A deletion left an acknowledged write in fewer than two failure groups. */
+        COPY_DESTROYED,
         REJECTED_WRITE_STORED,
         /** The replicas converged on less than a write that was acknowledged or read. */
         LOST_WRITE,
@@ -23,7 +25,7 @@ public final class Violation extends RuntimeException {
         UNAVAILABLE,
         /** An acknowledged write stayed hidden for too long at a replica that holds it. */
         NOT_VISIBLE,
-        /** A token, table or set of tombstones exceeds its bound. */
+        /** A token, table or set of tombstones exceeds its bound, or a dropped copy is never freed. */
         UNBOUNDED_STATE,
         /** The code under test threw an exception. */
         EXCEPTION

@@ -14,14 +14,16 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows every write from the client to the disks. Checks its version against its causal past, its durability at each
- * acknowledgment, and that no disk holds it if it was rejected.
+ * Follows every write from the client to the disks. Checks its version against its causal past, that only a node
+ * acknowledges it, and that no disk holds it if it was rejected.
  */
 public final class WriteLedger implements ClusterObserver {
     private final Counters counters;
@@ -30,6 +32,7 @@ public final class WriteLedger implements ClusterObserver {
     private final List<WriteRecord> writes = new ArrayList<>();
     private final List<List<WriteRecord>> writesByKeyIndex = new ArrayList<>();
     private final Map<Version, WriteRecord> writesByVersion = new HashMap<>();
+    private final Set<WriteRecord.EntryId> abortedEntryIds = new HashSet<>();
     private final Map<Key, WriteRecord> pendingDeletesByKey = new HashMap<>();
 
     /** Creates a ledger for a workload that uses only {@code keys}. */
@@ -79,7 +82,9 @@ public final class WriteLedger implements ClusterObserver {
         pendingDeletesByKey.remove(write.getKey(), write);
         checkNotRejected(write);
         if (outcome == WriteRecord.Outcome.ACKNOWLEDGED) {
-            checkDurability(write);
+            if (!write.wasAcknowledged()) {
+                throw new Violation(Violation.Kind.NOT_DURABLE, write + " succeeded, but no node acknowledged it");
+            }
             past.addWrite(write);
         } else if (outcome == WriteRecord.Outcome.INDETERMINATE && write.version != null) {
             past.addIndeterminate(write);
@@ -111,7 +116,13 @@ public final class WriteLedger implements ClusterObserver {
 
     @Override
     public void handleWriteAcknowledged(SimulatedNode node, Request.Write request) {
-        checkDurability(getWrite(request.key(), request.version(), request.value()));
+        WriteRecord write = getWrite(request.key(), request.version(), request.value());
+        write.acknowledgedEntryIds.add(write.entryIds.stream()
+                .filter(entryId -> entryId.origin() == node.getId() && !abortedEntryIds.contains(entryId))
+                .findFirst()
+                .orElseThrow(() -> new Violation(
+                        Violation.Kind.NOT_DURABLE,
+                        "%s acknowledged %s, which it has aborted or never logged".formatted(node, write))));
     }
 
     @Override
@@ -119,11 +130,8 @@ public final class WriteLedger implements ClusterObserver {
         switch (record) {
             case PeerMessage.Append append -> {
                 append.entries().forEach(entry -> recordEntry(node, entry));
-                if (append.to().origin() == node.getId()
-                        && !append.abortedPositions().isEmpty()) {
-                    counters.addToSum(
-                            "protocol.aborted_entries",
-                            append.abortedPositions().size());
+                if (append.to().origin() == node.getId()) {
+                    recordOwnAppend(node, append);
                 }
             }
             case LogRecord.EntriesReceived received ->
@@ -169,6 +177,21 @@ public final class WriteLedger implements ClusterObserver {
         return write;
     }
 
+    private void recordOwnAppend(SimulatedNode origin, PeerMessage.Append append) {
+        for (Entry entry : append.entries()) {
+            if (entry instanceof Entry.Write logged) {
+                WriteRecord write = getWrite(logged.key(), logged.version(), logged.value());
+                write.entryIds.add(new WriteRecord.EntryId(origin.getId(), logged.position()));
+                write.firstEpoch =
+                        Math.min(write.firstEpoch, origin.getProtocol().getMap().getEpoch());
+            }
+        }
+        for (long position : append.abortedPositions()) {
+            abortedEntryIds.add(new WriteRecord.EntryId(origin.getId(), position));
+            counters.incrementSum("protocol.aborted_entries");
+        }
+    }
+
     private void recordEntry(SimulatedNode node, Entry entry) {
         switch (entry) {
             case Entry.Write logged -> {
@@ -200,18 +223,5 @@ public final class WriteLedger implements ClusterObserver {
                     Violation.Kind.REJECTED_WRITE_STORED,
                     "%s was rejected, but nodes %s logged it".formatted(write, write.durableNodes));
         }
-    }
-
-    private void checkDurability(WriteRecord write) {
-        for (SimulatedNode first : write.durableNodes) {
-            for (SimulatedNode second : write.durableNodes) {
-                if (first.isIndependentOf(second)) {
-                    return;
-                }
-            }
-        }
-        throw new Violation(
-                Violation.Kind.NOT_DURABLE,
-                "%s was acknowledged, but only nodes %s logged it".formatted(write, write.durableNodes));
     }
 }

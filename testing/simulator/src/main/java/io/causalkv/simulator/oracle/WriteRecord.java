@@ -21,6 +21,9 @@ public final class WriteRecord {
         INDETERMINATE
     }
 
+    /** Identifies one attempt of a write. */
+    record EntryId(int origin, long position) {}
+
     final int id;
     final int keyIndex;
     /** The writer's causal past when it began the write. Never modified. */
@@ -29,6 +32,10 @@ public final class WriteRecord {
     final List<SimulatedNode> durableNodes = new ArrayList<>();
     /** The nodes that have logged each of its entries, of which retries make several. */
     final Map<Long, List<SimulatedNode>> nodesByEntryPosition = new HashMap<>();
+    /** The entries that origins have logged for it, oldest first. */
+    final List<EntryId> entryIds = new ArrayList<>();
+    /** The entries for which an origin has sent an acknowledgment, whether or not the writer received it. */
+    final List<EntryId> acknowledgedEntryIds = new ArrayList<>();
     /** The nodes that have purged the tombstone. */
     final BitSet purgingNodeIds = new BitSet();
 
@@ -40,6 +47,8 @@ public final class WriteRecord {
 
     Outcome outcome = Outcome.PENDING;
     boolean wasRead;
+    /** The lowest map epoch under which an origin has logged the write. The groups of older maps do not apply to it. */
+    int firstEpoch = Integer.MAX_VALUE;
 
     WriteRecord(int id, Key key, int keyIndex, byte @Nullable [] value, CausalPast dependencies) {
         this.id = id;
@@ -69,6 +78,10 @@ public final class WriteRecord {
 
     boolean isDelete() {
         return value == null;
+    }
+
+    boolean wasAcknowledged() {
+        return !acknowledgedEntryIds.isEmpty();
     }
 
     boolean isLogged() {

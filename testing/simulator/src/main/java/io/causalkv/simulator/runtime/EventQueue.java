@@ -1,6 +1,8 @@
 package io.causalkv.simulator.runtime;
 
+import java.util.ArrayDeque;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.BooleanSupplier;
 
 /** Simulated time. Actions with equal times run in the order in which they were scheduled. */
@@ -12,6 +14,7 @@ public final class EventQueue implements Scheduler {
     private static final int MAX_EVENTS_PER_INSTANT = 5_000_000;
 
     private final PriorityQueue<Event> events = new PriorityQueue<>();
+    private final Queue<Runnable> deferredChecks = new ArrayDeque<>();
     private long nowMicros;
     private long scheduledCount;
     private int instantEventCount;
@@ -42,6 +45,11 @@ public final class EventQueue implements Scheduler {
         events.add(new Event(timeMicros, scheduledCount++, action));
     }
 
+    /** Runs {@code check} once, when the current event ends and before any other begins. */
+    public void runAfterEvent(Runnable check) {
+        deferredChecks.add(check);
+    }
+
     public void runFor(long durationMicros) {
         long endMicros = nowMicros + durationMicros;
         while (!events.isEmpty() && events.peek().timeMicros <= endMicros) {
@@ -53,6 +61,9 @@ public final class EventQueue implements Scheduler {
             nowMicros = event.timeMicros;
             digest = (digest * 31 + nowMicros) * 31 + event.sequence;
             event.action.run();
+            while (!deferredChecks.isEmpty()) {
+                deferredChecks.remove().run();
+            }
         }
         nowMicros = endMicros;
     }
