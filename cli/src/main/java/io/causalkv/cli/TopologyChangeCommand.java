@@ -8,8 +8,10 @@ import io.causalkv.core.map.Node;
 import io.causalkv.topology.Topology;
 import io.causalkv.topology.change.ChangePlanner;
 import io.causalkv.topology.change.ChangeSummary;
+import io.causalkv.topology.change.KeyspaceCost;
 import io.causalkv.topology.change.LossRisk;
 import io.causalkv.topology.change.NodeProgress;
+import io.causalkv.topology.change.PolicyChange;
 import io.causalkv.topology.change.Target;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Plans a change from a subclass's edits, checks it for possible data loss, submits it, and follows its progress. */
+/** Plans a change from a subclass's edits, checks it for data loss and lower protection, submits it, and follows its progress. */
 abstract class TopologyChangeCommand implements Callable<Integer> {
     @Mixin
     private ConnectionOptions connection;
@@ -39,6 +41,12 @@ abstract class TopologyChangeCommand implements Callable<Integer> {
     private boolean forced;
 
     @Option(
+            names = "--allow-lower-protection",
+            description =
+                    "Proceed even if keys get fewer replicas or more regions, or sites stop sharing a failure group.")
+    private boolean lowerProtectionAllowed;
+
+    @Option(
             names = "--max-copies",
             paramLabel = "N",
             description = "The shards that a node may send or receive at a time (default: ${DEFAULT-VALUE}).")
@@ -54,7 +62,13 @@ abstract class TopologyChangeCommand implements Callable<Integer> {
         COMPLETE
     }
 
-    private record Report(String outcome, int change, ChangeSummary plan, List<String> possibleLosses) {}
+    private record Report(
+            String outcome,
+            int change,
+            ChangeSummary plan,
+            List<PolicyChange> policyChanges,
+            List<KeyspaceCost> costs,
+            List<String> possibleLosses) {}
 
     /** Applies the command's arguments. {@code map} is the cluster's current map. */
     abstract void addEdits(ChangePlanner planner, ClusterMap map);
@@ -78,18 +92,33 @@ abstract class TopologyChangeCommand implements Callable<Integer> {
             List<LossRisk> risks = LossRisk.findRisks(map, target, reports);
             List<String> losses =
                     risks.stream().map(risk -> risk.describeLoss(map)).toList();
-            String planText = TopologySession.formatPlan(plan, losses);
+            List<PolicyChange> policyChanges =
+                    PolicyChange.listChanges(Topology.fromMap(status.target().placement()), planner.getTopology());
+            List<KeyspaceCost> costs = KeyspaceCost.estimateCosts(
+                    map, target.placement(), session.getClient().fetchStoreBytes(reports.keySet()));
+            String planText = PlanText.formatPolicyChanges(policyChanges)
+                    + PlanText.formatSummary(plan)
+                    + PlanText.formatCosts(costs)
+                    + PlanText.formatLosses(losses);
+            List<String> remedies = listRemedies(target, risks, policyChanges);
             Outcome outcome = dryRun ? Outcome.PLANNED : Outcome.ACCEPTED;
-            if (!risks.stream().allMatch(risk -> risk.isAcceptedBy(target))) {
+            if (!remedies.isEmpty()) {
                 outcome = Outcome.REFUSED;
             } else if (!dryRun) {
                 output.printProgress(planText.stripTrailing());
                 session.getClient().submitTarget(target);
                 outcome = session.followChange(!noWait).complete() ? Outcome.COMPLETE : outcome;
             }
-            String text = describeOutcome(outcome, target, risks, planText);
+            String text = describeOutcome(outcome, target, remedies, planText);
             output.printResult(
-                    new Report(outcome.name().toLowerCase(Locale.ROOT), target.version(), plan, losses), () -> text);
+                    new Report(
+                            outcome.name().toLowerCase(Locale.ROOT),
+                            target.version(),
+                            plan,
+                            policyChanges,
+                            costs,
+                            losses),
+                    () -> text);
             return outcome == Outcome.REFUSED ? ExitStatus.FAILURE : ExitStatus.SUCCESS;
         }
     }
@@ -114,14 +143,25 @@ abstract class TopologyChangeCommand implements Callable<Integer> {
                 .forEach(selectedNodeIds::add);
     }
 
-    private static String describeOutcome(Outcome outcome, Target target, List<LossRisk> risks, String planText) {
+    /** Returns a sentence for each reason to refuse the change. */
+    private List<String> listRemedies(Target target, List<LossRisk> risks, List<PolicyChange> policyChanges) {
+        List<String> remedies = new ArrayList<>();
+        if (!risks.stream().allMatch(risk -> risk.isAcceptedBy(target))) {
+            remedies.add(
+                    risks.stream().allMatch(LossRisk::recoverable)
+                            ? "Restart one of these nodes, or accept the loss with --force."
+                            : "--force cannot move a shard that has no replica left.");
+        }
+        if (!lowerProtectionAllowed && policyChanges.stream().anyMatch(PolicyChange::lowersProtection)) {
+            remedies.add("If the lower protection is intended, repeat with --allow-lower-protection.");
+        }
+        return remedies;
+    }
+
+    private static String describeOutcome(Outcome outcome, Target target, List<String> remedies, String planText) {
         return switch (outcome) {
             case PLANNED -> planText + "Dry run: nothing was changed.";
-            case REFUSED ->
-                planText + "Refused: nothing was changed."
-                        + (risks.stream().allMatch(LossRisk::recoverable)
-                                ? " Restart one of these nodes, or accept the loss with --force."
-                                : "");
+            case REFUSED -> planText + "Refused: nothing was changed. " + String.join(" ", remedies);
             case ACCEPTED -> "Change %d is in progress; 'topology wait' follows it.".formatted(target.version());
             case COMPLETE -> "Change %d is complete.".formatted(target.version());
         };

@@ -10,7 +10,6 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.server.security.ClientCredentials;
 import io.causalkv.topology.change.ChangeStepper;
-import io.causalkv.topology.change.ChangeSummary;
 import io.causalkv.topology.change.Step;
 import io.causalkv.topology.placement.PlacementReport;
 import java.io.IOException;
@@ -103,23 +102,6 @@ final class TopologySession implements AutoCloseable {
                         .orElse(shardCount == 0 ? "; updating the nodes and voters" : "");
     }
 
-    static String formatPlan(ChangeSummary plan, List<String> possibleLosses) {
-        var text = new StringBuilder();
-        appendNames(text, "Add", plan.addedNodes());
-        appendNames(text, "Remove", plan.removedNodes());
-        appendNames(text, "Unreachable, so treated as dead", plan.deadNodes());
-        text.append("Split off %d shards, and copy %d replicas: about %s of all data (the minimum is %s)\n"
-                .formatted(
-                        plan.splitCount(),
-                        plan.copyCount(),
-                        PlacementCommand.formatPercent(plan.movedShare()),
-                        PlacementCommand.formatPercent(plan.minMovedShare())));
-        text.append(PlacementCommand.formatBalance(plan.balance())).append('\n');
-        possibleLosses.forEach(
-                loss -> text.append("Possible data loss: ").append(loss).append('\n'));
-        return text.toString();
-    }
-
     static List<String> listNodeNames(ClusterMap map, List<Integer> nodeIds) {
         return nodeIds.stream()
                 .map(nodeId -> map.findNode(nodeId) == null ? "id " + nodeId : PlacementReport.formatNode(map, nodeId))
@@ -143,12 +125,6 @@ final class TopologySession implements AutoCloseable {
             if (status.complete() && map.findNode(local.id()) == null) {
                 localCluster.stopNode(local.id());
             }
-        }
-    }
-
-    private static void appendNames(StringBuilder text, String label, List<String> names) {
-        if (!names.isEmpty()) {
-            text.append(label).append(": ").append(String.join(" ", names)).append('\n');
         }
     }
 

@@ -76,7 +76,7 @@ final class TopologyStatusCommand implements Callable<Integer> {
                 : "Change %d is in progress.\n%s%s"
                         .formatted(
                                 report.change(),
-                                TopologySession.formatPlan(report.remaining(), List.of()),
+                                PlanText.formatSummary(report.remaining()),
                                 String.join("\n", report.waitingFor()));
         return "%s\nEpoch: %d\nVoters: %s\n%s".formatted(table, report.epoch(), voters, change);
     }

@@ -63,6 +63,8 @@ class TopologyCommandsTest {
             runSuccessfully(cluster, "topology", "apply", file.toString(), "--no-wait");
             runSuccessfully(cluster, "topology", "wait");
             runSuccessfully(cluster, "put", "items@d/1", "second", "--token-file", token);
+            assertOlderFileNeedsAnOption(cluster, file, directory.resolve("live.yaml"));
+
             cluster.injectFaults(List.of(Fault.of(FaultAction.KILL, "node:a/0")));
             assertThat(runSuccessfully(cluster, "topology", "drain-site", "a").errors())
                     .contains("treated as dead: a/0");
@@ -79,6 +81,24 @@ class TopologyCommandsTest {
                     .extracting(NodeInfo::site)
                     .containsExactly("b", "c", "d");
         }
+    }
+
+    private static void assertOlderFileNeedsAnOption(LocalCluster cluster, Path olderFile, Path exportedFile) {
+        runSuccessfully(cluster, "topology", "set-keyspace", "", "--replicas=4", "--no-wait");
+
+        CommandResult refusal = runOn(cluster, "topology", "apply", olderFile.toString());
+        assertThat(refusal.exitStatus()).isEqualTo(ExitStatus.FAILURE);
+        assertThat(refusal.output())
+                .contains("Lowers protection: default keyspace: from 4 to 3 replicas", "--allow-lower-protection");
+
+        runSuccessfully(cluster, "topology", "export", exportedFile.toString());
+        assertThat(TopologyReader.readFile(exportedFile).getKeyspace("").replicaCount())
+                .isEqualTo(4);
+        JsonNode report = runSuccessfully(cluster, "topology", "apply", exportedFile.toString(), "--dry-run", "--json")
+                .parseOutput();
+        assertThat(report.get("policy_changes")).isEmpty();
+
+        runSuccessfully(cluster, "topology", "apply", olderFile.toString(), "--allow-lower-protection");
     }
 
     private static CommandResult runSuccessfully(LocalCluster cluster, String... arguments) {

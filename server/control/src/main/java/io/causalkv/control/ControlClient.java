@@ -7,6 +7,8 @@ import io.causalkv.control.ControlCommands.Start;
 import io.causalkv.control.NodeReport.RaftRole;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
+import io.causalkv.server.admin.Json;
+import io.causalkv.server.admin.NodeStatus;
 import io.causalkv.topology.change.ChangePlanner;
 import io.causalkv.topology.change.NodeProgress;
 import io.causalkv.topology.change.Target;
@@ -15,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -26,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ControlClient implements AutoCloseable {
     private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+    private static final String STORE_BYTES_METRIC = "storage_store_disk_bytes";
 
     private final NodePoller poller;
     private final Duration leaderTimeout;
@@ -82,6 +86,16 @@ public final class ControlClient implements AutoCloseable {
     /** Returns the progress of each node that is reachable now, by node id. */
     public Map<Integer, NodeProgress> fetchProgress() {
         return NodeReport.toProgress(pollAllNodes());
+    }
+
+    /** Returns the disk space of the store of each of {@code nodeIds} that answers, by node id. */
+    public Map<Integer, Long> fetchStoreBytes(Set<Integer> nodeIds) {
+        return poller.pollNodes(
+                map.getNodes().stream()
+                        .filter(node -> nodeIds.contains(node.id()))
+                        .toList(),
+                NodeStatus.COMMAND,
+                json -> Json.decode(json, NodeStatus.class).metrics().getOrDefault(STORE_BYTES_METRIC, 0L));
     }
 
     /** Returns once {@code target} is committed. From then on the change does not depend on this client. */

@@ -26,18 +26,24 @@ final class NodePoller implements AutoCloseable {
 
     /** Asks all {@code nodes} at once, and returns the reports of those that answer, by node id. */
     Map<Integer, NodeReport> fetchReports(Collection<Node> nodes) {
-        Map<Integer, CompletableFuture<Optional<NodeReport>>> replies = new HashMap<>();
+        return pollNodes(nodes, ControlCommands.REPORT, ControlCodec.REPORT::decode);
+    }
+
+    /** Runs a command with no payload on all {@code nodes} at once, and returns the results that arrive, by node id. */
+    <T> Map<Integer, T> pollNodes(Collection<Node> nodes, String command, Function<byte[], T> decoder) {
+        Map<Integer, CompletableFuture<Optional<byte[]>>> replies = new HashMap<>();
         for (Node node : nodes) {
             replies.computeIfAbsent(
                     node.id(),
-                    _ -> runCommand(node, ControlCommands.REPORT, ControlCommands.NO_PAYLOAD)
-                            .thenApply(payload -> Optional.of(ControlCodec.REPORT.decode(payload)))
+                    _ -> runCommand(node, command, ControlCommands.NO_PAYLOAD)
+                            .thenApply(Optional::of)
                             .orTimeout(POLL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                             .exceptionally(_ -> Optional.empty()));
         }
-        Map<Integer, NodeReport> reports = new TreeMap<>();
-        replies.forEach((nodeId, reply) -> reply.join().ifPresent(report -> reports.put(nodeId, report)));
-        return reports;
+        Map<Integer, T> results = new TreeMap<>();
+        replies.forEach(
+                (nodeId, reply) -> reply.join().ifPresent(payload -> results.put(nodeId, decoder.apply(payload))));
+        return results;
     }
 
     /** Returns the newest map that any of the reporting nodes has, which is {@code map} if none is ahead of it. */

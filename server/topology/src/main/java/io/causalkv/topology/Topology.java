@@ -62,6 +62,16 @@ public record Topology(String name, List<Site> sites, List<Keyspace> keyspaces) 
         return groups;
     }
 
+    /** Returns the site names of each failure group, except the groups that single sites form. */
+    public SortedMap<String, List<String>> getNamedGroups() {
+        SortedMap<String, List<String>> groups = new TreeMap<>();
+        getFailureGroups()
+                .forEach((group, members) ->
+                        groups.put(group, members.stream().map(Site::name).toList()));
+        getSiteNames().forEach(groups::remove);
+        return groups;
+    }
+
     /** Returns the policy of a keyspace, which is the default policy if the keyspace is not listed. */
     public Keyspace getKeyspace(String keyspaceName) {
         return keyspaces.stream()

@@ -68,7 +68,7 @@ public record ChangeSummary(
     }
 
     /** Returns the rings of {@code placement} except those of new homes, which are empty. */
-    private static List<Ring> listRingsWithKeys(ClusterMap current, ClusterMap placement) {
+    static List<Ring> listRingsWithKeys(ClusterMap current, ClusterMap placement) {
         Set<Integer> homeTags = current.getSites().stream()
                 .map(site -> Locator.computeTag(site.name()))
                 .collect(Collectors.toSet());

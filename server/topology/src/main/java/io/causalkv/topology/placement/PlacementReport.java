@@ -78,6 +78,25 @@ public record PlacementReport(
         return computeBalance(computeNodeLoads(map, KeyShares.computeShares(map)));
     }
 
+    /** Returns the placement under the default policy if {@code map} does not list {@code keyspace}. */
+    public static HomePlacement describeHome(ClusterMap map, Keyspace keyspace, Site home) {
+        long locator = Locator.of(keyspace.getTag(), Locator.computeTag(home.name()), 0);
+        List<Site> sites = new ArrayList<>(listSites(map, Objects.requireNonNull(map.findShard(locator))));
+        sites.sort(Topology.orderByDistanceFrom(home));
+        Site nearest = sites.getFirst();
+        int micros = home.roundTripMicros().get(nearest.id())
+                + sites.stream()
+                        .skip(1)
+                        .mapToInt(site -> nearest.roundTripMicros().get(site.id()))
+                        .min()
+                        .orElse(0);
+        return new HomePlacement(
+                Availability.getLabel(keyspace),
+                home.name(),
+                sites.stream().map(Site::name).toList(),
+                micros / 1000.0);
+    }
+
     /** Returns a node's name, {@code SITE/INDEX}. */
     public static String formatNode(ClusterMap map, int nodeId) {
         return map.getSiteOf(nodeId).name() + "/" + map.getNode(nodeId).index();
@@ -120,27 +139,9 @@ public record PlacementReport(
     }
 
     private static List<HomePlacement> listHomes(ClusterMap map) {
-        List<HomePlacement> homes = new ArrayList<>();
-        for (Keyspace keyspace : map.getKeyspaces()) {
-            for (Site home : map.getSites()) {
-                long locator = Locator.of(keyspace.getTag(), Locator.computeTag(home.name()), 0);
-                List<Site> sites = new ArrayList<>(listSites(map, Objects.requireNonNull(map.findShard(locator))));
-                sites.sort(Topology.orderByDistanceFrom(home));
-                Site nearest = sites.getFirst();
-                int micros = home.roundTripMicros().get(nearest.id())
-                        + sites.stream()
-                                .skip(1)
-                                .mapToInt(site -> nearest.roundTripMicros().get(site.id()))
-                                .min()
-                                .orElse(0);
-                homes.add(new HomePlacement(
-                        Availability.getLabel(keyspace),
-                        home.name(),
-                        sites.stream().map(Site::name).toList(),
-                        micros / 1000.0));
-            }
-        }
-        return homes;
+        return map.getKeyspaces().stream()
+                .flatMap(keyspace -> map.getSites().stream().map(home -> describeHome(map, keyspace, home)))
+                .toList();
     }
 
     private static List<GroupPair> listGroupPairs(ClusterMap map) {

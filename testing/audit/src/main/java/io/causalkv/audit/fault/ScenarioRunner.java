@@ -216,7 +216,8 @@ final class ScenarioRunner {
 
     private void changeReplicaCount() throws IOException, InterruptedException {
         cartReplicaCount = cartReplicaCount == 3 ? 4 : 3;
-        control.runTopologyCommand("set-keyspace", "carts", "--replicas=" + cartReplicaCount, "--no-wait");
+        control.runTopologyCommand(
+                "set-keyspace", "carts", "--replicas=" + cartReplicaCount, "--allow-lower-protection", "--no-wait");
         interruptChange();
     }
 
@@ -224,7 +225,7 @@ final class ScenarioRunner {
         List<String> sites = chooseElements(allSites, 2);
         control.runTopologyCommand("set-group", "audit", sites.get(0), sites.get(1));
         probe.countLiveReplicas(Set.of());
-        control.runTopologyCommand("set-group", "audit");
+        control.runTopologyCommand("set-group", "audit", "--allow-lower-protection");
     }
 
     /** Fails a group during the topology change in progress, and waits until the change is complete. */
