@@ -53,6 +53,8 @@ public enum ErrorCode {
     FORBIDDEN(41, false),
     /** The peer uses a format version that this release does not support. */
     UNSUPPORTED_VERSION(42, false),
+    /** The key's newest write may be lost. Its reads fail until it is rewritten or restored, or the loss is accepted. */
+    DATA_LOST(45, false, RECOVERING),
     /** The client is closed. */
     CLOSED(43, false);
 

@@ -19,8 +19,19 @@ public record Member(int nodeId, Role role, int joinEpoch, long startPosition) {
         DEAD
     }
 
+    /**
+     * The first release wrote 0 here, and its nodes did not record their first start. A map of that release therefore
+     * has no founder, and never lets empty nodes create a shard.
+     */
+    private static final long FOUNDER_START_POSITION = 1;
+
     public static Member createFounder(int nodeId) {
-        return new Member(nodeId, Role.ACTIVE, 0, 0);
+        return new Member(nodeId, Role.ACTIVE, 0, FOUNDER_START_POSITION);
+    }
+
+    /** Returns whether the member may create the shard at its node's first start. */
+    public boolean isFounder() {
+        return equals(createFounder(nodeId));
     }
 
     /** Returns whether the member exchanges messages with the others. */

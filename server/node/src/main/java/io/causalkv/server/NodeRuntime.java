@@ -255,8 +255,8 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
     private void recordEvent(NodeEvent event) {
         eventCounts.merge(event.type(), 1L, Long::sum);
         Level level = switch (event.type()) {
-            case POSSIBLE_DATA_LOSS, DIVERGENCE_REPAIRED -> Level.ERROR;
-            case LEFT_FRONTIER, ISOLATED, ROLLBACK_DETECTED -> Level.WARN;
+            case COPIES_MISSING, POSSIBLE_DATA_LOSS, DIVERGENCE_REPAIRED -> Level.ERROR;
+            case LOSS_ACCEPTED, LEFT_FRONTIER, ISOLATED, ROLLBACK_DETECTED -> Level.WARN;
             default -> Level.INFO;
         };
         LOGGER.atLevel(level).log("event={} {}", event.type().name().toLowerCase(Locale.ROOT), event.detail());

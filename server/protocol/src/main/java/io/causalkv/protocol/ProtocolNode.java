@@ -26,6 +26,8 @@ import io.causalkv.protocol.recovery.AntiEntropy;
 import io.causalkv.protocol.recovery.CatchUp;
 import io.causalkv.protocol.recovery.DiskVerifier;
 import io.causalkv.protocol.recovery.GarbageCollector;
+import io.causalkv.protocol.recovery.LossMonitor;
+import io.causalkv.protocol.recovery.ShardCreator;
 import io.causalkv.protocol.recovery.StreamCollector;
 import io.causalkv.protocol.recovery.TransferSource;
 import io.causalkv.protocol.replication.SplitRouter;
@@ -65,6 +67,8 @@ public final class ProtocolNode {
     private final DiskVerifier verifier;
     private final CatchUp catchUp;
     private final TransferSource transferSource;
+    private final LossMonitor losses;
+    private final ShardCreator creator;
     private final StreamCollector collector;
     private final GarbageCollector garbageCollector;
     private final PurgeHolds holds;
@@ -101,7 +105,9 @@ public final class ProtocolNode {
         verifier = new DiskVerifier(node, peers);
         catchUp = new CatchUp(node, peers, streams, frontier);
         transferSource = new TransferSource(node);
-        collector = new StreamCollector(node, peers);
+        losses = new LossMonitor(node, peers);
+        creator = new ShardCreator(node, peers);
+        collector = new StreamCollector(node, peers, losses);
         garbageCollector = new GarbageCollector(node, peers);
         holds = new PurgeHolds(node, peers);
         antiEntropy = new AntiEntropy(node);
@@ -128,7 +134,20 @@ public final class ProtocolNode {
         }
     }
 
+    /**
+     * Declares that the host has no record of an earlier start, so that an empty log means a new cluster. Call it before
+     * {@link #start()}. In {@code onLogged} the host makes that record, outside the disk of the log; it must deliver no
+     * message until then.
+     */
+    public void declareFirstStart(Runnable onLogged) {
+        if (!node.state().isMapLogged()) {
+            node.commits().stageRecord(new LogRecord.FirstStarted());
+        }
+        node.commits().runAfterCommit(onLogged);
+    }
+
     public void start() {
+        declareFirstStart(() -> {});
         followReplicaChanges();
         maps.installMap(initialMap);
         verifier.start();
@@ -231,6 +250,11 @@ public final class ProtocolNode {
     /** Adopts an agreed map unless the node has one that is as new. */
     public void installMap(ClusterMap map) {
         maps.installMap(map);
+    }
+
+    /** See {@link LossMonitor#declareLoss}. */
+    public void declareLoss(int shardId, boolean accepted) {
+        losses.declareLoss(shardId, accepted);
     }
 
     public ClusterMap getMap() {
@@ -350,6 +374,7 @@ public final class ProtocolNode {
             streams.discardBacklogs(senderId);
         }
         peers.handleStatus(senderId, status);
+        losses.handleStatus(status);
         status.holds().forEach(holds::mergeHold);
         verifier.handleStatus(status);
         if (verifier.isVerified()) {
@@ -380,6 +405,8 @@ public final class ProtocolNode {
         transferSource.closeObsoleteTransfers();
         handoffRequester.sendRequests(this::sendOrDeliver);
         if (tickCount % STATUS_INTERVAL_TICKS == 1 && node.clock().isEstablished()) {
+            losses.updateLosses();
+            creator.createShards();
             collector.collectStreams();
             resubmitter.resubmitWrites();
         }

@@ -28,6 +28,9 @@ public record NodeConfig(
         @Nullable Integer eventLoopCpu) {
     public static final String DEFAULT_LISTEN_ADDRESS = "127.0.0.1";
 
+    /** The directory, beside {@code clusterMapFile}, in which each node records its first start. */
+    public static final String MARKER_DIRECTORY_NAME = "started";
+
     public static NodeConfig createDefault(int nodeId, Path dataDirectory, Path clusterMapFile) {
         return new NodeConfig(
                 nodeId,

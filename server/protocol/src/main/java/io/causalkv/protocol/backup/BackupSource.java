@@ -68,6 +68,11 @@ public final class BackupSource {
         checkState(!closed, "the backup is closed, or its lease has expired");
         checkState(node.getMap().getEpoch() == epoch, "the cluster map has changed");
         checkState(replicas.stream().noneMatch(Replica::isReplaced), "it has begun to rebuild a replica");
+        for (Replica replica : replicas) {
+            checkState(
+                    !replica.getLoss().isOpen(),
+                    "shard " + replica.getShard().id() + " may have lost writes; see 'causalkv status'");
+        }
         leaseEndMicros = node.getMonotonicMicros() + LEASE_MICROS;
     }
 

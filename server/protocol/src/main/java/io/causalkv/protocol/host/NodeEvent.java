@@ -21,8 +21,13 @@ public record NodeEvent(Type type, String detail) {
         CATCH_UP_STARTED,
         CATCH_UP_FINISHED,
         STREAM_RESUMED,
-        /** Two replicas of a shard lost their disks, so a write that only they held is lost. */
+        /** Two or more replicas of a shard lack their data, so its reads are refused. */
+        COPIES_MISSING,
+        /** Enough of their disks have returned, and no write is lost. */
+        COPIES_RETURNED,
+        /** A shard goes on without two of its copies, so a write that only they held is lost. */
         POSSIBLE_DATA_LOSS,
+        LOSS_ACCEPTED,
         DIVERGENCE_REPAIRED
     }
 }

@@ -13,6 +13,9 @@ public sealed interface LogRecord
                 LogRecord.TransferFinished,
                 LogRecord.ShardCleared,
                 LogRecord.ReplicaMarked,
+                LogRecord.FirstStarted,
+                LogRecord.PhaseChanged,
+                LogRecord.LossChanged,
                 LogRecord.HorizonAdvanced,
                 LogRecord.HoldChanged,
                 LogRecord.ReplicaRestored {
@@ -37,7 +40,16 @@ public sealed interface LogRecord
     /** Discards a replica's rows, entries and watermarks. */
     record ShardCleared(int shardId, int rangeEpoch) implements LogRecord {}
 
-    /** Sets the flags of {@link ReplicaStatus}. */
+    /** Precedes the first map of a node that has never run before, and makes its founding replicas NEW. */
+    record FirstStarted() implements LogRecord {}
+
+    /** Has no effect if an earlier record of the same batch has taken the replica out of the phase {@code from}. */
+    record PhaseChanged(int shardId, ReplicaPhase from, ReplicaPhase to) implements LogRecord {}
+
+    /** Adds to what a replica has recorded and accepted as lost, and replaces what it suspects. */
+    record LossChanged(int shardId, ShardLoss loss) implements LogRecord {}
+
+    /** Sets the phase to {@link ReplicaPhase#fromFlags}, whatever it was. */
     record ReplicaMarked(int shardId, boolean initialized, boolean collecting) implements LogRecord {}
 
     /** Raises a replica's purge horizon to {@code purgeHorizon}, or as far as the purge holds allow. */

@@ -13,6 +13,10 @@ import static io.causalkv.protocol.message.ReplicaFields.writeAppend;
 import static io.causalkv.protocol.message.ReplicaFields.writeReplicaStatus;
 import static io.causalkv.protocol.message.ReplicaFields.writeSettledRows;
 import static io.causalkv.protocol.message.ReplicaFields.writeTransferEnd;
+import static io.causalkv.protocol.message.ReplicaStateFields.readLoss;
+import static io.causalkv.protocol.message.ReplicaStateFields.readPhase;
+import static io.causalkv.protocol.message.ReplicaStateFields.writeLoss;
+import static io.causalkv.protocol.message.ReplicaStateFields.writePhase;
 
 import io.causalkv.core.wire.ClusterMapCodec;
 import io.netty.buffer.ByteBuf;
@@ -30,6 +34,9 @@ public final class LogRecordCodec {
     private static final int HORIZON_ADVANCED = 9;
     private static final int REPLICA_RESTORED = 10;
     private static final int HOLD_CHANGED = 20;
+    private static final int FIRST_STARTED = 40;
+    private static final int PHASE_CHANGED = 41;
+    private static final int LOSS_CHANGED = 42;
 
     private LogRecordCodec() {}
 
@@ -65,6 +72,13 @@ public final class LogRecordCodec {
                         .writeInt(marked.shardId())
                         .writeBoolean(marked.initialized())
                         .writeBoolean(marked.collecting());
+            case LogRecord.FirstStarted _ -> output.writeByte(FIRST_STARTED);
+            case LogRecord.PhaseChanged changed -> {
+                writePhase(output.writeByte(PHASE_CHANGED).writeInt(changed.shardId()), changed.from());
+                writePhase(output, changed.to());
+            }
+            case LogRecord.LossChanged changed ->
+                writeLoss(output.writeByte(LOSS_CHANGED).writeInt(changed.shardId()), changed.loss());
             case LogRecord.HorizonAdvanced advanced ->
                 output.writeByte(HORIZON_ADVANCED).writeInt(advanced.shardId()).writeLong(advanced.purgeHorizon());
             case LogRecord.HoldChanged changed -> PurgeHold.writeHold(output.writeByte(HOLD_CHANGED), changed.hold());
@@ -92,6 +106,9 @@ public final class LogRecordCodec {
             case SHARD_CLEARED -> new LogRecord.ShardCleared(input.readInt(), input.readInt());
             case REPLICA_MARKED ->
                 new LogRecord.ReplicaMarked(input.readInt(), input.readBoolean(), input.readBoolean());
+            case FIRST_STARTED -> new LogRecord.FirstStarted();
+            case PHASE_CHANGED -> new LogRecord.PhaseChanged(input.readInt(), readPhase(input), readPhase(input));
+            case LOSS_CHANGED -> new LogRecord.LossChanged(input.readInt(), readLoss(input));
             case HORIZON_ADVANCED -> new LogRecord.HorizonAdvanced(input.readInt(), input.readLong());
             case HOLD_CHANGED -> new LogRecord.HoldChanged(PurgeHold.readHold(input));
             case REPLICA_RESTORED ->

@@ -17,6 +17,7 @@ import static io.causalkv.core.wire.Fields.writeVersion;
 
 import io.causalkv.core.wire.ContextCodec;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -84,29 +85,34 @@ final class ReplicaFields {
 
     static void writeTransferEnd(ByteBuf output, TransferEnd end) {
         writeList(output, end.watermarks(), ReplicaFields::writeWatermarks);
-        output.writeBoolean(end.initialized()).writeLong(end.purgeHorizon());
+        ReplicaStateFields.writeCopyState(output, end.initialized(), end.loss());
+        output.writeLong(end.purgeHorizon());
     }
 
     static TransferEnd readTransferEnd(ByteBuf input) {
-        return new TransferEnd(readList(input, ReplicaFields::readWatermarks), input.readBoolean(), input.readLong());
+        List<Watermarks> watermarks = readList(input, ReplicaFields::readWatermarks);
+        ReplicaStateFields.CopyState copy = ReplicaStateFields.readCopyState(input);
+        return new TransferEnd(watermarks, copy.initialized(), input.readLong(), copy.loss());
     }
 
     static void writeReplicaStatus(ByteBuf output, ReplicaStatus status) {
-        output.writeInt(status.shardId())
-                .writeInt(status.rangeEpoch())
-                .writeBoolean(status.initialized())
-                .writeBoolean(status.collecting())
-                .writeLong(status.checkpointedPosition());
+        output.writeInt(status.shardId()).writeInt(status.rangeEpoch());
+        ReplicaStateFields.writeCopyState(output, status.initialized(), status.loss());
+        ReplicaStateFields.writePhase(output, status.phase());
+        output.writeLong(status.checkpointedPosition());
         writeList(output, status.streams(), ReplicaFields::writeWatermarks);
         output.writeLong(status.purgeHorizon());
     }
 
     static ReplicaStatus readReplicaStatus(ByteBuf input) {
+        int shardId = input.readInt();
+        int rangeEpoch = input.readInt();
+        ReplicaStateFields.CopyState copy = ReplicaStateFields.readCopyState(input);
         return new ReplicaStatus(
-                input.readInt(),
-                input.readInt(),
-                input.readBoolean(),
-                input.readBoolean(),
+                shardId,
+                rangeEpoch,
+                ReplicaStateFields.readPhaseAfter(input, copy),
+                copy.loss(),
                 input.readLong(),
                 readList(input, ReplicaFields::readWatermarks),
                 input.readLong());

@@ -6,6 +6,7 @@ import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.message.LogRecord;
+import io.causalkv.protocol.message.ReplicaPhase;
 import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.protocol.node.LocalNode;
@@ -62,6 +63,14 @@ public final class GarbageCollector {
             return;
         }
         statuses.put(node.id(), replica.getStatus());
+        // A missing disk may return with older watermarks, and a tombstone proves that its key was written after a
+        // loss.
+        if (statuses.values().stream()
+                .anyMatch(status -> status.phase().mayLackAcknowledgedWrites()
+                        || status.phase() == ReplicaPhase.COLLECTED
+                        || status.loss().isOpen())) {
+            return;
+        }
         long checkpointedPosition = statuses.values().stream()
                 .mapToLong(ReplicaStatus::checkpointedPosition)
                 .min()

@@ -5,6 +5,7 @@ import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.ReplicaPhase;
 import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.protocol.node.LocalNode;
@@ -25,44 +26,82 @@ import java.util.function.Predicate;
  * have acknowledged it, and continues above every position that the origin can have used, or seals the stream. A
  * requirement that only the origin had is lost. So before the stream advances, every replica must be past those
  * positions in the other streams too, and therefore hold any dot that such a requirement named.
+ *
+ * <p>If a second member has lost its copy too, acknowledged writes may be gone ({@link LostCopies}). The stream then
+ * continues only after every replica has recorded that. A dead member's disk cannot return, so its loss is recorded at
+ * once. Two members that have started without their data wait for their disks, or for an operator.
  */
 public final class StreamCollector {
     private final LocalNode node;
     private final PeerMonitor peers;
-    /** Monotonic time at which each dead member was first seen. */
+    private final LossMonitor losses;
+    /** Cluster time at which each dead member was first seen. */
     private final Map<Integer, Long> deadSinceMicros = new HashMap<>();
 
-    public StreamCollector(LocalNode node, PeerMonitor peers) {
+    public StreamCollector(LocalNode node, PeerMonitor peers, LossMonitor losses) {
         this.node = node;
         this.peers = peers;
+        this.losses = losses;
     }
 
     /** Must run after a commit, so that the records of its previous run have been applied. */
     public void collectStreams() {
         for (Replica replica : node.state().getReplicas()) {
             if (!replica.isInitialized()) {
-                initializeIfNoPeerHasMore(replica);
-            } else if (replica.isCollecting() && replica.getSelf().hasStream()) {
-                collectStream(replica, replica.getSelf(), node.clock().getEstablishedTimeMicros());
+                continue;
+            }
+            if (replica.isCollecting() && replica.getSelf().hasStream()) {
+                collectOwnStream(replica);
             }
             for (Member member : replica.getShard().members()) {
-                if (member.role() == Member.Role.DEAD && replica.isInitialized() && isSuccessor(replica)) {
-                    long deadMicros = node.getMonotonicMicros()
-                            - deadSinceMicros.computeIfAbsent(member.nodeId(), _ -> node.getMonotonicMicros());
-                    collectStream(replica, member, node.clock().getTimeMicros() - deadMicros);
+                if (member.role() == Member.Role.DEAD && isSuccessor(replica)) {
+                    collectDeadStream(replica, member);
                 }
             }
         }
     }
 
-    /** A shard whose replicas are all uninitialized is new, or has lost every disk. It starts from what they have. */
-    private void initializeIfNoPeerHasMore(Replica replica) {
-        Map<Integer, ReplicaStatus> statuses = peers.findAllStatuses(replica);
-        if (statuses != null
-                && statuses.values().stream().noneMatch(ReplicaStatus::initialized)
-                && replica.getStreams().stream().allMatch(stream -> includesAll(stream, statuses.values()))) {
+    /** Returns a bound on the positions that earlier processes of this node have assigned or acknowledged. */
+    static long computeOwnPositionBound(LocalNode node) {
+        return computePositionBound(node, node.clock().getEstablishedTimeMicros());
+    }
+
+    /** Positions run ahead of an origin's clock by at most the limit, and its clock by at most as much again. */
+    private static long computePositionBound(LocalNode node, long stoppedAtMicros) {
+        return stoppedAtMicros + 2 * node.config().maxClockAheadMicros();
+    }
+
+    private void collectOwnStream(Replica replica) {
+        if (!tryCollect(replica, replica.getSelf(), computeOwnPositionBound(node))) {
+            return;
+        }
+        if (replica.getPhase() != ReplicaPhase.COLLECTED) {
+            node.commits().stageRecord(replica.createPhaseChange(ReplicaPhase.COLLECTED));
+        }
+        // Once any stream of the node has continued, its original disk counts as rolled back, in all shards. So none
+        // continues while some shard may still need that disk.
+        if (node.state().getReplicas().stream()
+                .noneMatch(
+                        other -> other.getSelf().hasStream() && other.getPhase().mayLackAcknowledgedWrites())) {
+            OriginStream stream = Objects.requireNonNull(replica.findStream(node.id()));
+            long received = stream.getReceived();
+            continueStream(
+                    replica,
+                    stream,
+                    received == Watermarks.SEALED ? received : node.clock().assignPosition(received));
             node.commits()
-                    .stageRecord(new LogRecord.ReplicaMarked(replica.getShard().id(), true, replica.isCollecting()));
+                    .stageRecord(new LogRecord.PhaseChanged(
+                            replica.getShard().id(), ReplicaPhase.COLLECTED, ReplicaPhase.OPEN));
+        }
+    }
+
+    private void collectDeadStream(Replica replica, Member member) {
+        OriginStream stream = Objects.requireNonNull(replica.findStream(member.nodeId()));
+        long deadSince = deadSinceMicros.computeIfAbsent(
+                member.nodeId(), _ -> node.clock().getTimeMicros());
+        if (stream.getComplete() != Watermarks.SEALED
+                && tryCollect(replica, member, computePositionBound(node, deadSince))) {
+            continueStream(replica, stream, Watermarks.SEALED);
         }
     }
 
@@ -73,48 +112,44 @@ public final class StreamCollector {
                 .anyMatch(member -> member.nodeId() == node.id());
     }
 
-    /**
-     * Collects the stream of {@code member}, which assigned no position after the cluster time {@code stoppedAtMicros}.
-     */
-    private void collectStream(Replica replica, Member member, long stoppedAtMicros) {
+    /** Returns whether the stream of {@code member}, which has no entry above {@code positionBound}, may continue. */
+    private boolean tryCollect(Replica replica, Member member, long positionBound) {
         OriginStream stream = Objects.requireNonNull(replica.findStream(member.nodeId()));
-        boolean isOwn = member.nodeId() == node.id();
-        // Positions run ahead of the origin's clock by at most the bound, and its clock by at most as much again.
-        long positionBound = stoppedAtMicros + 2 * node.config().maxClockAheadMicros();
         Map<Integer, ReplicaStatus> statuses = peers.findAllStatuses(replica);
         if (statuses == null
-                || (!isOwn && stream.getComplete() == Watermarks.SEALED)
                 || node.clock().getTimeMicros() <= Math.max(positionBound, member.startPosition())
                 || !statuses.values().stream().allMatch(ReplicaStatus::initialized)
                 || !includesAll(stream, statuses.values())) {
-            return;
+            return false;
         }
         statuses.put(node.id(), replica.getStatus());
-        boolean mayHaveLostWrites = false;
         for (OriginStream other : replica.getStreams()) {
             if (other.getOrigin() != member.nodeId()
                     && !haveAllPassed(statuses.values(), other.getOrigin(), positionBound)) {
                 // Two stopped streams would wait for each other, so reaching the end of one counts as passing it.
                 ReplicaStatus origin = statuses.get(other.getOrigin());
                 if ((origin != null && !origin.collecting()) || !haveAllReached(statuses.values(), other)) {
-                    return;
+                    return false;
                 }
-                mayHaveLostWrites |= hasWritten(replica, other) && hasWritten(replica, stream);
             }
         }
-        if (mayHaveLostWrites) {
-            node.reportEvent(
-                    NodeEvent.Type.POSSIBLE_DATA_LOSS,
-                    "shard=" + replica.getShard().id());
-        }
-        continueStream(replica, stream, isOwn);
+        return tryRecordLoss(replica, statuses, positionBound);
     }
 
-    private void continueStream(Replica replica, OriginStream stream, boolean isOwn) {
+    /** Returns whether no write up to {@code positionBound} can be lost, or every replica has recorded that it may be. */
+    private boolean tryRecordLoss(Replica replica, Map<Integer, ReplicaStatus> statuses, long positionBound) {
+        var lostCopies = new LostCopies(node.getMap(), replica, statuses);
+        if (!lostCopies.mayIncludeLastCopy()) {
+            return true;
+        }
+        if (!lostCopies.dependsOnMissingDisks() && replica.getLoss().recordedThrough() < positionBound) {
+            losses.recordLoss(replica, positionBound);
+        }
+        return statuses.values().stream().allMatch(status -> status.loss().recordedThrough() >= positionBound);
+    }
+
+    private void continueStream(Replica replica, OriginStream stream, long position) {
         Shard shard = replica.getShard();
-        long position = isOwn && stream.getReceived() != Watermarks.SEALED
-                ? node.clock().assignPosition(stream.getReceived())
-                : Watermarks.SEALED;
         var append = new PeerMessage.Append(
                 shard.id(),
                 shard.rangeEpoch(),
@@ -123,21 +158,12 @@ public final class StreamCollector {
                 List.of(),
                 List.of());
         node.commits().stageRecord(append);
-        if (isOwn) {
-            node.commits().stageRecord(new LogRecord.ReplicaMarked(shard.id(), true, false));
-        }
         node.commits()
                 .runAfterCommit(() -> replica.listPeers().forEach(peer -> node.sendMessage(peer.nodeId(), append)));
         node.reportEvent(NodeEvent.Type.STREAM_RESUMED, "shard=" + shard.id() + " origin=" + stream.getOrigin());
     }
 
-    private static boolean hasWritten(Replica replica, OriginStream stream) {
-        return stream.getReceived()
-                > Objects.requireNonNull(replica.getShard().findMember(stream.getOrigin()))
-                        .startPosition();
-    }
-
-    private static boolean includesAll(OriginStream stream, Collection<ReplicaStatus> statuses) {
+    static boolean includesAll(OriginStream stream, Collection<ReplicaStatus> statuses) {
         return testWatermarks(statuses, stream.getOrigin(), stream.getWatermarks()::includes);
     }
 

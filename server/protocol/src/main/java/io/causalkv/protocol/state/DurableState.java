@@ -10,6 +10,7 @@ import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.ReplicaPhase;
 import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.protocol.message.SettledRows;
@@ -40,6 +41,7 @@ public final class DurableState {
 
     private ClusterMap map;
     private boolean mapLogged;
+    private boolean firstStart;
     private List<Replica> replicas = List.of();
     private @Nullable Replica[] replicasByShardId = {};
     private Context frontier = Context.EMPTY;
@@ -146,7 +148,20 @@ public final class DurableState {
             case LogRecord.ReplicaMarked marked -> {
                 Replica replica = findReplica(marked.shardId());
                 if (replica != null) {
-                    replica.setFlags(marked.initialized(), marked.collecting());
+                    replica.restorePhase(ReplicaPhase.fromFlags(marked.initialized(), marked.collecting()));
+                }
+            }
+            case LogRecord.FirstStarted _ -> firstStart = true;
+            case LogRecord.PhaseChanged changed -> {
+                Replica replica = findReplica(changed.shardId());
+                if (replica != null && replica.getPhase() == changed.from()) {
+                    replica.changePhase(changed.to());
+                }
+            }
+            case LogRecord.LossChanged changed -> {
+                Replica replica = findReplica(changed.shardId());
+                if (replica != null) {
+                    replica.changeLoss(changed.loss());
                 }
             }
             case LogRecord.HorizonAdvanced advanced -> {
@@ -176,8 +191,8 @@ public final class DurableState {
             var status = new ReplicaStatus(
                     replica.getShard().id(),
                     replica.getShard().rangeEpoch(),
-                    replica.isInitialized(),
-                    replica.isCollecting(),
+                    replica.getPhase(),
+                    replica.getLoss(),
                     replica.getSettledThrough(),
                     replica.listWatermarks(),
                     replica.getPurgeHorizon());
@@ -215,10 +230,13 @@ public final class DurableState {
         if (replica == null) {
             return;
         }
+        replica.adoptLoss(finished.end().loss());
         replica.adoptStreams(finished.end().watermarks(), entries);
         if (!replica.isInitialized()) {
             replica.raisePurgeHorizon(finished.end().purgeHorizon());
-            replica.setFlags(finished.end().initialized(), replica.isCollecting());
+            if (finished.end().initialized()) {
+                replica.changePhase(replica.getPhaseAfterCopy());
+            }
         }
     }
 
@@ -228,7 +246,8 @@ public final class DurableState {
                 findReplica(status.shardId(), status.rangeEpoch()), "the snapshot's map has no such replica");
         replica.adoptStreams(status.streams(), takeEntries(SNAPSHOT_TRANSFER_ID));
         replica.raiseSettledBounds(restored.bounds());
-        replica.setFlags(status.initialized(), status.collecting());
+        replica.restorePhase(status.phase());
+        replica.changeLoss(status.loss());
         replica.raisePurgeHorizon(status.purgeHorizon());
         replica.setCheckpointedPosition(status.checkpointedPosition());
     }
@@ -241,7 +260,9 @@ public final class DurableState {
         Replica old = findReplica(cleared.shardId(), cleared.rangeEpoch());
         if (old != null) {
             store.clearRows(getLocators(old));
-            replicasByShardId[cleared.shardId()] = new Replica(old.getShard(), old.getSelf());
+            var replica = new Replica(old.getShard(), old.getSelf());
+            replica.changeLoss(old.getLoss());
+            replicasByShardId[cleared.shardId()] = replica;
             indexReplicas();
         }
     }
@@ -269,6 +290,8 @@ public final class DurableState {
                 var replica = new Replica(shard, self);
                 if (old != null) {
                     replica.inheritFrom(old, newMap.getLocators(id -> id == shard.id()));
+                } else if (firstStart && !mapLogged && newMap.getEpoch() == 0 && self.isFounder()) {
+                    replica.changePhase(ReplicaPhase.NEW);
                 }
                 successors[shard.id()] = replica;
             }
@@ -297,7 +320,7 @@ public final class DurableState {
     private void indexReplicas() {
         for (Replica old : replicas) {
             if (findReplica(old.getShard().id()) != old) {
-                old.markReplaced();
+                old.changePhase(ReplicaPhase.REPLACED);
             }
         }
         replicas = Arrays.stream(replicasByShardId).filter(Objects::nonNull).toList();

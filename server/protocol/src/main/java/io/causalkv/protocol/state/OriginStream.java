@@ -1,5 +1,7 @@
 package io.causalkv.protocol.state;
 
+import static io.causalkv.core.Invariants.checkInvariant;
+
 import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.message.Watermarks;
@@ -104,6 +106,11 @@ public final class OriginStream {
             writes.insert(index, entry.position(), write);
             table.addUndecided(write);
         }
+        checkInvariant(
+                writes.get(index).getTimestamp() == entry.version().timestamp(),
+                "origin=%d has two different writes at position=%d",
+                origin,
+                entry.position());
         if (committed) {
             table.commitWrite(writes.get(index));
         }
@@ -115,6 +122,12 @@ public final class OriginStream {
      * @param isDropped tells, by position, which of the undecided writes to drop; the others are committed
      */
     void advanceWatermarks(Watermarks watermarks, LongPredicate isDropped) {
+        checkInvariant(
+                watermarks.complete() <= watermarks.received(),
+                "origin=%d has complete=%d above received=%d",
+                origin,
+                watermarks.complete(),
+                watermarks.received());
         received = Math.max(received, watermarks.received());
         if (watermarks.complete() <= complete) {
             return;
@@ -166,6 +179,12 @@ public final class OriginStream {
     }
 
     private boolean trySettle(UnsettledWrite write, Predicate<UnsettledWrite> settler) {
+        checkInvariant(
+                write.isCommitted(),
+                "origin=%d has an undecided write at position=%d, below complete=%d",
+                origin,
+                write.getPosition(),
+                complete);
         if (!settler.test(write)) {
             return false;
         }

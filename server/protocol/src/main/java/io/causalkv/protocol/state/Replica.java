@@ -1,5 +1,8 @@
 package io.causalkv.protocol.state;
 
+import static io.causalkv.core.Invariants.checkInvariant;
+
+import io.causalkv.core.Invariants;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.map.LocatorSet;
@@ -7,9 +10,12 @@ import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.HeldEntry;
+import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.ReplicaPhase;
 import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.SettledBound;
+import io.causalkv.protocol.message.ShardLoss;
 import io.causalkv.protocol.message.Watermarks;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,9 +41,8 @@ public final class Replica {
     private final Set<HeldEntry> unmetRequirements = new LinkedHashSet<>();
 
     private @Nullable Shard predecessorShard;
-    private boolean initialized;
-    private boolean collecting = true;
-    private boolean replaced;
+    private ReplicaPhase phase = ReplicaPhase.EMPTY;
+    private ShardLoss loss = ShardLoss.NONE;
     private long purgeHorizon;
     private long commonSettledPosition;
     private long checkpointedPosition;
@@ -91,18 +96,37 @@ public final class Replica {
         return null;
     }
 
-    /** See {@link ReplicaStatus#initialized()}. */
-    public boolean isInitialized() {
-        return initialized;
+    public ReplicaPhase getPhase() {
+        return phase;
     }
 
-    /** See {@link ReplicaStatus#collecting()}. */
+    /** See {@link ReplicaPhase#isInitialized()}. */
+    public boolean isInitialized() {
+        return phase.isInitialized();
+    }
+
+    /** See {@link ReplicaPhase#isCollecting()}. */
     public boolean isCollecting() {
-        return collecting;
+        return phase.isCollecting();
     }
 
     public boolean isReplaced() {
-        return replaced;
+        return phase == ReplicaPhase.REPLACED;
+    }
+
+    /** Returns the phase in which the replica, which is not initialized, continues once it has a copy of the shard. */
+    public ReplicaPhase getPhaseAfterCopy() {
+        return phase == ReplicaPhase.EMPTY && self.hasStream() ? ReplicaPhase.RECOVERING : ReplicaPhase.COLLECTING;
+    }
+
+    /** Returns the record that changes the phase. The transition is checked now, so that the log stays replayable. */
+    public LogRecord createPhaseChange(ReplicaPhase next) {
+        checkTransition(next);
+        return new LogRecord.PhaseChanged(shard.id(), phase, next);
+    }
+
+    public ShardLoss getLoss() {
+        return loss;
     }
 
     public long getPurgeHorizon() {
@@ -168,19 +192,23 @@ public final class Replica {
 
     public ReplicaStatus getStatus() {
         return new ReplicaStatus(
-                shard.id(),
-                shard.rangeEpoch(),
-                initialized,
-                collecting,
-                checkpointedPosition,
-                listWatermarks(),
-                purgeHorizon);
+                shard.id(), shard.rangeEpoch(), phase, loss, checkpointedPosition, listWatermarks(), purgeHorizon);
     }
 
-    /** Applies the next section of a stream. Ignores one that would leave a gap. */
+    /** Applies the next section of a stream. */
     void applyAppend(PeerMessage.Append append) {
         OriginStream stream = findStream(append.to().origin());
-        if (stream == null || !stream.getWatermarks().includes(append.from())) {
+        if (stream == null) {
+            return;
+        }
+        if (!stream.getWatermarks().includes(append.from())) {
+            // The append was staged for an instance whose clearing was not applied yet. Its successor has not reopened.
+            checkInvariant(
+                    isCollecting(),
+                    "shard=%d logged an append from received=%d, but has only received=%d",
+                    shard.id(),
+                    append.from().received(),
+                    stream.getReceived());
             return;
         }
         for (Entry entry : append.entries()) {
@@ -221,10 +249,15 @@ public final class Replica {
         }
     }
 
-    void setFlags(boolean isInitialized, boolean isCollecting) {
-        initialized = isInitialized;
-        collecting = isCollecting;
-        if (!initialized) {
+    void changePhase(ReplicaPhase next) {
+        checkTransition(next);
+        restorePhase(next);
+    }
+
+    /** Takes the phase from a checkpoint, a predecessor or a {@link LogRecord.ReplicaMarked}. */
+    void restorePhase(ReplicaPhase restored) {
+        phase = restored;
+        if (!isInitialized()) {
             checkpointedPosition = 0;
             return;
         }
@@ -241,26 +274,32 @@ public final class Replica {
         commonSettledPosition = Math.max(commonSettledPosition, position);
     }
 
+    /** Adds what {@code other} has recorded and accepted. */
+    void adoptLoss(ShardLoss other) {
+        loss = loss.uniteWith(other);
+    }
+
+    /** As {@link #adoptLoss}, but also takes the suspicion of {@code changed}, which comes from this node. */
+    void changeLoss(ShardLoss changed) {
+        loss = changed.uniteWith(loss);
+    }
+
     void raisePurgeHorizon(long position) {
         purgeHorizon = Math.max(purgeHorizon, position);
     }
 
     void setCheckpointedPosition(long position) {
-        checkpointedPosition = initialized ? position : 0;
+        checkpointedPosition = isInitialized() ? position : 0;
     }
 
     /** Returns the position up to which every committed write is settled. */
     public long getSettledThrough() {
-        return initialized
+        return isInitialized()
                 ? streams.stream()
                         .mapToLong(OriginStream::getSettledThrough)
                         .min()
                         .orElse(0)
                 : 0;
-    }
-
-    void markReplaced() {
-        replaced = true;
     }
 
     /** Fills this empty replica from its predecessor under an older map, keeping the locators that it still owns. */
@@ -282,11 +321,18 @@ public final class Replica {
                                 && locators.contains(held.entry().getLocator()))
                         .toList());
         raiseSettledBounds(old.listSettledBounds());
-        setFlags(old.initialized, old.collecting);
+        restorePhase(old.phase);
+        loss = old.loss;
         predecessorShard = old.shard;
         purgeHorizon = old.purgeHorizon;
         commonSettledPosition = old.commonSettledPosition;
         checkpointedPosition = Math.min(old.checkpointedPosition, getSettledThrough());
+    }
+
+    private void checkTransition(ReplicaPhase next) {
+        if (!phase.canChangeTo(next)) {
+            throw Invariants.createViolation("shard=%d cannot change from phase=%s to %s", shard.id(), phase, next);
+        }
     }
 
     private void addEntry(OriginStream stream, Entry entry, boolean committed) {

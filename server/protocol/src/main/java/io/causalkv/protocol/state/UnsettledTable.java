@@ -1,5 +1,7 @@
 package io.causalkv.protocol.state;
 
+import static io.causalkv.core.Invariants.checkInvariant;
+
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,11 @@ public final class UnsettledTable {
     void removeWrite(UnsettledWrite write) {
         writeCount--;
         byteCount -= write.getByteCount();
+        checkInvariant(
+                writeCount > 0 ? byteCount > 0 : writeCount == 0 && byteCount == 0,
+                "the unsettled table has writeCount=%d and byteCount=%d",
+                writeCount,
+                byteCount);
         VersionList versions = write.getVersions();
         if (versions != null) {
             versions.removeWrite(write);

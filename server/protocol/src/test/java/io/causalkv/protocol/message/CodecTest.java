@@ -43,8 +43,10 @@ class CodecTest {
             List.of(
                     new Row(KEY, new Version(600, 8), new byte[] {3}, 650, List.of(DOT)),
                     new Row(KEY, new Version(601, 9), null, 651, List.of())));
-    private static final TransferEnd END = new TransferEnd(List.of(FROM, TO), true, 300);
-    private static final ReplicaStatus STATUS = new ReplicaStatus(1, 2, true, false, 400, List.of(FROM), 3);
+    private static final ShardLoss LOSS = new ShardLoss(100, 300, 200, 400);
+    private static final TransferEnd END = new TransferEnd(List.of(FROM, TO), true, 300, LOSS);
+    private static final ReplicaStatus STATUS =
+            new ReplicaStatus(1, 2, ReplicaPhase.RECOVERING, LOSS, 400, List.of(FROM), 3);
     private static final PurgeHold HOLD = PurgeHold.createActive("catalog", "alice", 100, 200, 3)
             .withFinishedPart(1)
             .withEnd(300);
@@ -80,6 +82,9 @@ class CodecTest {
                 new LogRecord.TransferFinished(1, 2, -3, END),
                 new LogRecord.ShardCleared(1, 2),
                 new LogRecord.ReplicaMarked(1, true, false),
+                new LogRecord.FirstStarted(),
+                new LogRecord.PhaseChanged(1, ReplicaPhase.NEW, ReplicaPhase.COLLECTING),
+                new LogRecord.LossChanged(1, LOSS),
                 new LogRecord.HorizonAdvanced(1, 2),
                 new LogRecord.HoldChanged(HOLD),
                 new LogRecord.ReplicaRestored(STATUS, BOUNDS));

@@ -1,0 +1,60 @@
+package io.causalkv.server;
+
+import io.causalkv.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A file that records that the node has started before. It is beside the cluster map file, outside the data directory,
+ * so it tells a missing volume from the empty directory of a new cluster.
+ */
+final class FirstStartMarker {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FirstStartMarker.class);
+
+    private final Path directory;
+    private final Path file;
+
+    FirstStartMarker(NodeConfig config, int clusterId) {
+        directory = config.clusterMapFile().toAbsolutePath().resolveSibling(NodeConfig.MARKER_DIRECTORY_NAME);
+        file = directory.resolve("cluster-%08x-node-%s".formatted(clusterId, config.nodeId()));
+    }
+
+    /** Returns false also if the marker cannot be written, since every start would then look like the first. */
+    boolean isFirstStart() {
+        if (!Files.notExists(file)) {
+            return false;
+        }
+        try {
+            Files.delete(Files.createTempFile(Files.createDirectories(directory), "probe", null));
+            return true;
+        } catch (IOException e) {
+            LOGGER.error(
+                    "event=first_start_not_recorded directory={} cause=\"{}\" detail=\"the node creates no shard. For a"
+                            + " new cluster, run 'causalkv accept-loss --all' once all nodes have started\"",
+                    directory,
+                    e.toString());
+            return false;
+        }
+    }
+
+    void writeMarker() throws IOException {
+        Files.writeString(
+                file,
+                "This node has started before. If its data directory is empty, it will not create its shards again.\n",
+                StandardOpenOption.CREATE,
+                StandardOpenOption.SYNC);
+        syncDirectory(directory);
+        syncDirectory(directory.resolve(".."));
+    }
+
+    private static void syncDirectory(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package io.causalkv.protocol.message;
+
+import static io.causalkv.core.wire.Fields.createMalformed;
+import static io.causalkv.core.wire.Fields.readVarLong;
+import static io.causalkv.core.wire.Fields.writeVarLong;
+
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+
+/** Encodings of {@link ReplicaPhase} and {@link ShardLoss}. */
+final class ReplicaStateFields {
+    /** The index is the number in the log. The first two are the values of the flag {@code collecting} of format 1. */
+    private static final List<ReplicaPhase> PHASES = List.of(
+            ReplicaPhase.OPEN,
+            ReplicaPhase.COLLECTING,
+            ReplicaPhase.NEW,
+            ReplicaPhase.EMPTY,
+            ReplicaPhase.RECOVERING,
+            ReplicaPhase.COLLECTED,
+            ReplicaPhase.REPLACED);
+
+    private static final int INITIALIZED_BIT = 1;
+    private static final int LOSS_BIT = 2;
+
+    /** Two fields that share a byte. Without a loss, that byte is the boolean {@code initialized} of format 1. */
+    record CopyState(boolean initialized, ShardLoss loss) {}
+
+    private ReplicaStateFields() {}
+
+    static void writePhase(ByteBuf output, ReplicaPhase phase) {
+        output.writeByte(PHASES.indexOf(phase));
+    }
+
+    static ReplicaPhase readPhase(ByteBuf input) {
+        int number = input.readUnsignedByte();
+        if (number >= PHASES.size()) {
+            throw createMalformed("unknown replica phase " + number);
+        }
+        return PHASES.get(number);
+    }
+
+    static void writeLoss(ByteBuf output, ShardLoss loss) {
+        writeVarLong(output, loss.fromPosition());
+        writeVarLong(output, loss.recordedThrough());
+        writeVarLong(output, loss.acceptedThrough());
+        writeVarLong(output, loss.suspectedThrough());
+    }
+
+    static ShardLoss readLoss(ByteBuf input) {
+        return new ShardLoss(readVarLong(input), readVarLong(input), readVarLong(input), readVarLong(input));
+    }
+
+    static void writeCopyState(ByteBuf output, boolean initialized, ShardLoss loss) {
+        boolean hasLoss = !loss.equals(ShardLoss.NONE);
+        output.writeByte((initialized ? INITIALIZED_BIT : 0) | (hasLoss ? LOSS_BIT : 0));
+        if (hasLoss) {
+            writeLoss(output, loss);
+        }
+    }
+
+    static CopyState readCopyState(ByteBuf input) {
+        int bits = input.readUnsignedByte();
+        return new CopyState((bits & INITIALIZED_BIT) != 0, (bits & LOSS_BIT) != 0 ? readLoss(input) : ShardLoss.NONE);
+    }
+
+    /** Reads the phase that follows {@code copy}. Format 1 has only the flag {@code collecting} there. */
+    static ReplicaPhase readPhaseAfter(ByteBuf input, CopyState copy) {
+        ReplicaPhase phase = readPhase(input);
+        return phase.isInitialized() && !copy.initialized() ? ReplicaPhase.EMPTY : phase;
+    }
+}

@@ -1,0 +1,59 @@
+package io.causalkv.protocol.recovery;
+
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Member;
+import io.causalkv.protocol.message.ReplicaStatus;
+import io.causalkv.protocol.message.Watermarks;
+import io.causalkv.protocol.state.Replica;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * Decides whether the members of a shard together still hold every acknowledged write. Such a write was durable at two
+ * sites, so they do unless members at two sites have lost their copies.
+ *
+ * @param statuses those that are known, by node id, including that of {@code replica}
+ */
+record LostCopies(ClusterMap map, Replica replica, Map<Integer, ReplicaStatus> statuses) {
+    /** Returns whether the known statuses show that a write may have no copy left. */
+    boolean mayIncludeLastCopy() {
+        return spansTwoSites(this::hasLostCopy);
+    }
+
+    /** Returns whether that is so even without the dead members, so that a returning disk could still prevent it. */
+    boolean dependsOnMissingDisks() {
+        return spansTwoSites(this::hasLostDisk);
+    }
+
+    /** Returns whether every write has a copy, whatever has happened to the members whose status is unknown. */
+    boolean rulesOutLoss() {
+        return !spansTwoSites(
+                member -> hasLostCopy(member) || (member.isParticipant() && !statuses.containsKey(member.nodeId())));
+    }
+
+    private boolean hasLostCopy(Member member) {
+        return member.isParticipant() ? hasLostDisk(member) : !isSealed(member);
+    }
+
+    private boolean hasLostDisk(Member member) {
+        ReplicaStatus status = statuses.get(member.nodeId());
+        return status != null && status.phase().mayLackAcknowledgedWrites();
+    }
+
+    /** A stream is sealed only after the other members hold all that the dead one held, or have recorded the loss. */
+    private boolean isSealed(Member member) {
+        return statuses.values().stream()
+                .map(status -> status.findStream(member.nodeId()))
+                .anyMatch(watermarks -> watermarks != null && watermarks.complete() == Watermarks.SEALED);
+    }
+
+    /** Compares sites, not failure groups, because the groups may have changed since a write was acknowledged. */
+    private boolean spansTwoSites(Predicate<Member> filter) {
+        return replica.getShard().members().stream()
+                        .filter(member -> member.hasStream() && filter.test(member))
+                        .map(member -> map.getNode(member.nodeId()).siteId())
+                        .distinct()
+                        .count()
+                >= 2;
+    }
+}

@@ -1,0 +1,83 @@
+package io.causalkv.protocol.recovery;
+
+import io.causalkv.core.map.Member;
+import io.causalkv.protocol.message.ReplicaPhase;
+import io.causalkv.protocol.message.ReplicaStatus;
+import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.node.PeerMonitor;
+import io.causalkv.protocol.state.Replica;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Initializes a replica that no peer can supply. A shard is created once, when all its members are {@link
+ * ReplicaPhase#NEW}. If no member has a copy at any later time, their disks are missing, and the shard waits until one
+ * returns or an operator declares the loss.
+ */
+public final class ShardCreator {
+    private final LocalNode node;
+    private final PeerMonitor peers;
+
+    public ShardCreator(LocalNode node, PeerMonitor peers) {
+        this.node = node;
+        this.peers = peers;
+    }
+
+    /** Must run after a commit, so that the records of its previous run have been applied. */
+    public void createShards() {
+        for (Replica replica : node.state().getReplicas()) {
+            if (replica.getPhase() == ReplicaPhase.NEW && hasRunBefore()) {
+                node.commits().stageRecord(replica.createPhaseChange(ReplicaPhase.EMPTY));
+            } else if (replica.getPhase() == ReplicaPhase.COLLECTING && hasUsedStream(replica)) {
+                node.commits().stageRecord(replica.createPhaseChange(ReplicaPhase.RECOVERING));
+            } else if (!replica.isInitialized() && replica.getSelf().isServing() && canInitialize(replica)) {
+                node.commits().stageRecord(replica.createPhaseChange(replica.getPhaseAfterCopy()));
+            }
+        }
+    }
+
+    /** Returns whether {@code statuses}, which include the replica's own, show an existing shard with no copy. */
+    static boolean isCreationRefused(Replica replica, Map<Integer, ReplicaStatus> statuses) {
+        return statuses.size() > replica.listPeers().size()
+                && statuses.values().stream().noneMatch(ReplicaStatus::initialized)
+                && replica.getShard().members().stream()
+                        .filter(Member::isServing)
+                        .map(member -> statuses.get(member.nodeId()))
+                        .anyMatch(status -> status == null || status.phase() != ReplicaPhase.NEW);
+    }
+
+    /** Rolled-back disks still have rows, so the shard starts from the replica that has copied all of them. */
+    private boolean canInitialize(Replica replica) {
+        Map<Integer, ReplicaStatus> statuses = peers.findAllStatuses(replica);
+        if (statuses == null
+                || statuses.values().stream().anyMatch(ReplicaStatus::initialized)
+                || !replica.getStreams().stream()
+                        .allMatch(stream -> StreamCollector.includesAll(stream, statuses.values()))) {
+            return false;
+        }
+        statuses.put(node.id(), replica.getStatus());
+        return !isCreationRefused(replica, statuses)
+                || replica.getLoss().recordedThrough() >= StreamCollector.computeOwnPositionBound(node);
+    }
+
+    /** Detects a node whose host was rebuilt, and so has lost the record of its first start together with its data. */
+    private boolean hasRunBefore() {
+        return node.state().getReplicas().stream()
+                .filter(replica -> replica.getSelf().isServing())
+                .anyMatch(replica -> switch (replica.getPhase()) {
+                    case EMPTY, RECOVERING -> true;
+                    case NEW, COLLECTING -> hasUsedStream(replica);
+                    case COLLECTED, OPEN, REPLACED -> false;
+                });
+    }
+
+    private boolean hasUsedStream(Replica replica) {
+        return replica.getSelf().hasStream()
+                && Stream.concat(
+                                Stream.of(replica.getStatus()),
+                                replica.listPeers().stream().map(peer -> peers.findStatus(peer.nodeId(), replica)))
+                        .map(status -> status == null ? null : status.findStream(node.id()))
+                        .anyMatch(own -> own != null
+                                && own.received() > replica.getSelf().startPosition());
+    }
+}

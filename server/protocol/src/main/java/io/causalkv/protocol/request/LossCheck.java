@@ -1,0 +1,30 @@
+package io.causalkv.protocol.request;
+
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Version;
+import io.causalkv.protocol.message.ShardLoss;
+import io.causalkv.protocol.state.Replica;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses a result that a lost write may have replaced. */
+final class LossCheck {
+    private LossCheck() {}
+
+    /** Checks one key's {@code version}. It is null for an absent key, and for a scan, which omits the absent keys. */
+    static @Nullable Refusal checkVersion(Replica replica, @Nullable Version version) {
+        ShardLoss loss = replica.getLoss();
+        if (!loss.maySupersede(version)) {
+            return null;
+        }
+        String shard = "shard " + replica.getShard().id();
+        return loss.withSuspectedThrough(0).maySupersede(version)
+                ? Refusal.of(
+                        ErrorCode.DATA_LOST,
+                        shard + " may have lost acknowledged writes. Until an operator restores it or accepts the loss,"
+                                + " it serves only gets of keys that were written since")
+                : Refusal.of(
+                        ErrorCode.RECOVERING,
+                        "two or more replicas of " + shard + " have started without their data. It waits for their"
+                                + " volumes, or for an operator to restore it or to accept the loss");
+    }
+}
