@@ -39,6 +39,7 @@ public record NodeDiagnostics(
     /**
      * The condition of one replica.
      *
+     * @param awaitsCheckpoint whether a sealed stream has an entry that is not yet durable in the version store
      * @param transferSourceId the peer from which it is catching up, or -1
      * @param transferredRowCount the rows that the current transfer has received
      */
@@ -49,6 +50,7 @@ public record NodeDiagnostics(
             long unsettledBytes,
             int unmetRequirementCount,
             long purgeHorizon,
+            boolean awaitsCheckpoint,
             int transferSourceId,
             long transferredRowCount) {}
 }

@@ -456,6 +456,7 @@ public final class ProtocolNode {
                 replica.getTable().getByteCount(),
                 replica.getUnmetRequirements().size(),
                 replica.getPurgeHorizon(),
+                Checkpointer.awaitsCheckpoint(replica),
                 catchUp.getSourceId(shardId),
                 catchUp.getRowCount(shardId));
     }

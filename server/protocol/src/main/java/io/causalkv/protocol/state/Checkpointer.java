@@ -45,6 +45,16 @@ public final class Checkpointer {
         }));
     }
 
+    /** Returns whether a sealed stream has an entry that a map without that stream would discard. */
+    public static boolean awaitsCheckpoint(Replica replica) {
+        return replica.getStreams().stream()
+                .filter(stream -> stream.getComplete() == Watermarks.SEALED)
+                .anyMatch(stream -> stream.getSettledThrough() != Watermarks.SEALED
+                        || stream.getSettledBound() > replica.getStatus().checkpointedPosition()
+                        || replica.getUnmetRequirements().stream()
+                                .anyMatch(held -> held.origin() == stream.getOrigin()));
+    }
+
     /** Returns whether a member with a sealed stream can leave the map only after a newer checkpoint. */
     private boolean isDepartureWaiting() {
         for (Replica replica : state.getReplicas()) {

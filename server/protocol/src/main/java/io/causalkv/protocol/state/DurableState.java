@@ -7,6 +7,7 @@ import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.protocol.host.VersionStore;
+import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
@@ -275,18 +276,17 @@ public final class DurableState {
         var discardedShardIds = new BitSet();
         for (Shard shard : newMap.getShards()) {
             Member self = shard.findMember(nodeId);
-            Replica old = findAncestorReplica(newMap, shard);
-            boolean participates = self != null && self.isParticipant();
-            if (old != null
-                    && (self == null
-                            || !participates
-                            || self.joinEpoch() != old.getSelf().joinEpoch())) {
+            int ancestorId = findAncestorId(newMap, shard);
+            Member oldSelf = mapLogged ? map.getShards().get(ancestorId).findMember(nodeId) : null;
+            Replica old = findReplica(ancestorId);
+            if (oldSelf != null && (self == null || self.joinEpoch() != oldSelf.joinEpoch())) {
+                // The control plane applied the DeletionRule before it committed the map that dropped oldSelf.
                 discardedShardIds.set(shard.id());
                 old = null;
             }
             if (old != null && old.getShard().equals(shard)) {
                 successors[shard.id()] = old;
-            } else if (self != null && participates) {
+            } else if (self != null && self.isParticipant()) {
                 var replica = new Replica(shard, self);
                 if (old != null) {
                     replica.inheritFrom(old, newMap.getLocators(id -> id == shard.id()));
@@ -294,6 +294,8 @@ public final class DurableState {
                     replica.changePhase(ReplicaPhase.NEW);
                 }
                 successors[shard.id()] = replica;
+            } else if (old != null) {
+                storeUnsettledWrites(old, newMap.getLocators(id -> id == shard.id()));
             }
         }
         if (!discardedShardIds.isEmpty()) {
@@ -307,13 +309,22 @@ public final class DurableState {
         raiseFrontiers(epochOnly, epochOnly);
     }
 
-    /** Returns this node's replica of the shard that held the keys of {@code shard} under the current map. */
-    private @Nullable Replica findAncestorReplica(ClusterMap newMap, Shard shard) {
+    /** Keeps the whole copy of a member that was taken for dead. Its rows are never served, and stay until its drop. */
+    private void storeUnsettledWrites(Replica replica, LocatorSet locators) {
+        for (HeldEntry held : replica.listEntries(_ -> 0)) {
+            if (held.entry() instanceof Entry.Write write && locators.contains(write.getLocator())) {
+                store.mergeRow(new Row(write.key(), write.version(), write.value(), write.position(), List.of()));
+            }
+        }
+    }
+
+    /** Returns the id of the shard that holds the keys of {@code shard} under the current map. */
+    private int findAncestorId(ClusterMap newMap, Shard shard) {
         int shardId = shard.id();
-        while (shardId >= replicasByShardId.length) {
+        while (shardId >= map.getShards().size()) {
             shardId = newMap.getShards().get(shardId).parentId();
         }
-        return findReplica(shardId);
+        return shardId;
     }
 
     @SuppressWarnings("ReferenceEquality")
