@@ -37,6 +37,7 @@ import io.causalkv.protocol.request.ParkedRequests;
 import io.causalkv.protocol.request.ReadAdmission;
 import io.causalkv.protocol.request.ScanService;
 import io.causalkv.protocol.request.WriteService;
+import io.causalkv.protocol.site.SiteSession;
 import io.causalkv.protocol.state.Checkpointer;
 import io.causalkv.protocol.state.DotCoverage;
 import io.causalkv.protocol.state.Replica;
@@ -85,6 +86,7 @@ public final class ProtocolNode {
     private final GetService gets;
     private final ScanService scans;
     private final WriteService writes;
+    private final SiteSession siteSession;
 
     private List<Replica> knownReplicas = List.of();
     private int knownEpoch = -1;
@@ -118,6 +120,7 @@ public final class ProtocolNode {
         replaySettler = new Settler(node.state(), host.store(), DotCoverage.WITHOUT_HANDOFFS);
         checkpointer = new Checkpointer(node.state(), host.log(), host.store());
         compactor = new ContextCompactor(node, handoffRequester);
+        siteSession = new SiteSession(node, compactor, handoffRequester);
         parked = new ParkedRequests(node);
         readAdmission = new ReadAdmission(node, frontier, verifier, parked);
         gets = new GetService(node, readAdmission, compactor);
@@ -176,6 +179,11 @@ public final class ProtocolNode {
         }
     }
 
+    /** Returns the session that the clients without a token share. */
+    public SiteSession getSiteSession() {
+        return siteSession;
+    }
+
     /** Announces gets of {@code keys}, which makes them cheaper. It has no other effect. */
     public void prefetchKeys(List<Key> keys) {
         gets.prefetchKeys(keys);
@@ -200,6 +208,7 @@ public final class ProtocolNode {
                 }
             }
             case PeerMessage.HandoffReply reply -> handoffRequester.handleReply(senderId, reply);
+            case PeerMessage.SiteSession session -> siteSession.handleMessage(senderId, session);
             case PeerMessage.MapRequest _ -> maps.sendMap(senderId);
             case PeerMessage.MapUpdate update -> maps.installMap(update.map());
         }
@@ -207,6 +216,7 @@ public final class ProtocolNode {
 
     /** Call every {@link ProtocolConfig#tickMicros()}. */
     public void handleTick() {
+        siteSession.handleTick();
         parked.retryRequests();
         if (tickAwaitsCommit) {
             // The log is slow or stalled. The node falls silent, but its site may depend on it as the aggregator.
@@ -428,6 +438,7 @@ public final class ProtocolNode {
             knownReplicas = node.state().getReplicas();
             peers.handleReplicasChanged();
             streams.handleReplicasChanged();
+            siteSession.followMap();
         }
     }
 

@@ -9,7 +9,7 @@ public enum Lane {
     TRANSFER;
 
     public static Lane selectFor(PeerMessage message) {
-        if (message instanceof PeerMessage.FrontierMessage) {
+        if (message instanceof PeerMessage.FrontierMessage || message instanceof PeerMessage.SiteSession) {
             return FRONTIER;
         }
         return message instanceof PeerMessage.TransferChunk ? TRANSFER : REPLICATION;

@@ -8,6 +8,7 @@ public sealed interface LogRecord
         permits PeerMessage.Append,
                 PeerMessage.MapUpdate,
                 LogRecord.FrontierAdvanced,
+                LogRecord.SitePastAdvanced,
                 LogRecord.RowsReceived,
                 LogRecord.EntriesReceived,
                 LogRecord.TransferFinished,
@@ -21,6 +22,9 @@ public sealed interface LogRecord
                 LogRecord.ReplicaRestored {
     /** Raises the frontier, and the part of it up to which versions settle. */
     record FrontierAdvanced(Context frontier, Context settleFrontier) implements LogRecord {}
+
+    /** Replaces the causal past of the session of {@code siteId}, of which the node is a registrar. */
+    record SitePastAdvanced(int siteId, Context past) implements LogRecord {}
 
     /**
      * Settled versions from a peer.

@@ -37,6 +37,7 @@ public final class LogRecordCodec {
     private static final int FIRST_STARTED = 40;
     private static final int PHASE_CHANGED = 41;
     private static final int LOSS_CHANGED = 42;
+    private static final int SITE_PAST_ADVANCED = 60;
 
     private LogRecordCodec() {}
 
@@ -48,6 +49,8 @@ public final class LogRecordCodec {
                 writeContext(output.writeByte(FRONTIER_ADVANCED), advanced.frontier());
                 writeContext(output, advanced.settleFrontier());
             }
+            case LogRecord.SitePastAdvanced advanced ->
+                writeContext(output.writeByte(SITE_PAST_ADVANCED).writeInt(advanced.siteId()), advanced.past());
             case LogRecord.RowsReceived received -> {
                 writeSettledRows(
                         output.writeByte(ROWS_RECEIVED)
@@ -95,6 +98,7 @@ public final class LogRecordCodec {
             case APPEND -> readAppend(input);
             case MAP_UPDATE -> new PeerMessage.MapUpdate(ClusterMapCodec.readMap(input));
             case FRONTIER_ADVANCED -> new LogRecord.FrontierAdvanced(readContext(input), readContext(input));
+            case SITE_PAST_ADVANCED -> new LogRecord.SitePastAdvanced(input.readInt(), readContext(input));
             case ROWS_RECEIVED ->
                 new LogRecord.RowsReceived(
                         input.readInt(), input.readInt(), readSettledRows(input), input.readBoolean());

@@ -40,6 +40,7 @@ public final class PeerMessageCodec {
     private static final int FRONTIER_VIEW = 13;
     private static final int DIGEST_REQUEST = 14;
     private static final int DIGEST_REPLY = 15;
+    private static final int SITE_SESSION = 60;
 
     private PeerMessageCodec() {}
 
@@ -97,6 +98,10 @@ public final class PeerMessageCodec {
             case PeerMessage.DigestReply reply ->
                 ReplicaFields.writeSettledRows(
                         writeHeader(output, DIGEST_REPLY, reply).writeLong(reply.maxTimestamp()), reply.settled());
+            case PeerMessage.SiteSession session -> {
+                writeNodeSet(output.writeByte(SITE_SESSION).writeInt(session.siteId()), session.registrarIds());
+                SiteSessionMessage.writeMessage(output, session.body());
+            }
             case PeerMessage.MapRequest _ -> output.writeByte(MAP_REQUEST);
             case PeerMessage.MapUpdate update -> ClusterMapCodec.writeMap(output.writeByte(MAP_UPDATE), update.map());
             case PeerMessage.NodeReport report ->
@@ -160,6 +165,8 @@ public final class PeerMessageCodec {
             case DIGEST_REPLY ->
                 new PeerMessage.DigestReply(
                         input.readInt(), input.readInt(), input.readLong(), ReplicaFields.readSettledRows(input));
+            case SITE_SESSION ->
+                new PeerMessage.SiteSession(input.readInt(), readNodeSet(input), SiteSessionMessage.readMessage(input));
             case MAP_REQUEST -> new PeerMessage.MapRequest();
             case MAP_UPDATE -> new PeerMessage.MapUpdate(ClusterMapCodec.readMap(input));
             case NODE_REPORT -> new PeerMessage.NodeReport(readNullable(input, ContextCodec::readContext));

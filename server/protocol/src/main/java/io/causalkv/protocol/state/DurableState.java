@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ public final class DurableState {
     private final int nodeId;
     private final ProtocolConfig config;
     private final VersionStore store;
+    private final Map<Integer, Context> pastsBySiteId = new TreeMap<>();
     private final Map<Long, List<HeldEntry>> receivedEntries = new HashMap<>();
     private final HoldTable holds = new HoldTable();
 
@@ -106,6 +108,11 @@ public final class DurableState {
         return holds;
     }
 
+    /** Returns the causal past that this node has logged as a registrar of the session of {@code siteId}. */
+    public Context getSitePast(int siteId) {
+        return pastsBySiteId.getOrDefault(siteId, Context.EMPTY);
+    }
+
     public long getUnsettledBytes() {
         long byteCount = 0;
         for (Replica replica : replicas) {
@@ -139,6 +146,7 @@ public final class DurableState {
             }
             case PeerMessage.MapUpdate update -> applyMap(update.map());
             case LogRecord.FrontierAdvanced advanced -> raiseFrontiers(advanced.frontier(), advanced.settleFrontier());
+            case LogRecord.SitePastAdvanced advanced -> pastsBySiteId.put(advanced.siteId(), advanced.past());
             case LogRecord.RowsReceived received -> applyRows(received);
             case LogRecord.EntriesReceived received ->
                 receivedEntries
@@ -183,6 +191,7 @@ public final class DurableState {
         var records = new ArrayList<LogRecord>();
         records.add(new PeerMessage.MapUpdate(map));
         records.add(new LogRecord.FrontierAdvanced(frontier, settleFrontier));
+        pastsBySiteId.forEach((siteId, past) -> records.add(new LogRecord.SitePastAdvanced(siteId, past)));
         holds.listHolds().forEach(hold -> records.add(new LogRecord.HoldChanged(hold)));
         for (Replica replica : replicas) {
             for (List<HeldEntry> batch : Batches.splitBySize(

@@ -1,0 +1,79 @@
+package io.causalkv.protocol.message;
+
+import static io.causalkv.core.wire.ContextCodec.readContext;
+import static io.causalkv.core.wire.ContextCodec.writeContext;
+
+import io.causalkv.core.context.Context;
+import io.causalkv.core.wire.Fields;
+import io.netty.buffer.ByteBuf;
+
+/** A message between the lease holders and the registrars of one site's session. */
+public sealed interface SiteSessionMessage {
+    /**
+     * From a holder: requests or renews a lease, adds {@code past} to the session, and acknowledges a round.
+     *
+     * @param leaseId a random number, which is new whenever the holder has forgotten its grants
+     * @param sentAtMicros the holder's monotonic time
+     * @param sequence increases with each change of {@code past}
+     * @param acknowledgedRound that of the addressee's newest grant, which {@code past} covers
+     */
+    record Report(long leaseId, long sentAtMicros, long sequence, long acknowledgedRound, Context past)
+            implements SiteSessionMessage {}
+
+    /**
+     * From a registrar: grants a lease, and announces a round.
+     *
+     * @param leaseStartMicros the {@code sentAtMicros} of the report from which the lease runs
+     * @param confirmedSequence the newest report whose past is durable at the sender and known to all of its holders
+     * @param past covers everything that the sender has confirmed, or will confirm in {@code round}
+     */
+    record Grant(long leaseId, long leaseStartMicros, long confirmedSequence, long round, Context past)
+            implements SiteSessionMessage {}
+
+    /** From a holder: it no longer uses any grant. */
+    record Release() implements SiteSessionMessage {}
+
+    /** From a recovering registrar: asks for what the addressee knows of the session. */
+    record PastRequest(long requestId) implements SiteSessionMessage {}
+
+    /** The sender's copy of the session. No lease that it granted as one of other registrars is still valid. */
+    record PastReply(long requestId, Context past) implements SiteSessionMessage {}
+
+    static void writeMessage(ByteBuf output, SiteSessionMessage message) {
+        switch (message) {
+            case Report report ->
+                writeContext(
+                        output.writeByte(1)
+                                .writeLong(report.leaseId)
+                                .writeLong(report.sentAtMicros)
+                                .writeLong(report.sequence)
+                                .writeLong(report.acknowledgedRound),
+                        report.past);
+            case Grant grant ->
+                writeContext(
+                        output.writeByte(2)
+                                .writeLong(grant.leaseId)
+                                .writeLong(grant.leaseStartMicros)
+                                .writeLong(grant.confirmedSequence)
+                                .writeLong(grant.round),
+                        grant.past);
+            case Release _ -> output.writeByte(3);
+            case PastRequest request -> output.writeByte(4).writeLong(request.requestId);
+            case PastReply reply -> writeContext(output.writeByte(5).writeLong(reply.requestId), reply.past);
+        }
+    }
+
+    static SiteSessionMessage readMessage(ByteBuf input) {
+        int type = input.readUnsignedByte();
+        return switch (type) {
+            case 1 ->
+                new Report(input.readLong(), input.readLong(), input.readLong(), input.readLong(), readContext(input));
+            case 2 ->
+                new Grant(input.readLong(), input.readLong(), input.readLong(), input.readLong(), readContext(input));
+            case 3 -> new Release();
+            case 4 -> new PastRequest(input.readLong());
+            case 5 -> new PastReply(input.readLong(), readContext(input));
+            default -> throw Fields.createMalformed("unknown site session message type " + type);
+        };
+    }
+}

@@ -1,0 +1,163 @@
+package io.causalkv.protocol.site;
+
+import static io.causalkv.core.Invariants.checkInvariant;
+
+import io.causalkv.core.context.Context;
+import io.causalkv.protocol.message.SiteSessionMessage;
+import io.causalkv.protocol.node.LocalNode;
+import java.util.Arrays;
+
+/** A node's copy of its site's past, and its leases from one set of registrars. It exists while commands need it. */
+final class LeaseHolder {
+    private final SiteEnvironment environment;
+    private final LocalNode node;
+    private final Registrars registrars;
+    private final long leaseId;
+    private final long createdAtMicros;
+
+    // By the index of the registrar in registrarIds.
+    private final int[] registrarIds;
+    private final Context[] grantedPasts;
+    private final long[] rounds;
+    private final long[] leaseEndsMicros;
+    private final long[] confirmedSequences;
+
+    private Context past;
+    /** Identifies the value of {@code past}. */
+    private long sequence = 1;
+
+    private long requiredSequence = 1;
+    private long reportedSequence;
+    private long reportedAtMicros;
+    private int tickReportCount;
+
+    // What a majority has granted.
+    private long leaseEndMicros;
+    private long confirmedSequence;
+
+    LeaseHolder(SiteEnvironment environment, Registrars registrars, Context past) {
+        this.environment = environment;
+        this.registrars = registrars;
+        this.past = past;
+        node = environment.node();
+        leaseId = node.host().random().nextLong();
+        createdAtMicros = node.getMonotonicMicros();
+        registrarIds = registrars.nodeIds().stream().toArray();
+        grantedPasts = new Context[registrarIds.length];
+        Arrays.fill(grantedPasts, Context.EMPTY);
+        rounds = new long[registrarIds.length];
+        leaseEndsMicros = new long[registrarIds.length];
+        confirmedSequences = new long[registrarIds.length];
+        sendRequiredReports();
+    }
+
+    /** Returns the copy, which covers every answered command if {@link #hasLease}. */
+    Context getPast() {
+        return past;
+    }
+
+    boolean hasLease() {
+        return node.getMonotonicMicros() < leaseEndMicros;
+    }
+
+    /** Returns since when a holder without a lease has had none. */
+    long getLeaseMissingSinceMicros() {
+        return Math.max(createdAtMicros, leaseEndMicros);
+    }
+
+    long getConfirmedSequence() {
+        return confirmedSequence;
+    }
+
+    /** Adds to the site's past. All of {@link #getPast} is shared once the returned sequence is confirmed. */
+    long proposePast(Context added) {
+        setPast(environment.unitePasts(past, added));
+        requiredSequence = sequence;
+        return sequence;
+    }
+
+    /** Reports what has been proposed, unless this tick has had its share of reports. */
+    void sendRequiredReports() {
+        if (requiredSequence > Math.max(reportedSequence, confirmedSequence)
+                && tickReportCount < registrars.getBroadcastsPerTick()) {
+            sendReports();
+        }
+    }
+
+    void handleGrant(int registrarId, SiteSessionMessage.Grant grant) {
+        int index = Arrays.binarySearch(registrarIds, registrarId);
+        if (grant.leaseId() != leaseId || index < 0) {
+            return;
+        }
+        checkInvariant(
+                grant.confirmedSequence() <= sequence,
+                "registrarId=%d has confirmedSequence=%d above sequence=%d",
+                registrarId,
+                grant.confirmedSequence(),
+                sequence);
+        setPast(environment.applyChange(past, grantedPasts[index], grant.past()));
+        grantedPasts[index] = grant.past();
+        leaseEndsMicros[index] = grant.leaseStartMicros() + environment.getLeaseMicros();
+        confirmedSequences[index] = Math.max(confirmedSequences[index], grant.confirmedSequence());
+        leaseEndMicros = findMajorityValue(leaseEndsMicros);
+        confirmedSequence = findMajorityValue(confirmedSequences);
+        if (rounds[index] != grant.round()) {
+            rounds[index] = grant.round();
+            sendReport(index);
+        }
+    }
+
+    /** Begins a tick, before its proposals. */
+    void compactPast() {
+        setPast(environment.compactor().compactContext(past, 0));
+    }
+
+    /** Ends a tick, after its proposals. */
+    void sendPeriodicReports() {
+        tickReportCount = 0;
+        sendRequiredReports();
+        long intervalMicros = hasLease() && confirmedSequence >= requiredSequence
+                ? environment.getRenewalIntervalMicros()
+                : environment.getResendIntervalMicros();
+        if (node.getMonotonicMicros() - reportedAtMicros >= intervalMicros) {
+            sendReports();
+        }
+    }
+
+    /** Gives up the leases, so that no round waits for this node. The holder must not be used afterwards. */
+    void releaseLeases() {
+        for (int registrarId : registrarIds) {
+            environment.sendMessage(registrarId, registrars, new SiteSessionMessage.Release());
+        }
+    }
+
+    private void setPast(Context newPast) {
+        if (!newPast.equals(past)) {
+            past = newPast;
+            sequence++;
+        }
+    }
+
+    private void sendReports() {
+        tickReportCount++;
+        reportedSequence = sequence;
+        reportedAtMicros = node.getMonotonicMicros();
+        for (int index = 0; index < registrarIds.length; index++) {
+            sendReport(index);
+        }
+    }
+
+    private void sendReport(int index) {
+        environment.sendMessage(
+                registrarIds[index],
+                registrars,
+                new SiteSessionMessage.Report(leaseId, node.getMonotonicMicros(), sequence, rounds[index], past));
+    }
+
+    /** Returns the highest value that a majority of {@code values} has reached. */
+    private long findMajorityValue(long[] values) {
+        long[] sorted = values.clone();
+        Arrays.sort(sorted);
+        return sorted[sorted.length - registrars.getMajorityCount()];
+    }
+}

@@ -1,0 +1,205 @@
+package io.causalkv.protocol.site;
+
+import io.causalkv.core.context.Context;
+import io.causalkv.protocol.message.LogRecord;
+import io.causalkv.protocol.message.SiteSessionMessage;
+import io.causalkv.protocol.node.LocalNode;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records the session of one site, and grants leases on it.
+ *
+ * <p>Additions to the past are confirmed in <em>rounds</em>, one at a time. A round logs the past and sends it to all
+ * holders. It ends when the record is durable, and each holder has acknowledged it or has outlived the lease that it had
+ * at the start of the round. Any later lease arrives together with the past of the round.
+ */
+final class Registrar {
+    private static final class Lease {
+        private final long id;
+        /** On the holder's clock. */
+        private long startMicros;
+
+        private long endMicros;
+        private long reportedAtMicros;
+        private long nextResendMicros;
+        private long acknowledgedRound;
+        /** Until when the current round waits for the holder, or 0 if it does not. */
+        private long awaitedUntilMicros;
+        /** A holder that can send but not receive gets no renewal, which would delay every round. */
+        private boolean missedRound;
+
+        private Context reportedPast = Context.EMPTY;
+        private long reportedSequence;
+        /** The newest report that {@code roundPast} covers. */
+        private long roundSequence;
+
+        private long confirmedSequence;
+        private boolean grantOutdated;
+
+        Lease(long id) {
+            this.id = id;
+        }
+    }
+
+    private enum RoundState {
+        LOGGING,
+        AWAITING_HOLDERS,
+        FINISHED
+    }
+
+    private final SiteEnvironment environment;
+    private final LocalNode node;
+    private final Registrars registrars;
+    private final Map<Integer, Lease> leasesByHolderId = new TreeMap<>();
+    private @Nullable RegistrarRecovery recovery;
+    private Context past;
+    private Context roundPast = Context.EMPTY;
+    private RoundState roundState = RoundState.FINISHED;
+    /** Starts at a random number, so that no acknowledgment to an earlier start of the node counts. */
+    private long round;
+
+    private int tickRoundCount;
+
+    Registrar(SiteEnvironment environment, Registrars registrars, Context past, RegistrarRecovery recovery) {
+        this.environment = environment;
+        this.registrars = registrars;
+        this.past = past;
+        this.recovery = recovery;
+        node = environment.node();
+        round = node.host().random().nextLong();
+    }
+
+    boolean isRecovered() {
+        return recovery == null;
+    }
+
+    void handleReport(int holderId, SiteSessionMessage.Report report) {
+        long nowMicros = node.getMonotonicMicros();
+        Lease lease = leasesByHolderId.get(holderId);
+        if (lease == null || lease.id != report.leaseId()) {
+            lease = new Lease(report.leaseId());
+            leasesByHolderId.put(holderId, lease);
+        }
+        past = environment.applyChange(past, lease.reportedPast, report.past());
+        lease.reportedPast = report.past();
+        lease.reportedAtMicros = nowMicros;
+        lease.reportedSequence = report.sequence();
+        lease.missedRound &= report.acknowledgedRound() == lease.acknowledgedRound;
+        lease.acknowledgedRound = report.acknowledgedRound();
+        if (lease.acknowledgedRound == round) {
+            lease.awaitedUntilMicros = 0;
+        }
+        if (!lease.missedRound) {
+            lease.startMicros = report.sentAtMicros();
+            lease.endMicros = nowMicros + environment.getGrantedLeaseMicros();
+        }
+        if (isRecovered() && past.equals(roundPast)) {
+            lease.roundSequence = report.sequence();
+            if (roundState == RoundState.FINISHED) {
+                confirmRoundSequence(lease);
+            }
+        }
+        lease.grantOutdated |= nowMicros >= lease.nextResendMicros;
+        advanceRounds();
+        sendOutdatedGrant(holderId, lease);
+    }
+
+    void handleRelease(int holderId) {
+        leasesByHolderId.remove(holderId);
+        advanceRounds();
+    }
+
+    void handlePastReply(int senderId, SiteSessionMessage.PastReply reply) {
+        past = environment.unitePasts(past, reply.past());
+        if (recovery != null) {
+            recovery.handleReply(senderId, reply);
+        }
+        advanceRounds();
+    }
+
+    /** Ends the registrar's part, after the site's registrars have changed. It confirms and logs nothing more. */
+    void stopRegistrar() {
+        leasesByHolderId.clear();
+        roundPast = past;
+    }
+
+    void handleTick() {
+        tickRoundCount = 0;
+        if (!leasesByHolderId.isEmpty()) {
+            long expiredBeforeMicros = node.getMonotonicMicros() - environment.getGrantedLeaseMicros();
+            leasesByHolderId.values().removeIf(lease -> lease.reportedAtMicros < expiredBeforeMicros);
+            advanceRounds();
+        }
+    }
+
+    private void advanceRounds() {
+        if (recovery != null) {
+            if (!recovery.advanceRecovery()) {
+                return;
+            }
+            recovery = null;
+            past = environment.unitePasts(past, node.state().getFrontier());
+        }
+        boolean finishes = roundState == RoundState.AWAITING_HOLDERS && !isAwaitingHolder();
+        if (finishes) {
+            finishRound();
+        }
+        boolean starts = roundState == RoundState.FINISHED
+                && !past.equals(roundPast)
+                && tickRoundCount < registrars.getBroadcastsPerTick();
+        if (starts) {
+            startRound();
+        }
+        if (finishes || starts) {
+            leasesByHolderId.forEach(this::sendOutdatedGrant);
+        }
+    }
+
+    private boolean isAwaitingHolder() {
+        long nowMicros = node.getMonotonicMicros();
+        return leasesByHolderId.values().stream().anyMatch(lease -> nowMicros < lease.awaitedUntilMicros);
+    }
+
+    private void startRound() {
+        round++;
+        tickRoundCount++;
+        roundPast = past;
+        roundState = RoundState.LOGGING;
+        for (Lease lease : leasesByHolderId.values()) {
+            lease.awaitedUntilMicros = lease.endMicros;
+            lease.roundSequence = lease.reportedSequence;
+            lease.grantOutdated = true;
+        }
+        environment.logRecord(new LogRecord.SitePastAdvanced(registrars.siteId(), roundPast), () -> {
+            roundState = RoundState.AWAITING_HOLDERS;
+            advanceRounds();
+        });
+    }
+
+    private void finishRound() {
+        roundState = RoundState.FINISHED;
+        for (Lease lease : leasesByHolderId.values()) {
+            lease.missedRound |= lease.awaitedUntilMicros != 0;
+            confirmRoundSequence(lease);
+        }
+    }
+
+    private static void confirmRoundSequence(Lease lease) {
+        lease.grantOutdated |= lease.confirmedSequence != lease.roundSequence;
+        lease.confirmedSequence = lease.roundSequence;
+    }
+
+    private void sendOutdatedGrant(int holderId, Lease lease) {
+        if (lease.grantOutdated && isRecovered()) {
+            lease.grantOutdated = false;
+            lease.nextResendMicros = node.getMonotonicMicros() + environment.getResendIntervalMicros();
+            environment.sendMessage(
+                    holderId,
+                    registrars,
+                    new SiteSessionMessage.Grant(
+                            lease.id, lease.startMicros, lease.confirmedSequence, round, roundPast));
+        }
+    }
+}

@@ -1,0 +1,234 @@
+package io.causalkv.protocol.site;
+
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.context.Dot;
+import io.causalkv.protocol.message.SiteSessionMessage;
+import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.request.Refusal;
+import io.causalkv.protocol.site.SiteSession.Listener;
+import io.causalkv.protocol.state.DotCoverage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The commands of this node that wait for a lease, or for their results to become part of the site's past.
+ *
+ * <p>Every request of the site carries the explicit dots of that past, so there must be few. A result whose dots exceed
+ * this node's share of {@link #MAX_PENDING_DOTS} waits until the frontier covers them. Only a dot that no reachable
+ * replica holds is always added, since the frontier will not cover it.
+ */
+final class SiteCommands {
+    private static final int MAX_PENDING_DOTS = 32;
+
+    /** For how many lease durations after the last command the node renews its leases. */
+    private static final int IDLE_LEASE_COUNT = 5;
+
+    /** How many lease durations a command waits. A failure delays both leases and the frontier by less. */
+    private static final int WAIT_LEASE_COUNT = 5;
+
+    private record LeaseWaiter(long deadlineMicros, Listener listener) {}
+
+    private record Result(Context context, long versionFloor, long deadlineMicros, Listener listener) {}
+
+    private record Proposal(Result result, long sequence, Context past) {}
+
+    private final SiteEnvironment environment;
+    private final LocalNode node;
+    private final DotCoverage coverage;
+    private final Queue<LeaseWaiter> leaseWaiters = new ArrayDeque<>();
+    private final Queue<Result> uncoveredResults = new ArrayDeque<>();
+    private final Queue<Proposal> proposals = new ArrayDeque<>();
+    /** The dots that this node has added to the past and that the frontier has yet to cover. */
+    private final List<Dot> pendingDots = new ArrayList<>();
+
+    private Registrars registrars;
+    private @Nullable LeaseHolder holder;
+    /** Every command that starts from now on has this in its past. */
+    private Context confirmedPast = Context.EMPTY;
+
+    private long usedAtMicros;
+
+    SiteCommands(SiteEnvironment environment, DotCoverage coverage, Registrars registrars) {
+        this.environment = environment;
+        this.coverage = coverage;
+        this.registrars = registrars;
+        node = environment.node();
+    }
+
+    int getSiteId() {
+        return registrars.siteId();
+    }
+
+    /** Returns what this node knows of the site's past, which may be incomplete. */
+    Context getKnownPast() {
+        return holder == null ? confirmedPast : holder.getPast();
+    }
+
+    @Nullable
+    Context findPast() {
+        usedAtMicros = node.getMonotonicMicros();
+        return holder != null && holder.hasLease() ? holder.getPast() : null;
+    }
+
+    private boolean isShared(Context context, long versionFloor) {
+        return versionFloor <= confirmedPast.getMaxPosition()
+                && confirmedPast.uniteWith(context).equals(confirmedPast);
+    }
+
+    void awaitLease(Listener listener) {
+        // Once a lease has been missing for the whole wait, a command fails after one more attempt to get it.
+        long deadlineMicros = Math.max(
+                useHolder().getLeaseMissingSinceMicros() + getWaitMicros(),
+                node.getMonotonicMicros() + environment.getResendIntervalMicros());
+        leaseWaiters.add(new LeaseWaiter(deadlineMicros, listener));
+        finishCommands();
+    }
+
+    void shareResult(Context context, long versionFloor, Listener listener) {
+        if (isShared(context, versionFloor)) {
+            listener.handleOutcome(null);
+            return;
+        }
+        // After maxClockAheadMicros, the time of every node is above the version, whether it has been shared or not.
+        long waitMicros = context.equals(Context.EMPTY) ? node.config().maxClockAheadMicros() : getWaitMicros();
+        proposeOrQueue(new Result(context, versionFloor, node.getMonotonicMicros() + waitMicros, listener));
+        useHolder().sendRequiredReports();
+        finishCommands();
+    }
+
+    void handleGrant(int registrarId, SiteSessionMessage.Grant grant) {
+        if (holder == null) {
+            environment.sendMessage(registrarId, registrars, new SiteSessionMessage.Release());
+        } else {
+            holder.handleGrant(registrarId, grant);
+            finishCommands();
+        }
+    }
+
+    /** Discards the leases of the former registrars, and proposes to the new ones what those have not confirmed. */
+    void replaceRegistrars(Registrars newRegistrars) {
+        registrars = newRegistrars;
+        holder = holder == null ? null : new LeaseHolder(environment, registrars, holder.getPast());
+        while (!proposals.isEmpty()) {
+            uncoveredResults.add(proposals.remove().result);
+        }
+    }
+
+    /** Fails all commands, because the node has left the map. */
+    void failCommands(Refusal refusal) {
+        leaseWaiters.forEach(waiter -> waiter.listener.handleOutcome(refusal));
+        uncoveredResults.forEach(result -> result.listener.handleOutcome(refusal));
+        proposals.forEach(proposal -> proposal.result.listener.handleOutcome(refusal));
+    }
+
+    void handleTick() {
+        LeaseHolder current = holder;
+        if (current == null) {
+            return;
+        }
+        if (!(leaseWaiters.isEmpty() && uncoveredResults.isEmpty() && proposals.isEmpty())) {
+            usedAtMicros = node.getMonotonicMicros();
+        } else if (node.getMonotonicMicros() - usedAtMicros > IDLE_LEASE_COUNT * environment.getLeaseMicros()) {
+            current.releaseLeases();
+            holder = null;
+            return;
+        }
+        current.compactPast();
+        pendingDots.removeIf(dot -> !isPending(dot));
+        retryUncoveredResults();
+        current.sendPeriodicReports();
+        finishCommands();
+    }
+
+    private void retryUncoveredResults() {
+        long frontierTimestamp = node.state().getFrontier().getTimestamp();
+        for (int remainingCount = uncoveredResults.size(); remainingCount > 0; remainingCount--) {
+            Result result = uncoveredResults.remove();
+            if (node.getMonotonicMicros() >= result.deadlineMicros) {
+                result.listener.handleOutcome(new Refusal(
+                        ErrorCode.TIMEOUT,
+                        "the frontier of node " + node.id() + " has not reached the result, so the other connections"
+                                + " of the site cannot depend on it",
+                        false));
+            } else if (result.context.getMaxPosition() <= frontierTimestamp || countFreeDots() > 0) {
+                proposeOrQueue(result);
+            } else {
+                uncoveredResults.add(result);
+            }
+        }
+    }
+
+    private void proposeOrQueue(Result result) {
+        LeaseHolder current = useHolder();
+        Context frontier = node.state().getFrontier();
+        List<Dot> addedDots = result.context.getDots().stream()
+                .filter(dot -> isPending(dot) && !current.getPast().listsDot(dot))
+                .toList();
+        if (addedDots.size() > countFreeDots() || result.versionFloor > frontier.getTimestamp()) {
+            uncoveredResults.add(result);
+            return;
+        }
+        pendingDots.addAll(addedDots);
+        // If the past must grow, it takes the whole frontier, so that one round serves the following reads too.
+        boolean grows = !current.getPast().uniteWith(result.context).equals(current.getPast())
+                || result.versionFloor > current.getPast().getMaxPosition();
+        long sequence = current.proposePast(grows ? result.context.uniteWith(frontier) : Context.EMPTY);
+        proposals.add(new Proposal(result, sequence, current.getPast()));
+    }
+
+    private boolean isPending(Dot dot) {
+        return coverage.findCoveringPosition(dot, node.state().getFrontier()) == DotCoverage.PENDING;
+    }
+
+    /** Returns 0 under a heavy load, where a few dots would enlarge every request and spare few commands the wait. */
+    private int countFreeDots() {
+        int maxCount = MAX_PENDING_DOTS / registrars.siteNodeCount();
+        return uncoveredResults.size() > maxCount ? 0 : Math.max(0, maxCount - pendingDots.size());
+    }
+
+    private void finishCommands() {
+        LeaseHolder current = holder;
+        long nowMicros = node.getMonotonicMicros();
+        while (current != null && !leaseWaiters.isEmpty()) {
+            boolean leased = current.hasLease();
+            if (!leased && nowMicros < leaseWaiters.element().deadlineMicros) {
+                break;
+            }
+            leaseWaiters.remove().listener.handleOutcome(leased ? null : refuseWithoutMajority());
+        }
+        while (current != null && !proposals.isEmpty()) {
+            Proposal proposal = proposals.element();
+            boolean confirmed = proposal.sequence <= current.getConfirmedSequence();
+            if (confirmed) {
+                confirmedPast = proposal.past;
+            } else if (nowMicros < proposal.result.deadlineMicros) {
+                break;
+            }
+            proposals.remove().result.listener.handleOutcome(confirmed ? null : refuseWithoutMajority());
+        }
+    }
+
+    private Refusal refuseWithoutMajority() {
+        return new Refusal(
+                ErrorCode.ISOLATED,
+                "the site's session needs a majority of the nodes " + registrars.nodeIds() + ", which are unreachable"
+                        + " from node " + node.id() + " or recovering; a session with a token does not need them",
+                false);
+    }
+
+    private LeaseHolder useHolder() {
+        usedAtMicros = node.getMonotonicMicros();
+        if (holder == null) {
+            holder = new LeaseHolder(environment, registrars, confirmedPast);
+        }
+        return holder;
+    }
+
+    private long getWaitMicros() {
+        return WAIT_LEASE_COUNT * environment.getLeaseMicros();
+    }
+}

@@ -1,0 +1,80 @@
+package io.causalkv.protocol.site;
+
+import io.causalkv.core.context.Context;
+import io.causalkv.core.context.Dot;
+import io.causalkv.protocol.message.LogRecord;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.SiteSessionMessage;
+import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.outage.ContextCompactor;
+import java.util.Queue;
+import java.util.stream.Stream;
+
+/**
+ * What the holder and the registrars of one node share.
+ *
+ * @param localMessages the messages from this node to itself, which are queued so that handlers never nest
+ * @param localDelivery delivers {@code localMessages}
+ */
+record SiteEnvironment(
+        LocalNode node,
+        ContextCompactor compactor,
+        Queue<PeerMessage.SiteSession> localMessages,
+        Runnable localDelivery) {
+    /** Returns for how long after it sent a report a holder may use the lease. */
+    long getLeaseMicros() {
+        return node.getTimeoutMicros();
+    }
+
+    /** Returns for how long after it received a report a registrar honors the lease. Clock rates may differ by 12%. */
+    long getGrantedLeaseMicros() {
+        return getLeaseMicros() * 9 / 8;
+    }
+
+    long getRenewalIntervalMicros() {
+        return getLeaseMicros() / 4;
+    }
+
+    /** Returns the time after which a message that may have been lost is sent again. */
+    long getResendIntervalMicros() {
+        return getLeaseMicros() / 8;
+    }
+
+    /** Returns a compacted context that covers both arguments; {@code past} itself if it already does. */
+    Context unitePasts(Context past, Context added) {
+        Context united = past.uniteWith(added);
+        return united.equals(past) ? past : compactor.compactContext(united, 0);
+    }
+
+    /**
+     * Applies to {@code past} the change of another node's copy from {@code previous}, which {@code past} covers, to
+     * {@code current}. A dot that the other node has compacted is dropped, so that a node whose own frontier has stopped
+     * does not accumulate them.
+     */
+    Context applyChange(Context past, Context previous, Context current) {
+        if (current.equals(previous)) {
+            return past;
+        }
+        Dot[] dots = Stream.concat(
+                        past.getDots().stream().filter(dot -> !previous.listsDot(dot) || current.listsDot(dot)),
+                        current.getDots().stream().filter(dot -> !previous.listsDot(dot)))
+                .toArray(Dot[]::new);
+        Context changed = past.removeDots().uniteWith(current.removeDots()).addDots(dots);
+        return changed.equals(past) ? past : compactor.compactContext(changed, 0);
+    }
+
+    void logRecord(LogRecord record, Runnable onDurable) {
+        node.commits().stageRecord(record);
+        node.commits().runAfterCommit(onDurable);
+        node.commits().runAfterCommit(localDelivery);
+    }
+
+    void sendMessage(int nodeId, Registrars registrars, SiteSessionMessage body) {
+        var message = new PeerMessage.SiteSession(registrars.siteId(), registrars.nodeIds(), body);
+        if (nodeId == node.id()) {
+            localMessages.add(message);
+        } else if (node.getMap().findNode(nodeId) != null) {
+            node.sendMessage(nodeId, message);
+        }
+    }
+}

@@ -1,0 +1,201 @@
+package io.causalkv.protocol.site;
+
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Node;
+import io.causalkv.core.map.Site;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.SiteSessionMessage;
+import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.outage.ContextCompactor;
+import io.causalkv.protocol.request.Refusal;
+import io.causalkv.protocol.state.DotCoverage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's part in the sessions of sites: it serves the commands of its own, and is a registrar of any. Until the first
+ * command of a site, no node sends or logs anything for it.
+ *
+ * <p>The host runs a command in three steps: it takes the context from {@link #findPast}, runs the command's operations
+ * under it, and answers once {@link #shareResult} has succeeded for what the command has written or read.
+ */
+public final class SiteSession {
+    /** Called exactly once, possibly within the call that takes it. It must not call the protocol. */
+    public interface Listener {
+        /** Reports success if {@code refusal} is null. */
+        void handleOutcome(@Nullable Refusal refusal);
+    }
+
+    /**
+     * The registrars of one site since this node started or last recovered its session. The current ones are last.
+     *
+     * @param changedAtMicros when the node adopted the current ones
+     */
+    private record History(List<Registrars> entries, long changedAtMicros) {}
+
+    private final LocalNode node;
+    private final SiteEnvironment environment;
+    private final DotCoverage coverage;
+    private final Map<Integer, History> historiesBySiteId = new TreeMap<>();
+    private final Map<Integer, Registrar> registrarsBySiteId = new TreeMap<>();
+    /** Null while the map does not have this node. */
+    private @Nullable SiteCommands commands;
+
+    private @Nullable ClusterMap knownMap;
+
+    public SiteSession(LocalNode node, ContextCompactor compactor, DotCoverage coverage) {
+        this.node = node;
+        this.coverage = coverage;
+        environment = new SiteEnvironment(node, compactor, new ArrayDeque<>(), this::deliverLocalMessages);
+    }
+
+    /**
+     * Returns a context that covers every command that the site has answered, or null if the node has no lease. The
+     * host's monotonic time must have been read after the command arrived.
+     */
+    public @Nullable Context findPast() {
+        return commands == null ? null : commands.findPast();
+    }
+
+    /** Reports when {@link #findPast} should be tried again. */
+    public void awaitLease(Listener listener) {
+        if (commands == null) {
+            listener.handleOutcome(refuseOutsideMap());
+        } else {
+            commands.awaitLease(listener);
+            deliverLocalMessages();
+        }
+    }
+
+    /**
+     * Reports success once each command that starts later, at any node of the site, has {@code context} in its past and
+     * writes versions above {@code versionFloor}. On a refusal, the command must not be answered with its result.
+     */
+    public void shareResult(Context context, long versionFloor, Listener listener) {
+        if (commands == null) {
+            listener.handleOutcome(refuseOutsideMap());
+        } else {
+            commands.shareResult(context, versionFloor, listener);
+            deliverLocalMessages();
+        }
+    }
+
+    public void handleMessage(int senderId, PeerMessage.SiteSession message) {
+        dispatchMessage(senderId, message);
+        deliverLocalMessages();
+    }
+
+    public void handleTick() {
+        registrarsBySiteId.values().forEach(Registrar::handleTick);
+        if (commands != null) {
+            commands.handleTick();
+        }
+        deliverLocalMessages();
+    }
+
+    /** Call at the start, and whenever the map may have changed. */
+    public void followMap() {
+        ClusterMap map = node.getMap();
+        if (knownMap != null
+                && knownMap.getNodes().equals(map.getNodes())
+                && knownMap.getSites().equals(map.getSites())) {
+            return;
+        }
+        knownMap = map;
+        Node self = map.findNode(node.id());
+        if (self == null && commands != null) {
+            commands.failCommands(refuseOutsideMap());
+            commands = null;
+        }
+        for (Site site : map.getSites()) {
+            Registrars registrars = Registrars.selectFor(map, site.id());
+            boolean changed = recordRegistrars(registrars);
+            if (self != null && self.siteId() == site.id()) {
+                if (commands == null) {
+                    commands = new SiteCommands(environment, coverage, registrars);
+                } else if (changed) {
+                    commands.replaceRegistrars(registrars);
+                }
+            }
+        }
+    }
+
+    /** Returns whether {@code registrars} are other nodes than before. */
+    private boolean recordRegistrars(Registrars registrars) {
+        History history = historiesBySiteId.get(registrars.siteId());
+        var entries = new ArrayList<>(history == null ? List.of() : history.entries);
+        if (!entries.isEmpty() && entries.getLast().nodeIds().equals(registrars.nodeIds())) {
+            return false;
+        }
+        Registrar former = registrarsBySiteId.remove(registrars.siteId());
+        if (former != null) {
+            former.stopRegistrar();
+            if (former.isRecovered()) {
+                entries.subList(0, entries.size() - 1).clear();
+            }
+        }
+        entries.add(registrars);
+        historiesBySiteId.put(registrars.siteId(), new History(entries, node.getMonotonicMicros()));
+        return true;
+    }
+
+    private void dispatchMessage(int senderId, PeerMessage.SiteSession message) {
+        int siteId = message.siteId();
+        History history = historiesBySiteId.get(siteId);
+        if (history == null || !history.entries.getLast().nodeIds().equals(message.registrarIds())) {
+            return;
+        }
+        switch (message.body()) {
+            case SiteSessionMessage.Report report -> getRegistrar(history).handleReport(senderId, report);
+            case SiteSessionMessage.Release _ -> getRegistrar(history).handleRelease(senderId);
+            case SiteSessionMessage.PastReply reply -> getRegistrar(history).handlePastReply(senderId, reply);
+            case SiteSessionMessage.PastRequest request -> {
+                if (node.getMonotonicMicros() - history.changedAtMicros >= environment.getGrantedLeaseMicros()) {
+                    environment.sendMessage(
+                            senderId,
+                            history.entries.getLast(),
+                            new SiteSessionMessage.PastReply(request.requestId(), getKnownPast(siteId)));
+                }
+            }
+            case SiteSessionMessage.Grant grant -> {
+                if (commands != null && commands.getSiteId() == siteId) {
+                    commands.handleGrant(senderId, grant);
+                }
+            }
+        }
+    }
+
+    private Registrar getRegistrar(History history) {
+        Registrars current = history.entries.getLast();
+        return registrarsBySiteId.computeIfAbsent(
+                current.siteId(),
+                siteId -> new Registrar(
+                        environment,
+                        current,
+                        getKnownPast(siteId),
+                        new RegistrarRecovery(environment, history.entries, history.changedAtMicros)));
+    }
+
+    private Context getKnownPast(int siteId) {
+        Context logged = node.state().getSitePast(siteId);
+        return commands != null && commands.getSiteId() == siteId
+                ? environment.unitePasts(logged, commands.getKnownPast())
+                : logged;
+    }
+
+    private void deliverLocalMessages() {
+        while (!environment.localMessages().isEmpty()) {
+            dispatchMessage(node.id(), environment.localMessages().remove());
+        }
+    }
+
+    private Refusal refuseOutsideMap() {
+        return new Refusal(ErrorCode.ISOLATED, "node " + node.id() + " is not in the cluster map", false);
+    }
+}
