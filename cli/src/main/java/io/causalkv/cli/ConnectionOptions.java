@@ -4,6 +4,7 @@ import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.ClientBuilder;
 import io.causalkv.client.model.Address;
 import io.causalkv.client.tls.AuthorityFile;
+import io.causalkv.client.transport.Endpoint;
 import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.cluster.NodeInfo;
@@ -52,6 +53,20 @@ public final class ConnectionOptions {
             paramLabel = "N",
             description = "The time limit of a request. Default: ${DEFAULT-VALUE}.")
     private int timeoutMillis = 10_000;
+
+    private int clusterId = Endpoint.ANY_CLUSTER;
+
+    /** Returns the id that all connections expect, or {@link Endpoint#ANY_CLUSTER} until a seed has told it. */
+    public int getClusterId() throws IOException {
+        if (clusterId == Endpoint.ANY_CLUSTER && directory != null) {
+            clusterId = LocalCluster.open(directory).getMap().getClusterId();
+        }
+        return clusterId;
+    }
+
+    void setClusterId(int value) {
+        clusterId = value;
+    }
 
     public @Nullable Path getDirectory() {
         return directory;
@@ -119,11 +134,14 @@ public final class ConnectionOptions {
     /** Returns a function that connects to any node of the map. */
     public Function<Node, NodeConnection> createConnector() throws IOException {
         ClientCredentials credentials = readCredentials();
-        return node -> credentials.openConnection(Address.of(node), getTimeout());
+        if (getClusterId() == Endpoint.ANY_CLUSTER) {
+            SeedSelector.connectToBestSeed(this).close();
+        }
+        return node -> credentials.openConnection(Endpoint.ofNode(clusterId, node), getTimeout());
     }
 
-    public NodeConnection connectToNode(Address address) throws IOException {
-        return readCredentials().openConnection(address, getTimeout());
+    NodeConnection connectToSeed(Address address) throws IOException {
+        return readCredentials().openConnection(Endpoint.ofSeed(getClusterId(), address), getTimeout());
     }
 
     private static List<String> readLocalSeeds(Path directory) throws IOException {

@@ -3,9 +3,9 @@ package io.causalkv.cli;
 import static io.causalkv.cli.PositionText.formatPosition;
 import static io.causalkv.topology.placement.PlacementReport.formatNode;
 
-import io.causalkv.client.model.Address;
 import io.causalkv.client.model.KeyText;
 import io.causalkv.client.token.TokenContents;
+import io.causalkv.client.transport.Endpoint;
 import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
@@ -117,8 +117,9 @@ final class ExplainCommand implements Callable<Integer> {
         String name = formatNode(map, member.nodeId());
         Duration timeout =
                 live ? connection.getTimeout() : Collections.min(List.of(connection.getTimeout(), NOT_LIVE_TIMEOUT));
-        try (NodeConnection node =
-                        connection.readCredentials().openConnection(Address.of(map.getNode(member.nodeId())), timeout);
+        try (NodeConnection node = connection
+                        .readCredentials()
+                        .openConnection(Endpoint.ofNode(map.getClusterId(), map.getNode(member.nodeId())), timeout);
                 AdminClient client = AdminClient.connect(node)) {
             byte[] json = client.executeCommand(ReplicaExplanation.COMMAND, query.toBytes());
             Newest newest = client.fetchEntries(List.of(query.key())).stream()

@@ -8,24 +8,35 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
 
 /** Finds a node to ask about the cluster, without waiting for those that are down. */
 final class SeedSelector {
     private static final int MAX_PROBED_SEEDS = 32;
+    /** How long the other seeds have, after the first available one, to show that they belong to another cluster. */
+    private static final long AGREEMENT_TIMEOUT_MILLIS = 1000;
 
     private SeedSelector() {}
 
-    /** Returns a connection to the first seed that is available, or else to any that answers. */
+    /**
+     * Returns a connection to the first seed that is available, or else to any that answers. Later connections of {@code
+     * options} expect its cluster.
+     *
+     * @throws IllegalArgumentException if the seeds that answer belong to different clusters
+     */
     static NodeConnection connectToBestSeed(ConnectionOptions options) throws IOException {
         List<Address> seeds = new ArrayList<>(options.getSeedAddresses());
         Collections.shuffle(seeds);
         List<NodeConnection> connections = new ArrayList<>();
         for (Address seed : seeds.subList(0, Math.min(seeds.size(), MAX_PROBED_SEEDS))) {
-            connections.add(options.connectToNode(seed));
+            connections.add(options.connectToSeed(seed));
         }
         try {
             NodeConnection best = selectConnection(connections);
+            options.setClusterId(best.fetchState().join().clusterId());
             connections.remove(best);
             return best;
         } finally {
@@ -41,17 +52,27 @@ final class SeedSelector {
 
     private static NodeConnection selectConnection(List<NodeConnection> connections) throws IOException {
         var available = new CompletableFuture<NodeConnection>();
+        SortedMap<Integer, Address> seedsByClusterId = new ConcurrentSkipListMap<>();
         List<CompletableFuture<NodeConnection>> probes = connections.stream()
                 .map(connection -> connection.fetchState().thenApply((Reply.NodeState state) -> {
+                    seedsByClusterId.putIfAbsent(state.clusterId(), connection.getAddress());
                     if (state.available()) {
                         available.complete(connection);
                     }
                     return connection;
                 }))
                 .toList();
-        CompletableFuture<?> allProbes = CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))
+        CompletableFuture<Boolean> allProbes = CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))
                 .handle((_, _) -> true);
         CompletableFuture.anyOf(available, allProbes).join();
+        allProbes
+                .completeOnTimeout(false, AGREEMENT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .join();
+        if (seedsByClusterId.size() > 1) {
+            throw new IllegalArgumentException("the seeds " + seedsByClusterId.values()
+                    + " belong to different clusters, with the ids " + seedsByClusterId.keySet());
+        }
+
         if (available.isDone()) {
             return available.join();
         }

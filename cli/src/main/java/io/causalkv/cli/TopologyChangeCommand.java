@@ -81,10 +81,8 @@ abstract class TopologyChangeCommand implements Callable<Integer> {
             var planner =
                     new ChangePlanner(map, status.target()).setForced(forced).setMaxCopiesPerNode(maxCopiesPerNode);
             addEdits(planner, map);
+            session.getClient().findDeadNodes(selectedNodeIds).forEach(planner::markDead);
             Map<Integer, NodeProgress> reports = session.getClient().fetchProgress();
-            selectedNodeIds.stream()
-                    .filter(nodeId -> !reports.containsKey(nodeId))
-                    .forEach(planner::markDead);
             reports.keySet().forEach(planner::markAlive);
             Target target = planner.createTarget();
 

@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
             TopologyEditCommands.Apply.class,
             TopologyEditCommands.Rebalance.class,
             TopologyWaitCommand.class,
+            TopologyUpgradeCommand.class,
             TopologyExportCommand.class,
             TopologyExportMapCommand.class,
             TopologyResetControlCommand.class,

@@ -1,6 +1,5 @@
 package io.causalkv.cli;
 
-import io.causalkv.client.model.Address;
 import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.cluster.NodeInfo;
@@ -17,8 +16,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +40,7 @@ final class TopologySession implements AutoCloseable {
         ClientCredentials credentials = connection.readCredentials();
         client = new ControlClient(
                 fetchAnyMap(connection),
-                address -> credentials.openConnection(address, connection.getTimeout()),
+                endpoint -> credentials.openConnection(endpoint, connection.getTimeout()),
                 leaderTimeout);
     }
 
@@ -128,16 +125,10 @@ final class TopologySession implements AutoCloseable {
         }
     }
 
-    /** Returns the map of the first seed that answers, after checking that the user may administer the cluster. */
+    /** Returns the map of a seed, after checking that the user may administer the cluster. */
     private static ClusterMap fetchAnyMap(ConnectionOptions connection) throws IOException {
-        CompletionException lastFailure = null;
-        for (Address seed : connection.getSeedAddresses()) {
-            try (NodeConnection node = connection.connectToNode(seed)) {
-                return ControlClient.fetchMapAsAdministrator(node);
-            } catch (CompletionException exception) {
-                lastFailure = exception;
-            }
+        try (NodeConnection node = SeedSelector.connectToBestSeed(connection)) {
+            return ControlClient.fetchMapAsAdministrator(node);
         }
-        throw Objects.requireNonNull(lastFailure);
     }
 }

@@ -6,6 +6,7 @@ import io.causalkv.topology.change.ChangeSummary;
 import io.causalkv.topology.placement.PlacementReport;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,6 +27,7 @@ final class TopologyStatusCommand implements Callable<Integer> {
 
     private record Report(
             int epoch,
+            int featureLevel,
             int change,
             boolean complete,
             List<String> voters,
@@ -51,6 +53,7 @@ final class TopologyStatusCommand implements Callable<Integer> {
         ClusterMap map = status.map();
         var report = new Report(
                 map.getEpoch(),
+                map.getProperties().featureLevel(),
                 status.target().version(),
                 status.complete(),
                 TopologySession.listNodeNames(map, status.voterIds()),
@@ -78,6 +81,13 @@ final class TopologyStatusCommand implements Callable<Integer> {
                                 report.change(),
                                 PlanText.formatSummary(report.remaining()),
                                 String.join("\n", report.waitingFor()));
-        return "%s\nEpoch: %d\nVoters: %s\n%s".formatted(table, report.epoch(), voters, change);
+        return String.format(
+                Locale.ROOT,
+                "%s\nEpoch: %d\nFeature level: %d\nVoters: %s\n%s",
+                table,
+                report.epoch(),
+                report.featureLevel(),
+                voters,
+                change);
     }
 }

@@ -44,24 +44,31 @@ public final class NodeConnection implements AutoCloseable {
      */
     public NodeConnection(
             EventLoop loop,
-            Address address,
+            Endpoint endpoint,
             @Nullable SslContext sslContext,
             String user,
             String password,
             Duration timeout) {
         PasswordPolicy.checkEncrypted(sslContext, user, password);
         this.loop = loop;
-        this.address = address;
+        address = endpoint.address();
         this.timeout = timeout;
         connection = new NettyConnection(loop, address, sslContext, new Listener());
         loop.execute(() -> connection.sendRequest(new Request.Hello(
-                HELLO_ID, RequestCodec.WIRE_VERSION, 0, "", user, password, Request.Hello.ANY_NODE, true)));
+                HELLO_ID,
+                RequestCodec.WIRE_VERSION,
+                endpoint.clusterId(),
+                "",
+                user,
+                password,
+                endpoint.nodeId(),
+                true)));
     }
 
     /** Starts to connect on a daemon thread that all such connections share. */
     public static NodeConnection openConnection(
-            Address address, @Nullable SslContext sslContext, String user, String password, Duration timeout) {
-        return new NodeConnection(SharedLoop.INSTANCE, address, sslContext, user, password, timeout);
+            Endpoint endpoint, @Nullable SslContext sslContext, String user, String password, Duration timeout) {
+        return new NodeConnection(SharedLoop.INSTANCE, endpoint, sslContext, user, password, timeout);
     }
 
     /**
@@ -107,6 +114,10 @@ public final class NodeConnection implements AutoCloseable {
 
     public CompletableFuture<ClusterMap> fetchMap() {
         return sendRequest(Request.FetchMap::new, Reply.CurrentMap.class).thenApply(Reply.CurrentMap::map);
+    }
+
+    public Address getAddress() {
+        return address;
     }
 
     /** Returns whether the connection has ended. It never reconnects. */

@@ -1,7 +1,7 @@
 package io.causalkv.control;
 
-import io.causalkv.client.model.Address;
 import io.causalkv.client.model.CausalKvException;
+import io.causalkv.client.transport.Endpoint;
 import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.control.ControlCommands.Start;
 import io.causalkv.control.NodeReport.RaftRole;
@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ControlClient implements AutoCloseable {
     private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+    private static final Duration DEATH_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration DEATH_POLL_INTERVAL = Duration.ofMillis(500);
     private static final String STORE_BYTES_METRIC = "storage_store_disk_bytes";
 
     private final NodePoller poller;
@@ -53,10 +56,10 @@ public final class ControlClient implements AutoCloseable {
      * @param connector opens a connection with the rights of a cluster administrator
      * @param leaderTimeout how long a call waits for an election
      */
-    public ControlClient(ClusterMap map, Function<Address, NodeConnection> connector, Duration leaderTimeout) {
+    public ControlClient(ClusterMap map, Function<Endpoint, NodeConnection> connector, Duration leaderTimeout) {
         this.map = map;
         this.leaderTimeout = leaderTimeout;
-        poller = new NodePoller(node -> connector.apply(Address.of(node)));
+        poller = new NodePoller(node -> connector.apply(Endpoint.ofNode(map.getClusterId(), node)));
     }
 
     /** Returns a node's map. Fails if the user lacks the right to administer, which polls would take for an outage. */
@@ -88,6 +91,35 @@ public final class ControlClient implements AutoCloseable {
         return NodeReport.toProgress(pollAllNodes());
     }
 
+    /**
+     * Returns those of {@code nodeIds} from which neither this client nor any node that it reaches has heard for 5 s. It
+     * returns at once if they all answer.
+     */
+    public List<Integer> findDeadNodes(List<Integer> nodeIds) {
+        var silence = new SilenceTracker();
+        Predicate<Integer> isDead = nodeId -> silence.isSilentFor(nodeId, DEATH_TIMEOUT);
+        long startNanos = System.nanoTime();
+        while (!nodeIds.isEmpty()) {
+            Map<Integer, NodeReport> reports = pollAllNodes();
+            silence.recordPoll(nodeIds, reports, System.nanoTime());
+            // The peers of a node that has just died report it as heard for a few more seconds.
+            boolean hasWaited = System.nanoTime() - startNanos > DEATH_TIMEOUT.toNanos();
+            if (nodeIds.stream()
+                    .allMatch(isDead.or(reports::containsKey)
+                            .or(nodeId -> hasWaited && !silence.isSilentFor(nodeId, Duration.ZERO)))) {
+                break;
+            }
+            LockSupport.parkNanos(DEATH_POLL_INTERVAL.toNanos());
+        }
+        return nodeIds.stream().filter(isDead).toList();
+    }
+
+    /** Raises the cluster's feature level to the highest that all its nodes support, and returns the resulting map. */
+    public ClusterMap raiseFeatureLevel() throws IOException {
+        callLeader(ControlCommands.UPGRADE, ControlCommands.NO_PAYLOAD);
+        return fetchStatus().map();
+    }
+
     /** Returns the disk space of the store of each of {@code nodeIds} that answers, by node id. */
     public Map<Integer, Long> fetchStoreBytes(Set<Integer> nodeIds) {
         return poller.pollNodes(
@@ -115,9 +147,12 @@ public final class ControlClient implements AutoCloseable {
             throw new IllegalArgumentException("the control plane works, so it needs no reset");
         } catch (NoLeaderException expected) {
             Map<Integer, NodeReport> reports = pollAllNodes();
-            // The voters that are down may have a generation that no reachable node knows; it is at most the epoch.
-            int generation = Math.max(findGeneration(reports), map.getEpoch()) + 1;
-            startGroup(generation, Voters.selectVoters(map, List.of(), reports::containsKey));
+            List<Node> founders = Voters.selectVoters(map, List.of(), reports::containsKey);
+            if (founders.isEmpty()) {
+                throw expected;
+            }
+            int highestKnown = Math.max(findGeneration(reports), map.getEpoch());
+            startGroup(Resets.selectGeneration(highestKnown, founders.getFirst().id()), founders);
             return fetchStatus();
         }
     }

@@ -9,6 +9,7 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.wire.ClusterMapCodec;
+import io.causalkv.core.wire.ContextCodec;
 import io.causalkv.core.wire.Fields;
 import io.causalkv.topology.change.NodeProgress;
 import io.causalkv.topology.change.NodeProgress.ReplicaProgress;
@@ -111,7 +112,9 @@ record ControlCodec<T>(BiConsumer<ByteBuf, T> writer, Function<ByteBuf, T> reade
 
     private static void writeReport(ByteBuf output, NodeReport report) {
         Fields.writeVarLong(output.writeInt(report.generation()), report.role().ordinal());
-        output.writeLong(report.timeMicros()).writeInt(report.progress().epoch());
+        output.writeLong(report.timeMicros()).writeInt(report.maxFeatureLevel());
+        ContextCodec.writeNodeSet(output, report.heardNodes());
+        output.writeInt(report.progress().epoch());
         writeEntries(output, report.progress().replicas(), ControlCodec::writeReplica);
     }
 
@@ -120,6 +123,8 @@ record ControlCodec<T>(BiConsumer<ByteBuf, T> writer, Function<ByteBuf, T> reade
                 input.readInt(),
                 readEnum(input, List.of(NodeReport.RaftRole.values())),
                 input.readLong(),
+                input.readInt(),
+                ContextCodec.readNodeSet(input),
                 new NodeProgress(input.readInt(), readEntries(input, ControlCodec::readReplica)));
     }
 

@@ -5,13 +5,16 @@ import java.util.List;
 /** The administrative commands of the control plane. {@link ControlCodec} encodes their payloads. */
 final class ControlCommands {
     /** Any node returns its {@link NodeReport}. */
-    static final String REPORT = "control.report";
+    static final String REPORT = "control.node-report";
     /** Takes a {@link Start}. The node starts its Raft server unless it is running. */
     static final String START = "control.start";
     /** The leader returns a {@link ControlStatus}. */
     static final String STATUS = "control.status";
     /** Takes a target. The leader returns once it is committed. */
     static final String SUBMIT = "control.submit";
+
+    /** The leader returns once the map has the highest feature level that all nodes support. */
+    static final String UPGRADE = "control.upgrade";
 
     static final byte[] NO_PAYLOAD = {};
 

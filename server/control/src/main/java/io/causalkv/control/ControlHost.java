@@ -5,6 +5,7 @@ import io.causalkv.control.NodeReport.RaftRole;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.map.Node;
+import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.server.NodeContext;
 import io.causalkv.topology.change.Target;
 import java.io.Closeable;
@@ -34,6 +35,7 @@ final class ControlHost implements Closeable {
     private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
     private final NodeContext node;
+    private final ControlSettings settings;
     private final Path directory;
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("causalkv-control").daemon().factory());
@@ -49,7 +51,8 @@ final class ControlHost implements Closeable {
         void run() throws IOException;
     }
 
-    ControlHost(NodeContext node) throws IOException {
+    ControlHost(NodeContext node, ControlSettings settings) throws IOException {
+        this.settings = settings;
         this.node = node;
         directory = node.getConfig().dataDirectory().resolve("control");
         generation = findNewestGeneration(directory);
@@ -70,7 +73,11 @@ final class ControlHost implements Closeable {
         Coordinator leader = coordinator;
         RaftRole runningRole = leader != null && leader.isReady() ? RaftRole.LEADER : RaftRole.FOLLOWER;
         RaftRole role = member != null && member.isRunning() ? runningRole : RaftRole.STOPPED;
-        return node.queryProtocol(protocol -> NodeReport.createReport(generation, role, protocol.getDiagnostics()));
+        return node.queryProtocol(ProtocolNode::getDiagnostics)
+                .thenCombine(
+                        node.fetchHeardNodes(),
+                        (diagnostics, heardNodes) -> NodeReport.createReport(
+                                generation, role, settings.maxFeatureLevel(), heardNodes, diagnostics));
     }
 
     CompletableFuture<byte[]> startVoting(Start start) {
@@ -80,7 +87,8 @@ final class ControlHost implements Closeable {
             boolean running = member != null
                     && member.isRunning()
                     && (start.founderIds().isEmpty() || !member.getVoterIds().isEmpty());
-            if (start.generation() < generation || (start.generation() == generation && running)) {
+            if (start.generation() < Math.max(generation, getMinGeneration())
+                    || (start.generation() == generation && running)) {
                 return;
             }
             stopVoting();
@@ -102,6 +110,10 @@ final class ControlHost implements Closeable {
             getCoordinator().submitTarget(target);
             nextRoundNanos = System.nanoTime();
         });
+    }
+
+    CompletableFuture<byte[]> raiseFeatureLevel() {
+        return runTask(() -> getCoordinator().raiseFeatureLevel());
     }
 
     /** Returns the coordinator, or throws a retryable error if this node does not lead. */
@@ -132,7 +144,7 @@ final class ControlHost implements Closeable {
             Coordinator leader = coordinator;
             if (leader != null && !leader.isTermCurrent()) {
                 stopLeading();
-            } else if (member != null && !member.isRunning()) {
+            } else if (member != null && (!member.isRunning() || generation < getMinGeneration())) {
                 stopVoting();
             } else if (member != null
                     && member.getTlsMaterial() != node.getSecurity().getTlsMaterial()) {
@@ -149,6 +161,11 @@ final class ControlHost implements Closeable {
             LOGGER.warn("event=control_round_failed cause=\"{}\"", exception.toString());
             nextRoundNanos = System.nanoTime() + RETRY_DELAY.toNanos();
         }
+    }
+
+    /** Returns the generation below which a reset has replaced every Raft group. */
+    private int getMinGeneration() {
+        return node.getMap().getProperties().getMinGeneration();
     }
 
     private void stopLeading() {
@@ -191,7 +208,7 @@ final class ControlHost implements Closeable {
         }
         try (Stream<Path> children = Files.list(directory)) {
             return children.map(child -> child.getFileName().toString())
-                    .filter(name -> name.matches(GENERATION_PREFIX + "[0-9]{1,9}"))
+                    .filter(name -> name.matches(GENERATION_PREFIX + "1?[0-9]{1,9}"))
                     .mapToInt(name -> Integer.parseInt(name.substring(GENERATION_PREFIX.length())))
                     .max()
                     .orElse(NodeReport.NO_GENERATION);

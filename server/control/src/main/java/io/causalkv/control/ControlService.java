@@ -8,13 +8,24 @@ import java.util.concurrent.CompletableFuture;
 
 /** Adds the control plane's commands to a node. */
 public final class ControlService implements NodeService {
+    private final ControlSettings settings;
+
+    public ControlService() {
+        this(ControlSettings.DEFAULT);
+    }
+
+    ControlService(ControlSettings settings) {
+        this.settings = settings;
+    }
+
     @Override
     public Closeable start(NodeContext node) throws IOException {
-        var host = new ControlHost(node);
+        var host = new ControlHost(node, settings);
         node.registerAdminCommand(
                 ControlCommands.REPORT, _ -> host.createReport().thenApply(ControlCodec.REPORT::encode));
         node.registerAdminCommand(
                 ControlCommands.START, payload -> host.startVoting(ControlCodec.START.decode(payload)));
+        node.registerAdminCommand(ControlCommands.UPGRADE, _ -> host.raiseFeatureLevel());
         node.registerAdminCommand(ControlCommands.SUBMIT, host::submitTarget);
         node.registerAdminCommand(
                 ControlCommands.STATUS,

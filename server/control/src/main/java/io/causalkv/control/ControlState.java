@@ -1,6 +1,9 @@
 package io.causalkv.control;
 
+import static io.causalkv.core.Invariants.checkInvariant;
+
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.ClusterProperties;
 import io.causalkv.topology.change.Target;
 
 /**
@@ -9,8 +12,20 @@ import io.causalkv.topology.change.Target;
  * @param revision 1 for the first state; an entry takes effect only if its revision is the next one
  */
 record ControlState(long revision, ClusterMap map, Target target) {
+    /** Copies the target's counters of ids into the map, where a reset of the control plane finds them. */
     ControlState withMap(ClusterMap nextMap) {
-        return new ControlState(revision + 1, nextMap, target);
+        checkInvariant(
+                nextMap.getClusterId() == map.getClusterId(),
+                "the next map has clusterId=%d; expected %d",
+                nextMap.getClusterId(),
+                map.getClusterId());
+        checkInvariant(
+                nextMap.getEpoch() == map.getEpoch() + 1,
+                "the next map has epoch=%d after %d",
+                nextMap.getEpoch(),
+                map.getEpoch());
+        ClusterProperties properties = nextMap.getProperties().withNextIds(target.nextNodeId(), target.nextIndexes());
+        return new ControlState(revision + 1, nextMap.withProperties(properties), target);
     }
 
     ControlState withTarget(Target nextTarget) {

@@ -4,6 +4,7 @@ import io.causalkv.control.ControlCommands.Start;
 import io.causalkv.control.NodeReport.RaftRole;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
@@ -13,6 +14,7 @@ import io.causalkv.topology.change.ChangeStepper;
 import io.causalkv.topology.change.LossRisk;
 import io.causalkv.topology.change.Step;
 import io.causalkv.topology.change.Target;
+import io.causalkv.topology.placement.PlacementReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -48,6 +50,8 @@ final class Coordinator implements AutoCloseable {
     private final ChangeStepper stepper = new ChangeStepper();
     private volatile List<Step.Reason> waitReasons = List.of();
     private volatile boolean ready;
+    /** The nodes that ran at the last poll. One that the target calls dead hands over its replicas like any other. */
+    private NodeSet runningNodes = NodeSet.EMPTY;
 
     Coordinator(NodeContext node, RaftMember raft, int generation) {
         this.node = node;
@@ -81,6 +85,7 @@ final class Coordinator implements AutoCloseable {
             ready = false;
             return MIN_ROUND_INTERVAL;
         }
+        runningNodes = NodeReport.findRunningNodes(reports);
         removeWipedVoters(reports);
         runStep(state, reports);
         updateVoters(state, reports);
@@ -130,6 +135,35 @@ final class Coordinator implements AutoCloseable {
         LOGGER.info("event=change_accepted version={}", target.version());
     }
 
+    /** Commits the highest feature level that all nodes support. Every node must report, since it may be older. */
+    void raiseFeatureLevel() throws IOException {
+        ControlState state = getState();
+        ClusterMap map = state.map();
+        Map<Integer, NodeReport> reports = poller.fetchReports(map.getNodes());
+        int featureLevel = reports.values().stream()
+                .mapToInt(NodeReport::maxFeatureLevel)
+                .max()
+                .orElse(0);
+        if (featureLevel <= map.getProperties().featureLevel()) {
+            return;
+        }
+        List<String> blockingNodes = map.getNodes().stream()
+                .map(Node::id)
+                .filter(nodeId ->
+                        !reports.containsKey(nodeId) || reports.get(nodeId).maxFeatureLevel() < featureLevel)
+                .map(nodeId -> PlacementReport.formatNode(map, nodeId))
+                .toList();
+        if (!blockingNodes.isEmpty()) {
+            throw new InvalidInputException(
+                    ErrorCode.INVALID_REQUEST,
+                    "feature level " + featureLevel + " needs every node, but " + blockingNodes
+                            + " do not answer or run an older release");
+        }
+        raft.commitState(state.withMap(map.createSuccessor(map.getShards())
+                .withProperties(map.getProperties().withFeatureLevel(featureLevel))));
+        LOGGER.info("event=feature_level_raised level={}", featureLevel);
+    }
+
     @Override
     public void close() {
         poller.close();
@@ -144,10 +178,14 @@ final class Coordinator implements AutoCloseable {
         ClusterMap knownMap =
                 state == null || state.map().getEpoch() < node.getMap().getEpoch() ? node.getMap() : state.map();
         Map<Integer, NodeReport> reports = poller.fetchReports(knownMap.getNodes());
-        if (reports.values().stream().anyMatch(report -> report.generation() > generation)) {
+        ClusterMap newestMap = poller.fetchNewestMap(knownMap, reports);
+        if (newestMap.getProperties().getMinGeneration() > generation
+                || reports.values().stream().anyMatch(report -> report.generation() > generation)) {
             throw new IOException("a reset has replaced the Raft group of generation " + generation);
         }
-        ClusterMap newestMap = poller.fetchNewestMap(knownMap, reports);
+        if (state == null && generation > newestMap.getEpoch()) {
+            newestMap = Resets.createFirstMap(newestMap, generation);
+        }
         if (state == null || newestMap.getEpoch() > state.map().getEpoch()) {
             long revision = state == null ? 1 : state.revision() + 1;
             raft.commitState(new ControlState(revision, newestMap, ChangePlanner.recoverTarget(newestMap)));
@@ -164,7 +202,8 @@ final class Coordinator implements AutoCloseable {
         // This node may not have established the cluster's time, and a late time is always safe.
         long nowMicros =
                 reports.values().stream().mapToLong(NodeReport::timeMicros).reduce(localMicros, Math::max);
-        Step step = stepper.computeStep(state.map(), state.target(), NodeReport.toProgress(reports), nowMicros);
+        Step step = stepper.computeStep(
+                state.map(), state.target().withRunningNodes(runningNodes), NodeReport.toProgress(reports), nowMicros);
         if (step instanceof Step.Install(ClusterMap nextMap)) {
             raft.commitState(state.withMap(nextMap));
             LOGGER.info(
@@ -239,10 +278,10 @@ final class Coordinator implements AutoCloseable {
         Stream<Integer> voterIds = areVotersFinal(state)
                 ? raft.getVoterIds().stream()
                 : placement.getNodes().stream().map(Node::id);
+        NodeSet deadNodes = state.target().deadNodes().subtract(runningNodes);
         return Stream.concat(memberIds, voterIds)
                 .distinct()
-                .filter(nodeId -> !state.target().deadNodes().contains(nodeId)
-                        && state.map().findNode(nodeId) != null)
+                .filter(nodeId -> !deadNodes.contains(nodeId) && state.map().findNode(nodeId) != null)
                 .map(state.map()::getNode)
                 .toList();
     }

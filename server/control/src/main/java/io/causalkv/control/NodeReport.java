@@ -1,5 +1,6 @@
 package io.causalkv.control;
 
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.protocol.NodeDiagnostics;
 import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.Watermarks;
@@ -14,8 +15,16 @@ import java.util.stream.Collectors;
  *
  * @param generation that of the node's Raft state, or {@link #NO_GENERATION}; a reset starts a higher one
  * @param timeMicros the cluster's time, or 0 if the node has not established it
+ * @param maxFeatureLevel the highest that the node's release supports
+ * @param heardNodes the nodes from which it has recent messages, and those that take part in its frontier
  */
-record NodeReport(int generation, RaftRole role, long timeMicros, NodeProgress progress) {
+record NodeReport(
+        int generation,
+        RaftRole role,
+        long timeMicros,
+        int maxFeatureLevel,
+        NodeSet heardNodes,
+        NodeProgress progress) {
     static final int NO_GENERATION = -1;
 
     /** The node's part in the Raft group. */
@@ -26,15 +35,29 @@ record NodeReport(int generation, RaftRole role, long timeMicros, NodeProgress p
     }
 
     /** A node that has not yet ruled out a rollback of its disk reports no replica, so that changes wait for it. */
-    static NodeReport createReport(int generation, RaftRole role, NodeDiagnostics diagnostics) {
+    static NodeReport createReport(
+            int generation, RaftRole role, int maxFeatureLevel, NodeSet senders, NodeDiagnostics diagnostics) {
         Map<Integer, ReplicaProgress> replicas = new HashMap<>();
         if (diagnostics.diskVerified()) {
             diagnostics
                     .replicas()
                     .forEach(replica -> replicas.put(replica.status().shardId(), toProgress(replica.status())));
         }
+        NodeSet heardNodes = diagnostics.available() ? senders.uniteWith(diagnostics.liveNodes()) : senders;
         return new NodeReport(
-                generation, role, diagnostics.timeMicros(), new NodeProgress(diagnostics.epoch(), replicas));
+                generation,
+                role,
+                diagnostics.timeMicros(),
+                maxFeatureLevel,
+                heardNodes,
+                new NodeProgress(diagnostics.epoch(), replicas));
+    }
+
+    /** Returns the nodes that sent {@code reports}, and those that any of them has heard. */
+    static NodeSet findRunningNodes(Map<Integer, NodeReport> reports) {
+        return reports.entrySet().stream()
+                .map(entry -> entry.getValue().heardNodes().uniteWith(NodeSet.of(entry.getKey())))
+                .reduce(NodeSet.EMPTY, NodeSet::uniteWith);
     }
 
     static Map<Integer, NodeProgress> toProgress(Map<Integer, NodeReport> reports) {

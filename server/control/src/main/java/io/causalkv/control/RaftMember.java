@@ -19,6 +19,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -60,6 +62,8 @@ final class RaftMember implements Closeable {
         stateMachine = new ControlStateMachine(node::installMap);
         groupId = RaftGroupId.valueOf(new UUID(generation, map.getClusterId()));
         tlsMaterial = node.getSecurity().getTlsMaterial();
+        Parameters parameters = RaftSettings.createParameters(tlsMaterial);
+        GrpcConfigKeys.Server.setServicesCustomizer(parameters, new RaftPort(toPeerId(self)));
         server = RaftServer.newBuilder()
                 .setServerId(toPeerId(self))
                 .setGroup(RaftGroup.valueOf(groupId, toPeers(founders)))
@@ -67,7 +71,7 @@ final class RaftMember implements Closeable {
                 .setStateMachine(stateMachine)
                 .setProperties(RaftSettings.createProperties(
                         Files.createDirectories(directory), node.getConfig().listenAddress(), self.controlPort()))
-                .setParameters(RaftSettings.createParameters(tlsMaterial))
+                .setParameters(parameters)
                 .build();
         try {
             server.start();

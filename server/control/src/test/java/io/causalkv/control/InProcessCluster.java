@@ -72,7 +72,7 @@ final class InProcessCluster implements AutoCloseable {
     }
 
     ControlClient connectControl(Duration leaderTimeout) {
-        return new ControlClient(initialMap, address -> credentials.openConnection(address, TIMEOUT), leaderTimeout);
+        return new ControlClient(initialMap, endpoint -> credentials.openConnection(endpoint, TIMEOUT), leaderTimeout);
     }
 
     CausalKvClient connectClient() {

@@ -1,7 +1,8 @@
 package io.causalkv.server;
 
-import io.causalkv.client.model.Address;
+import io.causalkv.client.transport.Endpoint;
 import io.causalkv.client.transport.NodeConnection;
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.wire.Reply;
@@ -49,8 +50,12 @@ public interface NodeContext {
 
     /** Starts to connect to the native port of {@code node}, with the rights of a node. */
     default NodeConnection connectToNode(Node node, Duration timeout) {
-        return NodeConnection.openConnection(Address.of(node), getSecurity().getNodeClientContext(), "", "", timeout);
+        return NodeConnection.openConnection(
+                Endpoint.ofNode(getMap().getClusterId(), node), getSecurity().getNodeClientContext(), "", "", timeout);
     }
+
+    /** Returns the nodes from which peer messages have arrived within the last two failure timeouts. */
+    CompletableFuture<NodeSet> fetchHeardNodes();
 
     CompletableFuture<NodeStatus> fetchStatus();
 

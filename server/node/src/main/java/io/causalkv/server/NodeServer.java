@@ -1,6 +1,7 @@
 package io.causalkv.server;
 
 import io.causalkv.client.transport.EventLoops;
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.wire.ClusterMapCodec;
@@ -182,6 +183,11 @@ public final class NodeServer implements NodeContext, AutoCloseable {
     @Override
     public NodeSecurity getSecurity() {
         return security;
+    }
+
+    @Override
+    public CompletableFuture<NodeSet> fetchHeardNodes() {
+        return CompletableFuture.supplyAsync(runtime.getPeers()::getHeardNodes, loop.createGuardedExecutor());
     }
 
     @Override

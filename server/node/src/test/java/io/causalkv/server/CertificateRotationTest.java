@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.Session;
+import io.causalkv.client.transport.Endpoint;
 import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.core.Key;
 import io.causalkv.server.config.SecurityConfig;
@@ -178,7 +179,8 @@ class CertificateRotationTest {
     }
 
     private NodeConnection connectToNode(SslContext identity) {
-        return NodeConnection.openConnection(cluster.getAddress(0), identity, "", "", TestCluster.TIMEOUT);
+        return NodeConnection.openConnection(
+                Endpoint.ofSeed(TestCluster.CLUSTER_ID, cluster.getAddress(0)), identity, "", "", TestCluster.TIMEOUT);
     }
 
     private void fetchState(SslContext identity) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.Session;
 import io.causalkv.client.model.CausalKvException;
+import io.causalkv.client.transport.Endpoint;
 import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
@@ -151,7 +152,11 @@ class SecureClusterTest {
                         .setCredentials("admin", "secret")
                         .connect(),
                 () -> NodeConnection.openConnection(
-                        cluster.getAddress(0), null, "admin", "secret", TestCluster.TIMEOUT),
+                        Endpoint.ofSeed(TestCluster.CLUSTER_ID, cluster.getAddress(0)),
+                        null,
+                        "admin",
+                        "secret",
+                        TestCluster.TIMEOUT),
                 () -> connectAdmin(new ClientCredentials(null, "admin", "secret")));
 
         attempts.forEach(attempt -> assertThatThrownBy(attempt)

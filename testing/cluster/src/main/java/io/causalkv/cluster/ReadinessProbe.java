@@ -1,8 +1,7 @@
 package io.causalkv.cluster;
 
-import io.causalkv.client.model.Address;
+import io.causalkv.client.transport.Endpoint;
 import io.causalkv.cluster.ClusterState.LocalNode;
-import io.causalkv.core.wire.Reply;
 import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.security.ClientCredentials;
 import java.io.IOException;
@@ -51,9 +50,9 @@ final class ReadinessProbe {
     }
 
     private boolean isReady(LocalNode local) {
-        try (var client = AdminClient.connect(credentials.openConnection(Address.of(local.node()), REQUEST_TIMEOUT))) {
-            Reply.NodeState nodeState = client.fetchState();
-            return nodeState.available() && nodeState.clusterId() == clusterId;
+        try (var client = AdminClient.connect(
+                credentials.openConnection(Endpoint.ofNode(clusterId, local.node()), REQUEST_TIMEOUT))) {
+            return client.fetchState().available();
         } catch (IOException notListening) {
             return false;
         }

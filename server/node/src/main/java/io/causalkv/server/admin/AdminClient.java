@@ -8,6 +8,7 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.server.emulation.EmulationRules;
 import io.causalkv.server.emulation.Emulator;
+import io.causalkv.server.security.ClientCredentials;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -32,7 +33,7 @@ public final class AdminClient implements Closeable {
 
     /** Connects to a node that runs without security. The {@code timeout} applies to each reply. */
     public static AdminClient connect(String host, int port, Duration timeout) throws IOException {
-        return connect(NodeConnection.openConnection(new Address(host, port), null, "", "", timeout));
+        return connect(ClientCredentials.NONE.openConnection(new Address(host, port), timeout));
     }
 
     /** Takes ownership of {@code connection}, and waits until the node has accepted it. */

@@ -2,6 +2,7 @@ package io.causalkv.server.security;
 
 import io.causalkv.client.model.Address;
 import io.causalkv.client.tls.PasswordPolicy;
+import io.causalkv.client.transport.Endpoint;
 import io.causalkv.client.transport.NodeConnection;
 import io.netty.handler.ssl.SslContext;
 import java.time.Duration;
@@ -20,8 +21,13 @@ public record ClientCredentials(@Nullable SslContext sslContext, String user, St
         PasswordPolicy.checkEncrypted(sslContext, user, password);
     }
 
+    /** Connects to whichever node has {@code address}. Use an {@link Endpoint} wherever the cluster is known. */
     public NodeConnection openConnection(Address address, Duration timeout) {
-        return NodeConnection.openConnection(address, sslContext, user, password, timeout);
+        return openConnection(Endpoint.ofSeed(Endpoint.ANY_CLUSTER, address), timeout);
+    }
+
+    public NodeConnection openConnection(Endpoint endpoint, Duration timeout) {
+        return NodeConnection.openConnection(endpoint, sslContext, user, password, timeout);
     }
 
     @Override

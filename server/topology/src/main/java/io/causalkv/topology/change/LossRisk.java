@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * that had reached only these nodes are lost if the dead ones are removed.
  *
  * @param nodeIds the members that are dead, or have lost their disks and not yet recovered
- * @param recoverable false if no active member is left to copy the shard from; force cannot help then
+ * @param recoverable false if no active member with data is left to copy the shard from; force cannot help then
  */
 public record LossRisk(int shardId, List<Integer> nodeIds, boolean recoverable) {
     /** Returns the risks of removing the dead nodes of {@code target}, given the latest reports by node id. */
@@ -41,7 +41,9 @@ public record LossRisk(int shardId, List<Integer> nodeIds, boolean recoverable) 
                 .map(Member::nodeId)
                 .toList();
         boolean recoverable = shard.members().stream()
-                .anyMatch(member -> member.role() == Member.Role.ACTIVE && !deadNodes.contains(member.nodeId()));
+                .anyMatch(member -> member.role() == Member.Role.ACTIVE
+                        && !deadNodes.contains(member.nodeId())
+                        && !isWiped(shard, reports.get(member.nodeId())));
         long lostSiteCount = lostNodeIds.stream().map(map::getSiteOf).distinct().count();
         return lostSiteCount < 2 && recoverable
                 ? Optional.empty()
@@ -68,12 +70,23 @@ public record LossRisk(int shardId, List<Integer> nodeIds, boolean recoverable) 
         return subject
                 + (recoverable
                         ? ": acknowledged writes that had reached no other replica would be lost"
-                        : ", and no active replica is left: restart one of them or restore a backup");
+                        : ", and no active replica with data is left: restart one of them or restore a backup");
     }
 
-    /** Conservative: a member that has just become active looks like one that has just copied a lost disk. */
+    /**
+     * Conservative: a member that has just become active looks like one that has just copied a lost disk, and a node that
+     * has not verified its disk reports no replica.
+     */
     private static boolean isRecovering(Shard shard, @Nullable NodeProgress report) {
+        if (report == null) {
+            return false;
+        }
+        ReplicaProgress replica = report.replicas().get(shard.id());
+        return replica == null || !replica.initialized() || replica.collecting();
+    }
+
+    private static boolean isWiped(Shard shard, @Nullable NodeProgress report) {
         ReplicaProgress replica = report == null ? null : report.replicas().get(shard.id());
-        return replica != null && (!replica.initialized() || replica.collecting());
+        return replica != null && !replica.initialized();
     }
 }

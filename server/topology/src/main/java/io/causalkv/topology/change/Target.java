@@ -2,7 +2,7 @@ package io.causalkv.topology.change;
 
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
-import io.causalkv.core.map.Node;
+import io.causalkv.core.map.ClusterProperties;
 import java.util.Arrays;
 import java.util.List;
 
@@ -27,10 +27,14 @@ public record Target(
         int maxCopiesPerNode) {
     public static final int DEFAULT_MAX_COPIES_PER_NODE = 2;
 
-    /** Returns the target of a cluster that was never changed. */
+    /** Returns the target whose placement is {@code map}. */
     public static Target createInitial(ClusterMap map) {
-        int nextNodeId = map.getNodes().stream().mapToInt(Node::id).max().orElse(-1) + 1;
-        int[] nextIndexes = new int[map.getSites().size()];
+        ClusterProperties properties = map.getProperties();
+        int nextNodeId =
+                map.getNodes().stream().mapToInt(node -> node.id() + 1).reduce(properties.nextNodeId(), Math::max);
+        int[] nextIndexes = Arrays.copyOf(
+                properties.nextIndexes().stream().mapToInt(Integer::intValue).toArray(),
+                map.getSites().size());
         map.getNodes()
                 .forEach(node -> nextIndexes[node.siteId()] = Math.max(nextIndexes[node.siteId()], node.index() + 1));
         return new Target(
@@ -41,5 +45,17 @@ public record Target(
                 NodeSet.EMPTY,
                 false,
                 DEFAULT_MAX_COPIES_PER_NODE);
+    }
+
+    /** Returns this target with none of {@code runningNodes} among its dead nodes. */
+    public Target withRunningNodes(NodeSet runningNodes) {
+        return new Target(
+                version,
+                placement,
+                nextNodeId,
+                nextIndexes,
+                deadNodes.subtract(runningNodes),
+                forced,
+                maxCopiesPerNode);
     }
 }

@@ -1,0 +1,53 @@
+package io.causalkv.control;
+
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.thirdparty.com.google.protobuf.Message;
+import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.ServerCall;
+import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
+import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+
+/**
+ * Refuses Raft requests that name another member than {@code selfId}. Ratis checks only the group, which contains the
+ * cluster id. A voter that receives the requests for a dead voter's address would otherwise acknowledge for both.
+ */
+record RaftReceiverCheck(RaftPeerId selfId) implements ServerInterceptor {
+    @Override
+    public <Q, R> ServerCall.Listener<Q> interceptCall(
+            ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+        return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
+            private boolean refused;
+
+            @Override
+            public void onMessage(Q request) {
+                if (refused) {
+                    return;
+                }
+                if (isForSelf((Message) request)) {
+                    super.onMessage(request);
+                } else {
+                    refused = true;
+                    call.close(
+                            Status.UNAVAILABLE.withDescription("the request is not for node " + selfId),
+                            new Metadata());
+                }
+            }
+
+            @Override
+            public void onHalfClose() {
+                if (!refused) {
+                    super.onHalfClose();
+                }
+            }
+        };
+    }
+
+    private boolean isForSelf(Message request) {
+        return request.getAllFields().values().stream()
+                .noneMatch(field -> field instanceof RaftRpcRequestProto header
+                        && !header.getReplyId().equals(selfId.toByteString()));
+    }
+}
