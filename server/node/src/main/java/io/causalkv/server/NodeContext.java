@@ -8,6 +8,7 @@ import io.causalkv.core.map.Node;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.ProtocolNode;
+import io.causalkv.protocol.site.SiteSession;
 import io.causalkv.server.admin.AdminCommand;
 import io.causalkv.server.admin.NodeStatus;
 import io.causalkv.server.admission.AdmissionControl;
@@ -42,6 +43,12 @@ public interface NodeContext {
      * Runs {@code query} on the event loop. It must not feed the protocol events. If it throws, only the result fails.
      */
     <T> CompletableFuture<T> queryProtocol(Function<ProtocolNode, T> query);
+
+    /**
+     * Returns the session of the clients without a token. Call it on the event loop, and again for each use: it reads the
+     * time by which the session judges its lease.
+     */
+    SiteSession getSiteSession();
 
     NodeSecurity getSecurity();
 

@@ -9,6 +9,7 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.host.VersionStore;
+import io.causalkv.protocol.site.SiteSession;
 import io.causalkv.server.admin.AdminCommand;
 import io.causalkv.server.admin.DigestCommand;
 import io.causalkv.server.admin.DumpCommand;
@@ -173,6 +174,12 @@ public final class NodeServer implements NodeContext, AutoCloseable {
     @Override
     public <T> CompletableFuture<T> queryProtocol(Function<ProtocolNode, T> query) {
         return CompletableFuture.supplyAsync(() -> query.apply(runtime.getProtocol()), loop.createGuardedExecutor());
+    }
+
+    @Override
+    public SiteSession getSiteSession() {
+        loop.refreshTime();
+        return runtime.getProtocol().getSiteSession();
     }
 
     @Override

@@ -117,6 +117,10 @@ public final class RequestScheduler {
         metrics.countRefusal(code);
     }
 
+    public void addCount(Counter counter, long amount) {
+        metrics.addCount(counter, amount);
+    }
+
     /** Returns the current time on the clock of {@code arrivalNanos}. */
     public long readTime() {
         loop.refreshTimeOnce();
