@@ -29,6 +29,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value | humanizePercentage }} of requests are refused. See causalkv_refusals_total by cause."
+      - alert: CausalKvImportAbandoned
+        expr: max(causalkv_imports_unfinished) > 0 and sum(rate(causalkv_imported_writes_total[5m])) == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "An unfinished import or restore has written nothing for an hour. No tombstone is purged until it ends."
       - alert: CausalKvFrontierLagging
         expr: causalkv_frontier_lag_seconds > 5 and causalkv_available == 1
         for: 1m

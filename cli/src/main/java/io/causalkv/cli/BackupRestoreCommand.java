@@ -19,8 +19,11 @@ final class BackupRestoreCommand implements Callable<Integer> {
     @Parameters(paramLabel = "BACKUP", description = "The directory of a backup.")
     private Path backup;
 
-    @Option(names = "--resume", description = "Repeat an interrupted restore: write all items although some are there.")
+    @Option(names = "--resume", description = "Continue an interrupted restore of the same backup.")
     private boolean resume;
+
+    @Mixin
+    private LoadOptions load;
 
     @Mixin
     private ConnectionOptions connection;
@@ -31,10 +34,9 @@ final class BackupRestoreCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Manifest manifest;
-        try (CausalKvClient client = connection.connectClient();
+        try (CausalKvClient client = LoadOptions.connectClient(connection);
                 var progress = new ProgressBar(output)) {
-            manifest = new BackupRestorer(
-                            SeedSelector.fetchMap(connection), client, connection.createConnector(), progress)
+            manifest = new BackupRestorer(load.createTarget(connection, client, progress))
                     .restoreBackup(new BackupDirectory(backup), resume);
         }
         return BackupCreateCommand.printManifest(output, "Restored", manifest);

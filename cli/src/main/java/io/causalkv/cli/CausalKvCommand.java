@@ -1,5 +1,7 @@
 package io.causalkv.cli;
 
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -34,6 +36,7 @@ import picocli.CommandLine.ScopeType;
             DeleteCommand.class,
             ScanCommand.class,
             ImportCommand.class,
+            ImportsCommand.class,
             ExportCommand.class,
             BackupCommand.class,
             BenchCommand.class,
@@ -43,15 +46,20 @@ import picocli.CommandLine.ScopeType;
             HelpCommand.class,
         })
 public final class CausalKvCommand {
-    private CausalKvCommand() {}
+    private final boolean ownsProcess;
+    private final long createdNanos = System.nanoTime();
+
+    private CausalKvCommand(boolean ownsProcess) {
+        this.ownsProcess = ownsProcess;
+    }
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        System.exit(createCommandLine(new CausalKvCommand(true)).execute(arguments));
     }
 
     /** Returns the parser and executor of all commands. Tests redirect its output. */
     public static CommandLine createCommandLine() {
-        return createCommandLine(new CausalKvCommand());
+        return createCommandLine(new CausalKvCommand(false));
     }
 
     /** Returns a parser and executor of {@code command} that reports errors as the root command does. */
@@ -63,6 +71,15 @@ public final class CausalKvCommand {
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler(errorReporter)
                 .setExecutionExceptionHandler(errorReporter);
+    }
+
+    /** Returns the {@link System#nanoTime} at which the command was invoked, which is before the JVM has started up. */
+    long getStartNanos() {
+        return ownsProcess
+                ? System.nanoTime()
+                        - TimeUnit.MILLISECONDS.toNanos(
+                                ManagementFactory.getRuntimeMXBean().getUptime())
+                : createdNanos;
     }
 
     static final class VersionProvider implements IVersionProvider {

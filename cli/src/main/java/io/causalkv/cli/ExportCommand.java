@@ -1,6 +1,6 @@
 package io.causalkv.cli;
 
-import io.causalkv.backup.JsonLines;
+import io.causalkv.backup.Exporter;
 import io.causalkv.backup.Progress;
 import io.causalkv.backup.file.BackupDirectory;
 import io.causalkv.cluster.FileTrees;
@@ -59,13 +59,7 @@ final class ExportCommand implements Callable<Integer> {
         if (backup == null) {
             BackupCreateCommand.takeBackup(connection, source, progress);
         }
-        Path temporaryFile = workDirectory.resolve("items.jsonl");
-        long itemCount = JsonLines.exportItems(
-                source,
-                key -> keyspaces.isEmpty() || keyspaces.contains(key.getKeyspace()),
-                Files.newOutputStream(temporaryFile),
-                progress);
-        Files.move(temporaryFile, file);
-        return itemCount;
+        return Exporter.exportItems(
+                source, name -> keyspaces.isEmpty() || keyspaces.contains(name), file, workDirectory, progress);
     }
 }

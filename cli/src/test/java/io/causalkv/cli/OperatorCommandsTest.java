@@ -77,7 +77,11 @@ class OperatorCommandsTest {
 
         Path items = Files.writeString(directory.resolve("in.jsonl"), "{\"key\":\"notes/1\",\"value\":\"x\"}\n");
         String backup = directory.resolve("backup").toString();
-        runJson(0, "import", items.toString());
+        runJson(0, "import", items.toString(), "--name=notes", "--part=2/2", "--progress-directory=" + directory);
+        assertThat(runJson(0, "imports", "list").at("/imports/0/unfinished_parts"))
+                .hasToString("[1]");
+        assertThat(runJson(0, "imports", "cancel", "notes").get("state").asString())
+                .isEqualTo("cancelled");
         assertThat(runJson(0, "backup", "create", backup).get("item_count").asInt())
                 .isEqualTo(2);
         assertThat(CommandResult.runCommand("backup", "verify", backup).output())

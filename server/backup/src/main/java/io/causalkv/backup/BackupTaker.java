@@ -194,7 +194,11 @@ public final class BackupTaker {
         // Each merge has dozens of files open.
         List<Manifest.Part> parts =
                 ParallelTasks.runTasks(merges, Math.min(8, Runtime.getRuntime().availableProcessors()));
-        Manifest manifest = Manifest.createManifest(map.getClusterId(), cutPosition, parts);
+        List<String> keyspaces = copies.stream()
+                .flatMap(copy -> copy.part.getKeyspaces().stream())
+                .toList();
+        Manifest manifest = Manifest.createManifest(
+                map.getClusterId(), cutPosition, parts, Residency.findRestrictions(map, keyspaces));
         directory.writeManifest(manifest);
         return manifest;
     }

@@ -2,23 +2,14 @@ package io.causalkv.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.causalkv.backup.file.BackupDirectory;
-import io.causalkv.backup.file.Manifest;
-import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.model.KeyText;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
-import io.causalkv.core.map.ClusterMap;
-import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -27,8 +18,8 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Bulk import and export. Each line is an object with {@code key}, and {@code value} or {@code value_base64}. */
-public final class JsonLines {
+/** The format of imports and exports. Each line is an object with {@code key}, and {@code value} or {@code value_base64}. */
+final class JsonLines {
     private static final String KEY = "key";
     private static final String VALUE = "value";
     private static final String VALUE_BASE64 = "value_base64";
@@ -37,74 +28,45 @@ public final class JsonLines {
             .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .build();
 
-    /** Receives the items of a file. */
-    interface LineConsumer {
-        void acceptLine(Key key, byte[] value) throws IOException;
+    /** A line that is malformed, or that the consumer refused. */
+    static final class InvalidLineException extends Exception {
+        private static final long serialVersionUID = 1;
+        private final int lineNumber;
+
+        InvalidLineException(int lineNumber, @Nullable String message) {
+            super(message);
+            this.lineNumber = lineNumber;
+        }
+
+        /** Returns the number, from 1, within the parsed text. */
+        int getLineNumber() {
+            return lineNumber;
+        }
     }
 
     private JsonLines() {}
 
-    /** Writes the items of a backup that pass {@code keyFilter}, closes {@code output}, and returns their number. */
-    public static long exportItems(
-            BackupDirectory backup, Predicate<Key> keyFilter, OutputStream output, Progress progress)
-            throws IOException {
-        Manifest manifest = backup.readManifest();
-        var readCount = new AtomicLong();
-        var exportedCount = new AtomicLong();
-        try (JsonGenerator generator =
-                MAPPER.writer().withRootValueSeparator("").createGenerator(output)) {
-            backup.readItems(manifest, item -> {
-                if (keyFilter.test(item.key())) {
-                    writeLine(generator, item.key(), Objects.requireNonNull(item.value()));
-                    exportedCount.incrementAndGet();
-                }
-                progress.reportProgress("Exporting", readCount.incrementAndGet(), manifest.itemCount());
-            });
-        }
-        return exportedCount.get();
+    static JsonGenerator createGenerator(OutputStream output) {
+        return MAPPER.writer().withRootValueSeparator("").createGenerator(output);
     }
 
-    /**
-     * Puts the items of {@code file}, and returns their number. The last line of a key wins.
-     *
-     * @throws IllegalArgumentException with the line and the cause, before anything is written, if a line is invalid
-     */
-    public static long importItems(Path file, ClusterMap map, CausalKvClient client, Progress progress)
-            throws IOException {
-        if (Files.exists(file) && !Files.isRegularFile(file)) {
-            throw new IllegalArgumentException("%s is not a regular file; an import reads it twice".formatted(file));
-        }
-        var itemCount = new AtomicLong();
-        readLines(file, (key, _) -> {
-            if (map.findShard(key.getLocator()) == null) {
-                throw new IllegalArgumentException("the home of key %s is not a site of this cluster".formatted(key));
-            }
-            progress.reportProgress("Checking", itemCount.incrementAndGet(), Progress.UNKNOWN_TOTAL);
-        });
-        var writer = new BulkWriter(client, count -> progress.reportProgress("Importing", count, itemCount.get()));
-        readLines(file, writer::putValue);
-        writer.finishWrites();
-        return itemCount.get();
-    }
-
-    static void readLines(Path file, LineConsumer consumer) throws IOException {
+    /** {@code consumer} refuses a line with an {@link IllegalArgumentException}. */
+    static void parseLines(byte[] text, BiConsumer<Key, byte[]> consumer) throws InvalidLineException {
         int lineNumber = 1;
-        try (InputStream input = Files.newInputStream(file);
-                JsonParser parser = MAPPER.createParser(input)) {
+        try (JsonParser parser = MAPPER.createParser(text)) {
             while (parser.nextToken() != null) {
                 lineNumber = parser.currentTokenLocation().getLineNr();
                 JsonNode line = MAPPER.readTree(parser);
                 if (line.size() != 2 || !line.path(KEY).isString()) {
                     throw createWrongFields();
                 }
-                consumer.acceptLine(KeyText.parseKey(line.get(KEY).asString()), parseValue(line));
+                consumer.accept(KeyText.parseKey(line.get(KEY).asString()), parseValue(line));
             }
         } catch (JacksonException e) {
-            int errorLine =
-                    e.getLocation() == null ? lineNumber : e.getLocation().getLineNr();
-            throw new IllegalArgumentException("%s:%d: %s".formatted(file, errorLine, e.getOriginalMessage()), e);
+            throw new InvalidLineException(
+                    e.getLocation() == null ? lineNumber : e.getLocation().getLineNr(), e.getOriginalMessage());
         } catch (IllegalArgumentException e) {
-            throw new IllegalArgumentException("%s:%d: %s".formatted(file, lineNumber, e.getMessage()), e);
+            throw new InvalidLineException(lineNumber, e.getMessage());
         }
     }
 
@@ -135,7 +97,7 @@ public final class JsonLines {
                 .formatted(KEY, VALUE, VALUE_BASE64));
     }
 
-    private static void writeLine(JsonGenerator generator, Key key, byte[] value) {
+    static void writeLine(JsonGenerator generator, Key key, byte[] value) {
         generator.writeStartObject().writeStringProperty(KEY, key.toString());
         String text = new String(value, UTF_8);
         if (Arrays.equals(text.getBytes(UTF_8), value)) {

@@ -1,5 +1,11 @@
 package io.causalkv.backup;
 
+import static io.causalkv.backup.BackupFixtures.TIMEOUT;
+import static io.causalkv.backup.BackupFixtures.connectClient;
+import static io.causalkv.backup.BackupFixtures.connectToNode;
+import static io.causalkv.backup.BackupFixtures.createTarget;
+import static io.causalkv.backup.BackupFixtures.listKeys;
+import static io.causalkv.backup.BackupFixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -12,10 +18,8 @@ import io.causalkv.checker.HistoryChecker;
 import io.causalkv.checker.history.History;
 import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.Session;
-import io.causalkv.client.model.Address;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.client.transport.NodeConnection;
-import io.causalkv.cluster.ClusterOptions;
 import io.causalkv.cluster.Fault;
 import io.causalkv.cluster.FaultAction;
 import io.causalkv.cluster.LocalCluster;
@@ -24,20 +28,14 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Shard;
-import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.server.admin.AdminClient;
-import io.causalkv.server.config.NodeConfig;
-import io.causalkv.server.security.ClientCredentials;
-import io.causalkv.storage.StorageConfig;
-import io.causalkv.topology.TopologyReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -45,7 +43,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupTest {
-    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
     private static final String TOPOLOGY = """
             sites: {a: {}, b: {}, c: {}, d: {}}
             round_trip_ms: {a: {b: 4, c: 20, d: 120}, b: {c: 20, d: 120}, c: {d: 100}}
@@ -60,7 +58,7 @@ class BackupTest {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        cluster = startCluster(TOPOLOGY);
+        cluster = BackupFixtures.startCluster(TOPOLOGY);
         map = cluster.getMap();
         clients = List.of(connectClient(cluster, "a"), connectClient(cluster, "c"), connectClient(cluster, "d"));
     }
@@ -90,7 +88,7 @@ class BackupTest {
                             () -> createRestorer(cluster, clients.getFirst()).restoreBackup(backup, true))
                     .withMessageContaining("taken from this cluster");
 
-            try (LocalCluster restored = startCluster("sites: {c: {}, x: {}, y: {}}");
+            try (LocalCluster restored = BackupFixtures.startCluster("sites: {c: {}, x: {}, y: {}}");
                     CausalKvClient client = connectClient(restored, "x")) {
                 createRestorer(restored, client).restoreBackup(backup, false);
 
@@ -193,19 +191,14 @@ class BackupTest {
         var backup = new BackupDirectory(directory.resolve("backup"));
         Path exported = directory.resolve("out.jsonl");
 
-        JsonLines.importItems(file, map, clients.getFirst(), Progress.IGNORED);
+        new Importer(createTarget(cluster, clients.getFirst(), directory, Progress.IGNORED))
+                .importFile(file, null, _ -> {});
         takeBackup(backup);
-        JsonLines.exportItems(
-                backup, key -> key.getKeyspace().equals("bulk"), Files.newOutputStream(exported), Progress.IGNORED);
+        Exporter.exportItems(backup, "bulk"::equals, exported, directory, Progress.IGNORED);
 
         assertThat(Files.readAllLines(exported, StandardCharsets.UTF_8)).containsExactlyInAnyOrderElementsOf(lines);
-    }
-
-    /** Uses a cursor, as a backup does. A lookup may still find a purged tombstone in the row cache. */
-    private static List<Key> listKeys(AdminClient node) throws IOException {
-        List<Key> keys = new ArrayList<>();
-        node.dumpEntries(entry -> keys.add(entry.key()));
-        return keys;
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(exported)))
+                .isEqualTo("rw-------");
     }
 
     private static List<ReadResult> readChainKeys(CausalKvClient client) {
@@ -217,65 +210,11 @@ class BackupTest {
 
     private static void takeBackup(BackupDirectory backup) throws IOException {
         try (NodeConnection seed = connectToNode(map.getNodes().getFirst())) {
-            BackupTaker.takeBackup(seed, BackupTest::connectToNode, backup, Progress.IGNORED);
+            BackupTaker.takeBackup(seed, BackupFixtures::connectToNode, backup, Progress.IGNORED);
         }
     }
 
-    private static BackupRestorer createRestorer(LocalCluster target, CausalKvClient client) throws IOException {
-        return new BackupRestorer(target.getMap(), client, BackupTest::connectToNode, Progress.IGNORED);
-    }
-
-    private static LocalCluster startCluster(String topology) throws IOException {
-        return LocalCluster.startTemporary(new ClusterOptions(TopologyReader.parseText("test", topology))
-                .setHeapBytes(256L << 20)
-                .setStorageMemoryBytes(32L << 20)
-                .setConfigCustomizer(BackupTest::purgeTombstonesEarly));
-    }
-
-    private static NodeConfig purgeTombstonesEarly(NodeConfig config) {
-        ProtocolConfig protocol = config.protocol();
-        StorageConfig storage = config.storage();
-        return config.withProtocol(new ProtocolConfig(
-                        protocol.tickMicros(),
-                        protocol.failureTimeoutMicros(),
-                        5_000_000,
-                        protocol.maxClockAheadMicros(),
-                        protocol.readWaitMicros(),
-                        protocol.maxUnsettledBytes(),
-                        protocol.maxPendingReads(),
-                        protocol.shortContextDots(),
-                        protocol.overflowContextDots(),
-                        protocol.transferChunkBytes(),
-                        protocol.transferWindowChunks()))
-                .withStorage(new StorageConfig(
-                        storage.rowCacheBytes(),
-                        storage.indexCacheBytes(),
-                        storage.segmentBytes(),
-                        storage.checkpointBytes(),
-                        Duration.ofMillis(500),
-                        storage.changeIndexBytes(),
-                        storage.minFreeDiskBytes(),
-                        storage.readerCount(),
-                        storage.leveledCompaction()));
-    }
-
-    private static CausalKvClient connectClient(LocalCluster target, String site) throws IOException {
-        return CausalKvClient.createBuilder()
-                .setSeeds(target.getSeedAddresses().toArray(String[]::new))
-                .setSite(site)
-                .setTimeout(TIMEOUT)
-                .connect();
-    }
-
-    private static NodeConnection connectToNode(Node node) {
-        return ClientCredentials.NONE.openConnection(Address.of(node), TIMEOUT);
-    }
-
-    private static void waitUntil(Callable<Boolean> condition) throws Exception {
-        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-        while (!condition.call()) {
-            assertThat(System.nanoTime() - deadlineNanos).as("timeout").isNegative();
-            Thread.sleep(50);
-        }
+    private BackupRestorer createRestorer(LocalCluster target, CausalKvClient client) throws IOException {
+        return new BackupRestorer(createTarget(target, client, directory, Progress.IGNORED));
     }
 }

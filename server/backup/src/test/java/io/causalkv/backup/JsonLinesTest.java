@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.causalkv.backup.load.BlockSource;
+import io.causalkv.client.model.VersionedValue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,11 +52,43 @@ class JsonLinesTest {
                 .withMessageContaining("items.jsonl:2: ");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"\n", "\r\n", "\n\n  "})
+    void yieldsEachItemOnceWithAscendingVersionsAcrossBlocks(String separator) throws IOException {
+        var text = new StringBuilder();
+        List<String> expectedKeys = new ArrayList<>();
+        for (int index = 0; index < 20_000; index++) {
+            expectedKeys.add("k/" + index);
+            String value = "{".repeat(index % 5000 == 7 ? 300_000 : index % 50);
+            text.append("{\"key\":\"k/" + index + "\"," + separator + "\"value\":\"" + value + "\"}" + separator);
+        }
+
+        List<VersionedValue> items = readItems(text.toString());
+
+        assertThat(items.stream().map(item -> item.key().toString()).toList()).isEqualTo(expectedKeys);
+        assertThat(items).extracting(VersionedValue::version).isSorted();
+    }
+
+    @Test
+    void namesTheFirstInvalidLineOfALaterBlock() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> readLines(((VALID_LINE + "\n").repeat(10_000) + "{}\n").repeat(3)))
+                .withMessageContaining("items.jsonl:10001: ");
+    }
+
     private List<String> readLines(String text) throws IOException {
-        List<String> items = new ArrayList<>();
-        JsonLines.readLines(
-                Files.writeString(directory.resolve("items.jsonl"), text),
-                (key, value) -> items.add(key + "=" + new String(value, UTF_8)));
+        return readItems(text).stream()
+                .map(item -> item.key() + "=" + new String(item.value(), UTF_8))
+                .toList();
+    }
+
+    private List<VersionedValue> readItems(String text) throws IOException {
+        List<VersionedValue> items = new ArrayList<>();
+        try (var file = new JsonLinesFile(Files.writeString(directory.resolve("items.jsonl"), text), _ -> {})) {
+            BlockSource source = file.toBlocks(1);
+            source.readBlocks(IntStream.range(0, source.blockCount()).toArray())
+                    .forEach(block -> items.addAll(block.items()));
+        }
         return items;
     }
 }

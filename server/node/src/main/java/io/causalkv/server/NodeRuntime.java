@@ -160,6 +160,8 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
         metrics.exportValues(target);
         admission.exportGauges(target);
         target.put("peer_unsent_bytes", peers.getUnsentBytes());
+        target.put("imports_unfinished", protocol.getPurgeHolds().countActiveHolds());
+        target.put("imported_writes_total", protocol.getPurgeHolds().getImportedWriteCount());
         for (NodeEvent.Type type : NodeEvent.Type.values()) {
             target.put("events_total{type=\"" + type + "\"}", eventCounts.getOrDefault(type, 0L));
         }

@@ -4,6 +4,9 @@ import io.causalkv.storage.io.Disk;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -12,6 +15,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -24,6 +28,10 @@ import tools.jackson.databind.json.JsonMapper;
 public record BackupDirectory(Path path) {
     private static final String MANIFEST_NAME = "manifest.json";
     private static final String PART_PREFIX = "part-";
+
+    /** Version 0.1.0 wrote the number in the digits of the default locale. */
+    private static final String PART_PATTERN = PART_PREFIX + "\\p{Nd}+\\.bin";
+
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(SerializationFeature.INDENT_OUTPUT)
@@ -42,13 +50,14 @@ public record BackupDirectory(Path path) {
     }
 
     public PartBuilder createPart(int index, long maxBufferedBytes) {
-        return new PartBuilder(path.resolve(PART_PREFIX + "%05d.bin".formatted(index)), maxBufferedBytes);
+        return new PartBuilder(
+                path.resolve(PART_PREFIX + String.format(Locale.ROOT, "%05d.bin", index)), maxBufferedBytes);
     }
 
     /** Completes the backup. The parts must be durable. */
     public void writeManifest(Manifest manifest) throws IOException {
         Disk.syncDirectory(path);
-        Disk.replaceFile(path.resolve(MANIFEST_NAME), MAPPER.writeValueAsBytes(manifest));
+        PrivateFiles.replaceFile(path.resolve(MANIFEST_NAME), MAPPER.writeValueAsBytes(manifest));
         Disk.syncDirectory(path.toRealPath().resolve(".."));
     }
 
@@ -75,9 +84,11 @@ public record BackupDirectory(Path path) {
                 throw new IOException("%s has format_version %d; this release reads version %d"
                         .formatted(file, formatVersion, Manifest.FORMAT_VERSION));
             }
+            // Version 0.1.0 did not record this field.
+            document.withObjectProperty("regions_by_keyspace");
             Manifest manifest = MAPPER.treeToValue(document, Manifest.class);
             if (manifest.itemCount() != Manifest.sumItemCounts(manifest.parts())
-                    || !manifest.parts().stream().allMatch(part -> part.name().matches(PART_PREFIX + "\\d+\\.bin"))) {
+                    || !manifest.parts().stream().allMatch(part -> part.name().matches(PART_PATTERN))) {
                 throw new IOException("%s is damaged: its list of parts is inconsistent".formatted(file));
             }
             return manifest;
@@ -89,7 +100,7 @@ public record BackupDirectory(Path path) {
     /** Passes all items to {@code consumer}, and checks each part against the manifest before its first item. */
     public void readItems(Manifest manifest, ItemConsumer consumer) throws IOException {
         for (Manifest.Part part : manifest.parts()) {
-            Path file = path.resolve(part.name());
+            Path file = getPartFile(part);
             if (!Files.exists(file)) {
                 throw new IOException("%s is missing".formatted(file));
             }
@@ -107,6 +118,12 @@ public record BackupDirectory(Path path) {
                 throw new IOException("%s has %d items; expected %d".formatted(file, itemCount, part.itemCount()));
             }
         }
+    }
+
+    /** Resolves the name through a URI, which works even if the process's file name encoding is ASCII. */
+    Path getPartFile(Manifest.Part part) {
+        return path.resolve(Path.of(URI.create("file:///" + URLEncoder.encode(part.name(), StandardCharsets.UTF_8)))
+                .getName(0));
     }
 
     static String computeSha256(Path file) throws IOException {

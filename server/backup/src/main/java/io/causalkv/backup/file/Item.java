@@ -1,5 +1,6 @@
 package io.causalkv.backup.file;
 
+import io.causalkv.client.model.VersionedValue;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.wire.Fields;
@@ -8,6 +9,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,11 @@ public record Item(Key key, Version version, byte @Nullable [] value) {
     /** By key, and the newest version of a key first. */
     static final Comparator<Item> ORDER =
             Comparator.comparing(Item::key).thenComparing(Item::version, Comparator.reverseOrder());
+
+    /** Returns the put of this item, which is no tombstone, at {@code newVersion}. */
+    public VersionedValue toValue(Version newVersion) {
+        return new VersionedValue(key, newVersion, Objects.requireNonNull(value));
+    }
 
     /** Returns the approximate size in memory. */
     public int getByteCount() {

@@ -2,71 +2,91 @@ package io.causalkv.backup.file;
 
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Limits;
-import java.io.BufferedInputStream;
 import java.io.Closeable;
-import java.io.DataInputStream;
-import java.io.EOFException;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link ItemFileWriter} wrote. It returns no item of a block whose checksum is wrong. */
 final class ItemFileReader implements Closeable {
+    /** The size of the file's header, and of each block's. */
+    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
     private final Path file;
-    private final DataInputStream input;
+    private final FileChannel channel;
+    private @Nullable Iterator<Long> blockOffsets;
     private Iterator<Item> block = Collections.emptyIterator();
-    private long blockCount;
 
     ItemFileReader(Path file) throws IOException {
         this.file = file;
-        input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)));
+        channel = FileChannel.open(file);
     }
 
-    /** Returns null at the end of the file, after which it must not be called again. */
+    /** Returns the next item, or null at the end of the file. */
     @Nullable
     Item readItem() throws IOException {
+        if (blockOffsets == null) {
+            blockOffsets = listBlockOffsets().iterator();
+        }
+        while (!block.hasNext() && blockOffsets.hasNext()) {
+            block = readBlock(blockOffsets.next()).iterator();
+        }
+        return block.hasNext() ? block.next() : null;
+    }
+
+    List<Long> listBlockOffsets() throws IOException {
+        ByteBuffer header = readBytes(0, HEADER_BYTES);
+        if (header.getInt() != ItemFileWriter.MAGIC || header.getInt() != ItemFileWriter.FORMAT_VERSION) {
+            throw createDamaged("it is not a backup file of format version " + ItemFileWriter.FORMAT_VERSION);
+        }
+        var offsets = new ArrayList<Long>();
+        long offset = HEADER_BYTES;
+        for (int length = readLength(offset); length > 0; length = readLength(offset)) {
+            offsets.add(offset);
+            offset += HEADER_BYTES + length;
+        }
+        return offsets;
+    }
+
+    List<Item> readBlock(long offset) throws IOException {
+        byte[] bytes = readBytes(offset + HEADER_BYTES, readLength(offset)).array();
+        if (readBytes(offset + Integer.BYTES, Integer.BYTES).getInt() != ItemFileWriter.computeChecksum(bytes)) {
+            throw createDamaged("the block at offset " + offset + " has a wrong checksum");
+        }
         try {
-            while (!block.hasNext()) {
-                if (!readBlock()) {
-                    return null;
-                }
-            }
-            return block.next();
-        } catch (EOFException e) {
-            throw createDamaged("it is truncated");
+            return Item.decodeItems(bytes);
         } catch (InvalidInputException e) {
-            throw createDamaged("block %d is malformed: %s".formatted(blockCount, e.getMessage()));
+            throw createDamaged("the block at offset " + offset + " is malformed: " + e.getMessage());
         }
     }
 
     @Override
     public void close() throws IOException {
-        input.close();
+        channel.close();
     }
 
-    private boolean readBlock() throws IOException {
-        if (blockCount++ == 0
-                && (input.readInt() != ItemFileWriter.MAGIC || input.readInt() != ItemFileWriter.FORMAT_VERSION)) {
-            throw createDamaged("it is not a backup file of format version " + ItemFileWriter.FORMAT_VERSION);
-        }
-        int length = input.readInt();
-        if (length == 0) {
-            return false;
-        }
+    private int readLength(long offset) throws IOException {
+        int length = readBytes(offset, Integer.BYTES).getInt();
         if (length < 0 || length > Limits.MAX_FRAME_BYTES) {
-            throw createDamaged("block %d has the length %d".formatted(blockCount, length));
+            throw createDamaged("the block at offset " + offset + " has the length " + length);
         }
-        int checksum = input.readInt();
-        byte[] bytes = new byte[length];
-        input.readFully(bytes);
-        if (checksum != ItemFileWriter.computeChecksum(bytes)) {
-            throw createDamaged("block %d has a wrong checksum".formatted(blockCount));
+        return length;
+    }
+
+    private ByteBuffer readBytes(long offset, int byteCount) throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(byteCount);
+        while (buffer.hasRemaining()) {
+            if (channel.read(buffer, offset + buffer.position()) < 0) {
+                throw createDamaged("it is truncated");
+            }
         }
-        block = Item.decodeItems(bytes).iterator();
-        return true;
+        return buffer.flip();
     }
 
     private IOException createDamaged(String problem) {

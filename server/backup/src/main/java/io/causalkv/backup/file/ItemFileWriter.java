@@ -4,9 +4,7 @@ import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -23,8 +21,7 @@ final class ItemFileWriter implements Closeable {
     private int blockByteCount;
 
     ItemFileWriter(Path file) throws IOException {
-        output = new DataOutputStream(
-                new BufferedOutputStream(Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)));
+        output = new DataOutputStream(new BufferedOutputStream(PrivateFiles.createFile(file)));
         output.writeInt(MAGIC);
         output.writeInt(FORMAT_VERSION);
     }

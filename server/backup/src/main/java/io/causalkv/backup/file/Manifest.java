@@ -1,14 +1,22 @@
 package io.causalkv.backup.file;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * The contents of {@code manifest.json}, which is written last: a directory without one is not a backup.
  *
  * @param clusterId in hexadecimal
  * @param cutPosition in microseconds of cluster time
+ * @param regionsByKeyspace the regions to which the cluster restricted those of the backup's keyspaces that had any
  */
-public record Manifest(int formatVersion, String clusterId, long cutPosition, long itemCount, List<Part> parts) {
+public record Manifest(
+        int formatVersion,
+        String clusterId,
+        long cutPosition,
+        long itemCount,
+        List<Part> parts,
+        Map<String, List<String>> regionsByKeyspace) {
     static final int FORMAT_VERSION = 1;
 
     /**
@@ -18,12 +26,24 @@ public record Manifest(int formatVersion, String clusterId, long cutPosition, lo
      */
     public record Part(String name, long itemCount, long byteCount, String sha256, List<String> homes) {}
 
-    public static Manifest createManifest(int clusterId, long cutPosition, List<Part> parts) {
-        return new Manifest(FORMAT_VERSION, formatClusterId(clusterId), cutPosition, sumItemCounts(parts), parts);
+    public static Manifest createManifest(
+            int clusterId, long cutPosition, List<Part> parts, Map<String, List<String>> regionsByKeyspace) {
+        return new Manifest(
+                FORMAT_VERSION,
+                formatClusterId(clusterId),
+                cutPosition,
+                sumItemCounts(parts),
+                parts,
+                regionsByKeyspace);
     }
 
     public static String formatClusterId(int clusterId) {
         return "%08x".formatted(clusterId);
+    }
+
+    /** Returns a text that no other backup has. */
+    public String formatBackupId() {
+        return clusterId + "." + cutPosition;
     }
 
     static long sumItemCounts(List<Part> parts) {

@@ -1,7 +1,6 @@
 package io.causalkv.backup.file;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,6 +12,7 @@ public final class PartBuilder {
     private final Path file;
     private final ItemSorter sorter;
     private final Set<String> homes = new TreeSet<>();
+    private final Set<String> keyspaces = new TreeSet<>();
     private long itemCount;
 
     PartBuilder(Path file, long maxBufferedBytes) {
@@ -35,9 +35,7 @@ public final class PartBuilder {
             });
             writer.finishFile();
         }
-        try (FileChannel channel = FileChannel.open(file)) {
-            channel.force(true);
-        }
+        PrivateFiles.syncFile(file);
         return new Manifest.Part(
                 file.getFileName().toString(),
                 itemCount,
@@ -46,8 +44,14 @@ public final class PartBuilder {
                 List.copyOf(homes));
     }
 
+    /** Returns the keyspaces of the finished part's items. */
+    public Set<String> getKeyspaces() {
+        return keyspaces;
+    }
+
     private void countItem(Item item) {
         itemCount++;
+        keyspaces.add(item.key().getKeyspace());
         String home = item.key().getHome();
         if (home != null) {
             homes.add(home);

@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -19,6 +22,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupDirectoryTest {
+    private static final Item ITEM = new Item(Key.of("k", "p"), new Version(1, 2), new byte[] {3});
+
     @TempDir
     Path path;
 
@@ -53,7 +58,7 @@ class BackupDirectoryTest {
 
     @Test
     void detectsEveryFlippedBitAndTruncationOfAPart() throws IOException {
-        writeBackup(List.of(new Item(Key.of("k", "p"), new Version(1, 2), new byte[] {3})), 1 << 20);
+        writeBackup(List.of(ITEM), 1 << 20);
         Path part = path.resolve("part-00000.bin");
         byte[] intact = Files.readAllBytes(part);
 
@@ -72,7 +77,7 @@ class BackupDirectoryTest {
 
     @Test
     void refusesAnEditedOrMissingManifestAndAUsedDirectory() throws IOException {
-        writeBackup(List.of(new Item(Key.of("k", "p"), new Version(1, 2), new byte[] {3})), 1 << 20);
+        writeBackup(List.of(ITEM), 1 << 20);
         Path manifest = path.resolve("manifest.json");
         String intact = Files.readString(manifest);
 
@@ -92,6 +97,34 @@ class BackupDirectoryTest {
         assertThatIllegalArgumentException().isThrownBy(new BackupDirectory(path)::createEmpty);
     }
 
+    @Test
+    void writesPrivateFilesWhoseNamesDoNotDependOnTheLocale() throws IOException {
+        Locale defaultLocale = Locale.getDefault(Locale.Category.FORMAT);
+        Locale.setDefault(Locale.Category.FORMAT, Locale.of("ar", "EG"));
+        try {
+            writeBackup(List.of(ITEM), 1 << 20);
+        } finally {
+            Locale.setDefault(Locale.Category.FORMAT, defaultLocale);
+        }
+
+        for (String name : List.of("manifest.json", "part-00000.bin")) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path.resolve(name))))
+                    .isEqualTo("rw-------");
+        }
+    }
+
+    @Test
+    void readsAPartThatTheFirstReleaseNamedWithArabicDigits() throws IOException {
+        writeBackup(List.of(ITEM), 1 << 20);
+        Path manifest = path.resolve("manifest.json");
+        Files.writeString(manifest, Files.readString(manifest).replace("part-00000", "part-" + "٠".repeat(5)));
+        Files.move(
+                path.resolve("part-00000.bin"),
+                Path.of(URI.create(path.toUri() + "part-" + "%D9%A0".repeat(5) + ".bin")));
+
+        assertThat(readBackup()).extracting(Item::key).containsExactly(ITEM.key());
+    }
+
     private void writeBackup(List<Item> items, int bufferBytes) throws IOException {
         var directory = new BackupDirectory(path);
         directory.createEmpty();
@@ -99,7 +132,7 @@ class BackupDirectoryTest {
         for (Item item : items) {
             part.addItem(item);
         }
-        directory.writeManifest(Manifest.createManifest(1, 100, List.of(part.finishPart())));
+        directory.writeManifest(Manifest.createManifest(1, 100, List.of(part.finishPart()), Map.of()));
     }
 
     private List<Item> readBackup() throws IOException {

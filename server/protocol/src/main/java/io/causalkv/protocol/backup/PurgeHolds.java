@@ -41,6 +41,10 @@ public final class PurgeHolds {
         return table.listHolds();
     }
 
+    public long countActiveHolds() {
+        return table.getActiveHolds().size();
+    }
+
     /** Logs {@code hold} unless its name is in use, and then runs {@code onDurable}. */
     public void createHold(PurgeHold hold, Runnable onDurable) {
         if (table.findHold(hold.name()) == null && stagedNames.add(hold.name())) {

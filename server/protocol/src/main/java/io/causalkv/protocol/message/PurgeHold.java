@@ -31,9 +31,7 @@ public record PurgeHold(
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
     public PurgeHold {
-        if (!NAME.matcher(name).matches()) {
-            throw new IllegalArgumentException("the name of an import must match " + NAME);
-        }
+        checkName(name);
         if (minTimestamp < 1 || maxTimestamp < minTimestamp || endPosition < 0) {
             throw new IllegalArgumentException("minTimestamp=" + minTimestamp + ", maxTimestamp=" + maxTimestamp
                     + " and endPosition=" + endPosition + " are inconsistent");
@@ -41,6 +39,12 @@ public record PurgeHold(
         if (partCount < Math.max(1, finishedParts.length()) || partCount > MAX_PART_COUNT) {
             throw new IllegalArgumentException("partCount=" + partCount + " is outside [1, " + MAX_PART_COUNT
                     + "], or below a finished part's number");
+        }
+    }
+
+    public static void checkName(String name) {
+        if (!NAME.matcher(name).matches()) {
+            throw new IllegalArgumentException("the name of an import must match " + NAME);
         }
     }
 

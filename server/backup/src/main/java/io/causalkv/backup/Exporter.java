@@ -1,0 +1,85 @@
+package io.causalkv.backup;
+
+import io.causalkv.backup.file.BackupDirectory;
+import io.causalkv.backup.file.Manifest;
+import io.causalkv.backup.file.PrivateFiles;
+import io.causalkv.storage.io.Disk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.type.TypeReference;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Writes a backup as {@link JsonLines}. If it has restricted keyspaces, a second file beside the first names their
+ * regions, so that an import can enforce them.
+ */
+public final class Exporter {
+    private static final String REGIONS_SUFFIX = ".regions.json";
+
+    private Exporter() {}
+
+    /**
+     * Creates {@code file}, readable only by its owner, once it is complete and durable. Returns its number of items.
+     *
+     * @param workDirectory for temporary files, in the file system of {@code file}
+     */
+    public static long exportItems(
+            BackupDirectory backup, Predicate<String> keyspaceFilter, Path file, Path workDirectory, Progress progress)
+            throws IOException {
+        Manifest manifest = backup.readManifest();
+        Path temporaryFile = workDirectory.resolve("items.jsonl.tmp");
+        var readCount = new AtomicLong();
+        var exportedCount = new AtomicLong();
+        try (JsonGenerator generator = JsonLines.createGenerator(PrivateFiles.createFile(temporaryFile))) {
+            backup.readItems(manifest, item -> {
+                if (keyspaceFilter.test(item.key().getKeyspace())) {
+                    JsonLines.writeLine(generator, item.key(), Objects.requireNonNull(item.value()));
+                    exportedCount.incrementAndGet();
+                }
+                progress.reportProgress("Exporting", readCount.incrementAndGet(), manifest.itemCount());
+            });
+        }
+        PrivateFiles.syncFile(temporaryFile);
+        var restrictions = new TreeMap<>(manifest.regionsByKeyspace());
+        restrictions.keySet().removeIf(keyspaceFilter.negate());
+        if (restrictions.isEmpty()) {
+            Files.deleteIfExists(getRegionsFile(file));
+        } else {
+            PrivateFiles.replaceFile(getRegionsFile(file), JsonMapper.shared().writeValueAsBytes(restrictions));
+        }
+        Files.move(temporaryFile, file);
+        Disk.syncDirectory(file.toAbsolutePath().resolveSibling("."));
+        return exportedCount.get();
+    }
+
+    /** Returns the regions of the restricted keyspaces in the export {@code file}. */
+    static Map<String, List<String>> readRestrictions(Path file) throws IOException {
+        Path regionsFile = getRegionsFile(file);
+        if (Files.notExists(regionsFile)) {
+            return Map.of();
+        }
+        try {
+            Map<String, List<String>> restrictions =
+                    JsonMapper.shared().readValue(Files.readAllBytes(regionsFile), new TypeReference<>() {});
+            if (restrictions == null || restrictions.containsValue(null)) {
+                throw new IllegalArgumentException(regionsFile + ": expected a list of regions for each keyspace");
+            }
+            return restrictions;
+        } catch (JacksonException e) {
+            throw new IllegalArgumentException(regionsFile + ": " + e.getOriginalMessage(), e);
+        }
+    }
+
+    private static Path getRegionsFile(Path file) {
+        return file.resolveSibling(file.getFileName() + REGIONS_SUFFIX);
+    }
+}

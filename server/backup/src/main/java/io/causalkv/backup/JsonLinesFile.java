@@ -1,0 +1,146 @@
+package io.causalkv.backup;
+
+import io.causalkv.backup.load.BlockSource;
+import io.causalkv.client.model.VersionedValue;
+import io.causalkv.core.Key;
+import io.causalkv.core.Version;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+
+/**
+ * Reads a file of {@link JsonLines} in independent blocks. A block ends before the first line that begins with a brace
+ * after a multiple of the block size.
+ */
+final class JsonLinesFile implements Closeable {
+    /** The timestamps of a file's versions are below its base timestamp plus this. */
+    static final long TIMESTAMP_COUNT = 1 << 14;
+
+    private static final long MAX_FILE_BYTES = TIMESTAMP_COUNT << Integer.SIZE;
+    private static final int BLOCK_BYTES = 128 << 10;
+
+    /** Above the longest valid line, in which each byte of the largest value is a six-character escape. */
+    private static final int MAX_LINE_BYTES = 32 << 20;
+
+    private static final int SEARCH_BYTES = 4096;
+    private static final int SAMPLE_COUNT = 64;
+
+    private final Path path;
+    private final Consumer<Key> keyCheck;
+    private final FileChannel channel;
+    private final long byteCount;
+
+    /** {@code keyCheck} throws {@link IllegalArgumentException} for a key that the cluster would refuse. */
+    JsonLinesFile(Path path, Consumer<Key> keyCheck) throws IOException {
+        this.path = path;
+        this.keyCheck = keyCheck;
+        byteCount = Files.size(path);
+        if (!Files.isRegularFile(path)) {
+            throw new IllegalArgumentException(path + " is not a regular file; an import reads it twice");
+        }
+        if (byteCount > MAX_FILE_BYTES) {
+            throw new IllegalArgumentException(path + " exceeds " + MAX_FILE_BYTES + " bytes; import it in parts");
+        }
+        channel = FileChannel.open(path);
+    }
+
+    /** Returns a digest of the size and of up to 8 MiB of samples. It recognizes the file after a move or a copy. */
+    String computeFingerprint() throws IOException {
+        var checksum = new CRC32C();
+        for (long start = 0; start < byteCount; start += Math.max(BLOCK_BYTES, byteCount / SAMPLE_COUNT)) {
+            checksum.update(readBytes(start, Math.min(byteCount, start + BLOCK_BYTES)));
+        }
+        return "%x%08x".formatted(byteCount, checksum.getValue());
+    }
+
+    /** Its reader throws {@link IllegalArgumentException} with the number of an invalid line. */
+    BlockSource toBlocks(long baseTimestamp) {
+        return new BlockSource((int) Math.ceilDiv(byteCount, BLOCK_BYTES), index -> readBlock(index, baseTimestamp));
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+
+    private List<VersionedValue> readBlock(int blockIndex, long baseTimestamp) throws IOException {
+        long nominalStart = (long) blockIndex * BLOCK_BYTES;
+        long nominalEnd = Math.min(byteCount, nominalStart + BLOCK_BYTES);
+        long start = blockIndex == 0 ? 0 : findBoundary(nominalStart);
+        if (start >= nominalEnd) {
+            return List.of();
+        }
+        var items = new ArrayList<VersionedValue>();
+        try {
+            JsonLines.parseLines(readBytes(start, findBoundary(nominalEnd)), (key, value) -> {
+                keyCheck.accept(key);
+                items.add(
+                        new VersionedValue(key, createVersion(baseTimestamp, start + items.size(), key, value), value));
+            });
+        } catch (JsonLines.InvalidLineException e) {
+            long lineNumber = countLinesBefore(start) + e.getLineNumber();
+            throw new IllegalArgumentException(path + ":" + lineNumber + ": " + e.getMessage(), e);
+        }
+        return items;
+    }
+
+    /**
+     * Returns a version that grows with {@code ordinal}, so that the last line of a key wins in any order of arrival.
+     * Its lowest bits are a checksum, so that replicas agree if two parts of an import have a key at the same ordinal.
+     */
+    private static Version createVersion(long baseTimestamp, long ordinal, Key key, byte[] value) {
+        var checksum = new CRC32C();
+        checksum.update(key.getEncoded());
+        checksum.update(value);
+        long unsignedId = ordinal << Integer.SIZE | checksum.getValue();
+        return new Version(baseTimestamp + (ordinal >>> Integer.SIZE), unsignedId ^ Long.MIN_VALUE);
+    }
+
+    /** Returns the offset of the first line feed from {@code start} whose next line begins an object, or the size. */
+    private long findBoundary(long start) throws IOException {
+        long lineFeedOffset = -1;
+        for (long offset = start; offset < byteCount; ) {
+            if (offset - start > MAX_LINE_BYTES) {
+                throw new IllegalArgumentException(path + ":" + (countLinesBefore(start) + 1)
+                        + ": no line of UTF-8 begins an object within the next " + MAX_LINE_BYTES + " bytes");
+            }
+            for (byte next : readBytes(offset, Math.min(byteCount, offset + SEARCH_BYTES))) {
+                if (next == '{' && lineFeedOffset >= 0) {
+                    return lineFeedOffset;
+                }
+                if (next != ' ' && next != '\t') {
+                    lineFeedOffset = next == '\n' ? offset : -1;
+                }
+                offset++;
+            }
+        }
+        return byteCount;
+    }
+
+    private long countLinesBefore(long end) throws IOException {
+        long lineCount = 0;
+        for (long start = 0; start < end; start += BLOCK_BYTES) {
+            for (byte next : readBytes(start, Math.min(end, start + BLOCK_BYTES))) {
+                lineCount += next == '\n' ? 1 : 0;
+            }
+        }
+        return lineCount;
+    }
+
+    private byte[] readBytes(long start, long end) throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate((int) (end - start));
+        while (buffer.hasRemaining()) {
+            if (channel.read(buffer, start + buffer.position()) < 0) {
+                throw new IOException(path + " was truncated during the import");
+            }
+        }
+        return buffer.array();
+    }
+}

@@ -1,0 +1,246 @@
+package io.causalkv.backup.load;
+
+import io.causalkv.backup.hold.ClusterHolds;
+import io.causalkv.client.model.Failure;
+import io.causalkv.client.model.VersionedValue;
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.protocol.message.PurgeHold;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Writes one part of an import under its purge hold. A <em>pass</em> sends every pending block once. The items of a
+ * shard that fails are deferred to the next pass, so an outage delays only that shard.
+ */
+public final class BulkLoader {
+    private static final Duration SAVE_INTERVAL = Duration.ofMillis(20);
+
+    /** For this long after a failure, a shard's items are deferred without an attempt. */
+    private static final Duration SUSPENSION = Duration.ofSeconds(3);
+
+    private static final int MAX_OVERLOAD_RETRIES = 5;
+    private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(50);
+
+    /** The pending items of one block, and the shards whose items it leaves to a later pass. */
+    private record Task(int blockIndex, List<VersionedValue> items, Set<Integer> deferredShardIds) {}
+
+    private record Attempt(
+            Task task,
+            List<VersionedValue> items,
+            int retryCount,
+            SendWindow.Permit permit,
+            CompletableFuture<Map<Integer, Failure>> failures) {}
+
+    private final LoadTarget target;
+    private final ClusterHolds holds;
+    private final PurgeHold hold;
+    private final LoadState state;
+    private final SendWindow window = new SendWindow();
+    private final BlockingQueue<Attempt> finishedAttempts = new LinkedBlockingQueue<>();
+
+    /** For each shard whose last write failed, the {@link System#nanoTime} at which one item tests it again. */
+    private final Map<Integer, Long> probeNanosByShard = new HashMap<>();
+
+    private final Map<Integer, Failure> failuresByShard = new HashMap<>();
+    private long nextSaveNanos = System.nanoTime();
+    private long nextHoldCheckNanos = System.nanoTime();
+
+    /** {@code state} must be bound to {@code hold}, and have the check of the whole source. */
+    public BulkLoader(LoadTarget target, ClusterHolds holds, PurgeHold hold, LoadState state) {
+        this.target = target;
+        this.holds = holds;
+        this.hold = hold;
+        this.state = state;
+    }
+
+    /** Returns when every item is saved and visible to new sessions, and the hold lists the part as finished. */
+    public void loadPart(BlockSource source, int partIndex) throws IOException {
+        try {
+            checkHold();
+            state.beginWriting();
+            runPasses(source);
+            holds.waitUntilWritesAreVisible();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("import " + hold.name() + " was interrupted");
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        } finally {
+            state.saveState();
+        }
+        holds.publishHold(hold.withFinishedPart(partIndex));
+    }
+
+    private void runPasses(BlockSource source) throws IOException, InterruptedException {
+        runPass(source);
+        long progressNanos = System.nanoTime();
+        while (!state.getDeferredShardIds().isEmpty()) {
+            if (System.nanoTime() - progressNanos >= target.retryTimeout().toNanos()) {
+                throw createUnwritableShards();
+            }
+            Thread.sleep(SUSPENSION);
+            long savedItemCount = state.getSavedItemCount();
+            int failedShardCount = probeNanosByShard.size();
+            runPass(source);
+            if (state.getSavedItemCount() > savedItemCount || probeNanosByShard.size() < failedShardCount) {
+                progressNanos = System.nanoTime();
+            }
+        }
+    }
+
+    private void runPass(BlockSource source) throws IOException, InterruptedException {
+        for (BlockSource.Block block : source.readBlocks(state.listPendingBlocks(source.blockCount()))) {
+            while (window.isFull() || !finishedAttempts.isEmpty()) {
+                finishAttempt(finishedAttempts.take());
+            }
+            var task = new Task(block.index(), selectPendingItems(block), new HashSet<>());
+            startAttempt(task, deferSuspendedShards(task), 0);
+        }
+        while (!window.isEmpty()) {
+            finishAttempt(finishedAttempts.take());
+        }
+        state.saveState();
+    }
+
+    private List<VersionedValue> selectPendingItems(BlockSource.Block block) {
+        if (!state.isVisited(block.index())) {
+            return block.items();
+        }
+        Set<Integer> deferredIds = state.findDeferredShardIds(block.index());
+        return block.items().stream()
+                .filter(item -> deferredIds.stream().anyMatch(deferredId -> mayBelongToShard(item, deferredId)))
+                .toList();
+    }
+
+    /** {@code shardId} may be from an earlier run, whose map had fewer or more splits. */
+    private boolean mayBelongToShard(VersionedValue item, int shardId) {
+        ClusterMap map = target.map();
+        return shardId >= map.getShards().size() || map.isDescendant(getShardId(item), shardId);
+    }
+
+    /** Returns the items to send. */
+    private List<VersionedValue> deferSuspendedShards(Task task) {
+        if (probeNanosByShard.isEmpty()) {
+            return task.items;
+        }
+        long nowNanos = System.nanoTime();
+        var items = new ArrayList<VersionedValue>();
+        for (VersionedValue item : task.items) {
+            int shardId = getShardId(item);
+            Long probeNanos = probeNanosByShard.get(shardId);
+            if (probeNanos == null || nowNanos - probeNanos >= 0) {
+                probeNanosByShard.replace(shardId, nowNanos + SUSPENSION.toNanos());
+                items.add(item);
+            } else {
+                task.deferredShardIds.add(shardId);
+            }
+        }
+        return items;
+    }
+
+    private void startAttempt(Task task, List<VersionedValue> items, int retryCount) {
+        if (items.isEmpty()) {
+            finishTask(task);
+            return;
+        }
+        CompletableFuture<List<VersionedValue>> dueItems = retryCount == 0
+                ? CompletableFuture.completedFuture(items)
+                : new CompletableFuture<List<VersionedValue>>()
+                        .completeOnTimeout(
+                                items, FIRST_RETRY_DELAY.toMillis() << (retryCount - 1), TimeUnit.MILLISECONDS);
+        var attempt = new Attempt(
+                task,
+                items,
+                retryCount,
+                window.acquirePermit(items),
+                dueItems.thenCompose(target.client()::importValuesAsync));
+        var _ = attempt.failures.whenComplete((_, _) -> finishedAttempts.add(attempt));
+    }
+
+    private void finishAttempt(Attempt attempt) throws IOException {
+        Map<Integer, Failure> failures = attempt.failures.join();
+        var retriedItems = new ArrayList<VersionedValue>();
+        for (int index = 0; index < attempt.items.size(); index++) {
+            VersionedValue item = attempt.items.get(index);
+            Failure failure = failures.get(index);
+            if (failure == null) {
+                probeNanosByShard.remove(getShardId(item));
+            } else if (failure.code() == ErrorCode.OVERLOADED
+                    && attempt.retryCount < MAX_OVERLOAD_RETRIES
+                    && !probeNanosByShard.containsKey(getShardId(item))) {
+                retriedItems.add(item);
+            } else {
+                deferItem(attempt.task, item, failure);
+            }
+        }
+        window.releasePermit(attempt.permit, !retriedItems.isEmpty());
+        startAttempt(attempt.task, retriedItems, attempt.retryCount + 1);
+    }
+
+    private void deferItem(Task task, VersionedValue item, Failure failure) throws IOException {
+        if (!failure.code().isRetryable()) {
+            throw new IOException("the put of %s failed with %s: %s. %s"
+                    .formatted(item.key(), failure.code(), failure.message(), describeNextStep()));
+        }
+        int shardId = getShardId(item);
+        task.deferredShardIds.add(shardId);
+        probeNanosByShard.put(shardId, System.nanoTime() + SUSPENSION.toNanos());
+        failuresByShard.put(shardId, failure);
+        if (failure.code() == ErrorCode.VERSION_EXPIRED && System.nanoTime() - nextHoldCheckNanos >= 0) {
+            checkHold();
+        }
+    }
+
+    private void finishTask(Task task) {
+        long savedCount = task.items.stream()
+                .filter(item -> task.deferredShardIds.isEmpty() || !task.deferredShardIds.contains(getShardId(item)))
+                .count();
+        state.recordBlock(task.blockIndex, (int) savedCount, task.deferredShardIds);
+        if (System.nanoTime() - nextSaveNanos >= 0) {
+            state.saveState();
+            nextSaveNanos = System.nanoTime() + SAVE_INTERVAL.toNanos();
+        }
+        target.progress()
+                .reportProgress(
+                        "Writing", state.getSavedItemCount(), state.getCheck().itemCount());
+    }
+
+    /** Sends the hold to the nodes that lack it, and fails if it has ended. */
+    private void checkHold() throws IOException {
+        if (!holds.publishHold(hold).isActive()) {
+            throw new IOException("import " + hold.name() + " was cancelled, or finished by another process");
+        }
+        nextHoldCheckNanos = System.nanoTime() + SUSPENSION.multipliedBy(10).toNanos();
+    }
+
+    private IOException createUnwritableShards() {
+        Set<Integer> shardIds = state.getDeferredShardIds();
+        int firstId = shardIds.iterator().next();
+        Failure failure = Objects.requireNonNull(failuresByShard.get(firstId));
+        return new IOException("all items are saved except those of the shards %s. Shard %s failed with %s: %s. %s"
+                .formatted(shardIds, firstId, failure.code(), failure.message(), describeNextStep()));
+    }
+
+    private String describeNextStep() {
+        return "Run the command again to continue, or end it with 'causalkv imports cancel " + hold.name() + "'";
+    }
+
+    private int getShardId(VersionedValue item) {
+        return Objects.requireNonNull(target.map().findShard(item.key().getLocator()))
+                .id();
+    }
+}

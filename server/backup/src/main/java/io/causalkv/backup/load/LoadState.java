@@ -1,0 +1,218 @@
+package io.causalkv.backup.load;
+
+import io.causalkv.core.InvalidInputException;
+import io.causalkv.core.wire.Fields;
+import io.causalkv.protocol.message.PurgeHold;
+import io.causalkv.storage.io.Disk;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.zip.CRC32C;
+import org.roaringbitmap.RoaringBitmap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * How far one process has come with its source, kept in a file. The file only saves time: without it, a resumed load
+ * writes all blocks again at the same versions. It is therefore not synced, and an I/O error only causes a warning.
+ */
+public final class LoadState {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LoadState.class);
+    private static final int FORMAT_VERSION = 1;
+
+    /**
+     * The result of checking a prefix of the source.
+     *
+     * @param sourceId changes whenever the source may have changed
+     * @param checksum of the items in the first {@code blockCount} blocks
+     */
+    public record Check(String sourceId, int blockCount, long itemCount, long checksum) {
+        /** Returns the check of a backup, which cannot change and is verified in one step. */
+        public static Check forItemCount(long itemCount) {
+            return new Check("", 0, itemCount, 0);
+        }
+
+        public static Check createEmpty(String sourceId) {
+            return new Check(sourceId, 0, 0, 0);
+        }
+    }
+
+    private final Path file;
+    private String holdName = "";
+    private long holdTimestamp;
+    private Check check = Check.createEmpty("");
+    private boolean writingBegun;
+    private long savedItemCount;
+
+    /** The blocks whose items are saved, except for those in {@code deferredBlocksByShard}. */
+    private final RoaringBitmap visitedBlocks = new RoaringBitmap();
+
+    private final Map<Integer, RoaringBitmap> deferredBlocksByShard = new TreeMap<>();
+    private boolean warned;
+
+    private LoadState(Path file) {
+        this.file = file;
+    }
+
+    static LoadState readState(Path file) {
+        var state = new LoadState(file);
+        try {
+            if (Files.exists(file)) {
+                state.decodeFields(Unpooled.wrappedBuffer(Files.readAllBytes(file)));
+            }
+            return state;
+        } catch (IOException | InvalidInputException | IndexOutOfBoundsException e) {
+            LOGGER.warn("event=progress_ignored file={} cause={}", file, e.toString());
+            return new LoadState(file);
+        }
+    }
+
+    /** Returns the name of the hold under which the progress was made, or an empty string. */
+    public String getHoldName() {
+        return holdName;
+    }
+
+    /** Returns this state if it belongs to {@code hold}, and otherwise an empty one that does. */
+    public LoadState bindToHold(PurgeHold hold) {
+        LoadState state =
+                hold.name().equals(holdName) && hold.minTimestamp() == holdTimestamp ? this : new LoadState(file);
+        state.holdName = hold.name();
+        state.holdTimestamp = hold.minTimestamp();
+        state.saveState();
+        return state;
+    }
+
+    public Check getCheck() {
+        return check;
+    }
+
+    public void setCheck(Check newCheck) {
+        check = newCheck;
+    }
+
+    /** Returns whether the cluster may hold items of the source that {@link #getCheck()} describes. */
+    public boolean hasWritingBegun() {
+        return writingBegun;
+    }
+
+    void beginWriting() {
+        writingBegun = true;
+        saveState();
+    }
+
+    long getSavedItemCount() {
+        return savedItemCount;
+    }
+
+    int[] listPendingBlocks(int blockCount) {
+        RoaringBitmap pending = RoaringBitmap.flip(visitedBlocks, 0L, blockCount);
+        deferredBlocksByShard.values().forEach(pending::or);
+        return pending.toArray();
+    }
+
+    boolean isVisited(int blockIndex) {
+        return visitedBlocks.contains(blockIndex);
+    }
+
+    Set<Integer> getDeferredShardIds() {
+        return deferredBlocksByShard.keySet();
+    }
+
+    Set<Integer> findDeferredShardIds(int blockIndex) {
+        return deferredBlocksByShard.entrySet().stream()
+                .filter(entry -> entry.getValue().contains(blockIndex))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+    }
+
+    /** Records that all items of a block are saved now, except for some of {@code deferredShardIds}. */
+    void recordBlock(int blockIndex, int newlySavedCount, Set<Integer> deferredShardIds) {
+        savedItemCount += newlySavedCount;
+        visitedBlocks.add(blockIndex);
+        deferredBlocksByShard.values().forEach(blocks -> blocks.remove(blockIndex));
+        for (int shardId : deferredShardIds) {
+            deferredBlocksByShard
+                    .computeIfAbsent(shardId, _ -> new RoaringBitmap())
+                    .add(blockIndex);
+        }
+        deferredBlocksByShard.values().removeIf(RoaringBitmap::isEmpty);
+    }
+
+    public void saveState() {
+        try {
+            Files.createDirectories(file.toAbsolutePath().resolveSibling(".").normalize());
+            Path temporaryFile = Files.write(Disk.getTemporaryPath(file), encodeFields());
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            warnOnce(e);
+        }
+    }
+
+    public void deleteState() {
+        try {
+            Files.deleteIfExists(file);
+        } catch (IOException e) {
+            warnOnce(e);
+        }
+    }
+
+    private void warnOnce(IOException cause) {
+        if (!warned) {
+            warned = true;
+            LOGGER.warn("event=progress_not_saved file={} cause={}", file, cause.toString());
+        }
+    }
+
+    private byte[] encodeFields() throws IOException {
+        ByteBuf output = Unpooled.buffer().writeInt(0).writeByte(FORMAT_VERSION);
+        Fields.writeString(output, holdName);
+        output.writeLong(holdTimestamp);
+        Fields.writeString(output, check.sourceId);
+        output.writeInt(check.blockCount).writeLong(check.itemCount).writeLong(check.checksum);
+        output.writeBoolean(writingBegun).writeLong(savedItemCount);
+        writeBlocks(output, visitedBlocks);
+        for (Map.Entry<Integer, RoaringBitmap> entry : deferredBlocksByShard.entrySet()) {
+            writeBlocks(output.writeInt(entry.getKey()), entry.getValue());
+        }
+        return ByteBufUtil.getBytes(
+                output.setInt(0, computeChecksum(output.duplicate().skipBytes(Integer.BYTES))));
+    }
+
+    private void decodeFields(ByteBuf input) throws IOException {
+        if (input.readInt() != computeChecksum(input) || input.readByte() != FORMAT_VERSION) {
+            throw new IOException("wrong checksum or format version");
+        }
+        holdName = Fields.readString(input);
+        holdTimestamp = input.readLong();
+        check = new Check(Fields.readString(input), input.readInt(), input.readLong(), input.readLong());
+        writingBegun = input.readBoolean();
+        savedItemCount = input.readLong();
+        visitedBlocks.deserialize(new ByteBufInputStream(input));
+        while (input.isReadable()) {
+            deferredBlocksByShard
+                    .computeIfAbsent(input.readInt(), _ -> new RoaringBitmap())
+                    .deserialize(new ByteBufInputStream(input));
+        }
+    }
+
+    private static void writeBlocks(ByteBuf output, RoaringBitmap blocks) throws IOException {
+        blocks.runOptimize();
+        blocks.serialize(new ByteBufOutputStream(output));
+    }
+
+    private static int computeChecksum(ByteBuf bytes) {
+        var checksum = new CRC32C();
+        checksum.update(bytes.nioBuffer());
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,52 @@
+package io.causalkv.backup.load;
+
+import io.causalkv.backup.Progress;
+import io.causalkv.backup.hold.ClusterHolds;
+import io.causalkv.client.CausalKvClient;
+import io.causalkv.client.transport.NodeConnection;
+import io.causalkv.core.Key;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Node;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * The cluster that an import or a restore writes to, and the options that both have.
+ *
+ * @param user the name with which {@code client} and {@code connector} authenticate, or empty
+ * @param startNanos the {@link System#nanoTime} at which the operator began the command; all later writes win
+ * @param stateDirectory where {@link LoadState} is kept
+ * @param retryTimeout for how long unwritable shards are retried once all others are complete
+ * @param relocatableKeyspaces the restricted keyspaces that may leave their regions
+ */
+public record LoadTarget(
+        ClusterMap map,
+        CausalKvClient client,
+        Function<Node, NodeConnection> connector,
+        String user,
+        long startNanos,
+        Path stateDirectory,
+        Duration retryTimeout,
+        Set<String> relocatableKeyspaces,
+        Progress progress) {
+    /** Throws {@link IllegalArgumentException} if the cluster would refuse any write of {@code key}. */
+    public void checkKey(Key key) {
+        if (map.findShard(key.getLocator()) == null) {
+            throw new IllegalArgumentException("the home of key " + key + " is not a site of this cluster");
+        }
+        if (!map.hasWritableKeyspace(key)) {
+            throw new IllegalArgumentException("the topology does not list the keyspace of key " + key);
+        }
+    }
+
+    public ClusterHolds connectToHolds() {
+        return new ClusterHolds(map, connector, user);
+    }
+
+    /** Returns the saved state of the load called {@code name} in this cluster, or an empty one. */
+    public LoadState readState(String name) {
+        return LoadState.readState(stateDirectory.resolve("%08x-%s".formatted(map.getClusterId(), name)));
+    }
+}

@@ -1,0 +1,123 @@
+package io.causalkv.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.backup.load.LoadTarget;
+import io.causalkv.client.CausalKvClient;
+import io.causalkv.client.model.Address;
+import io.causalkv.client.transport.NodeConnection;
+import io.causalkv.cluster.ClusterOptions;
+import io.causalkv.cluster.LocalCluster;
+import io.causalkv.core.Key;
+import io.causalkv.core.map.Node;
+import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.server.admin.AdminClient;
+import io.causalkv.server.config.NodeConfig;
+import io.causalkv.server.security.ClientCredentials;
+import io.causalkv.storage.StorageConfig;
+import io.causalkv.topology.TopologyReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+
+/** Local clusters that purge tombstones after a few seconds, and the clients of such clusters. */
+final class BackupFixtures {
+    static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    static final long MAX_VERSION_AGE_MICROS = 5_000_000;
+
+    /** Ends an import or a restore after its first block. */
+    static final Progress INTERRUPT_WRITING = (phase, _, _) -> {
+        if (phase.equals("Writing")) {
+            throw new CancellationException();
+        }
+    };
+
+    private BackupFixtures() {}
+
+    /** Returns a target that begins now, and does not wait for unwritable shards. */
+    static LoadTarget createTarget(
+            LocalCluster cluster,
+            CausalKvClient client,
+            Path stateDirectory,
+            Progress progress,
+            String... relocatableKeyspaces)
+            throws IOException {
+        return new LoadTarget(
+                cluster.getMap(),
+                client,
+                BackupFixtures::connectToNode,
+                "",
+                System.nanoTime(),
+                stateDirectory,
+                Duration.ZERO,
+                Set.of(relocatableKeyspaces),
+                progress);
+    }
+
+    /** Uses a cursor, as a backup does. A lookup may still find a purged tombstone in the row cache. */
+    static List<Key> listKeys(AdminClient node) throws IOException {
+        List<Key> keys = new ArrayList<>();
+        node.dumpEntries(entry -> keys.add(entry.key()));
+        return keys;
+    }
+
+    static LocalCluster startCluster(String topology) throws IOException {
+        return LocalCluster.startTemporary(new ClusterOptions(TopologyReader.parseText("test", topology))
+                .setHeapBytes(256L << 20)
+                .setStorageMemoryBytes(32L << 20)
+                .setConfigCustomizer(BackupFixtures::purgeTombstonesEarly));
+    }
+
+    private static NodeConfig purgeTombstonesEarly(NodeConfig config) {
+        ProtocolConfig protocol = config.protocol();
+        StorageConfig storage = config.storage();
+        return config.withProtocol(new ProtocolConfig(
+                        protocol.tickMicros(),
+                        protocol.failureTimeoutMicros(),
+                        MAX_VERSION_AGE_MICROS,
+                        protocol.maxClockAheadMicros(),
+                        protocol.readWaitMicros(),
+                        protocol.maxUnsettledBytes(),
+                        protocol.maxPendingReads(),
+                        protocol.shortContextDots(),
+                        protocol.overflowContextDots(),
+                        protocol.transferChunkBytes(),
+                        protocol.transferWindowChunks()))
+                .withStorage(new StorageConfig(
+                        storage.rowCacheBytes(),
+                        storage.indexCacheBytes(),
+                        storage.segmentBytes(),
+                        storage.checkpointBytes(),
+                        Duration.ofMillis(500),
+                        storage.changeIndexBytes(),
+                        storage.minFreeDiskBytes(),
+                        storage.readerCount(),
+                        storage.leveledCompaction()));
+    }
+
+    static CausalKvClient connectClient(LocalCluster target, String site) throws IOException {
+        return CausalKvClient.createBuilder()
+                .setSeeds(target.getSeedAddresses().toArray(String[]::new))
+                .setSite(site)
+                .setTimeout(TIMEOUT)
+                .connect();
+    }
+
+    static NodeConnection connectToNode(Node node) {
+        return ClientCredentials.NONE.openConnection(Address.of(node), TIMEOUT);
+    }
+
+    static void waitUntil(Callable<Boolean> condition) throws Exception {
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        while (!condition.call()) {
+            assertThat(System.nanoTime() - deadlineNanos).as("timeout").isNegative();
+            Thread.sleep(50);
+        }
+    }
+}

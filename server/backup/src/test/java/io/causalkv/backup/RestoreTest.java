@@ -1,0 +1,143 @@
+package io.causalkv.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.causalkv.backup.file.BackupDirectory;
+import io.causalkv.backup.file.Item;
+import io.causalkv.backup.file.Manifest;
+import io.causalkv.backup.file.PartBuilder;
+import io.causalkv.backup.load.LoadTarget;
+import io.causalkv.client.CausalKvClient;
+import io.causalkv.client.Session;
+import io.causalkv.client.model.ReadResult;
+import io.causalkv.client.transport.NodeConnection;
+import io.causalkv.cluster.LocalCluster;
+import io.causalkv.core.Key;
+import io.causalkv.core.Version;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RestoreTest {
+    private static final String TOPOLOGY = """
+            sites: {a: {region: eu}, b: {region: eu}, c: {region: eu}}
+            keyspaces: {carts: {}, orders: {regions: [eu]}}
+            """;
+    private static final List<Key> KEYS = IntStream.range(0, 3000)
+            .mapToObj(index -> Key.of("carts", "user" + index))
+            .sorted()
+            .toList();
+    private static final String VALUE = "v".repeat(1024);
+
+    private LocalCluster cluster;
+    private CausalKvClient client;
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = BackupFixtures.startCluster(TOPOLOGY);
+        client = BackupFixtures.connectClient(cluster, "a");
+    }
+
+    @AfterEach
+    void closeCluster() throws IOException {
+        client.close();
+        cluster.close();
+    }
+
+    @Test
+    void neverOverwritesANewerValueOrBringsBackADeletedKey() throws IOException {
+        BackupDirectory backup = writeBackup(1, KEYS, Map.of());
+        BackupDirectory otherBackup = writeBackup(2, KEYS, Map.of());
+        Session session = client.openSession();
+        assertThatThrownBy(() ->
+                        new BackupRestorer(createTarget(BackupFixtures.INTERRUPT_WRITING)).restoreBackup(backup, false))
+                .isInstanceOf(CancellationException.class);
+        session.deleteValue(KEYS.getLast());
+        session.putText(KEYS.get(KEYS.size() - 2), "newer");
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> restoreBackup(backup, false))
+                .withMessageContaining("--resume");
+        restoreBackup(backup, true);
+        session.deleteValue(KEYS.get(0));
+        session.putText(KEYS.get(1), "newer");
+        restoreBackup(backup, true);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> restoreBackup(otherBackup, true))
+                .withMessageContaining("another backup");
+
+        List<String> values =
+                session.getValues(KEYS).stream().map(ReadResult::getText).toList();
+        assertThat(values).startsWith(null, "newer").endsWith("newer", (String) null);
+        assertThat(values.subList(2, KEYS.size() - 2)).containsOnly(VALUE);
+    }
+
+    @Test
+    void keepsARestrictedKeyspaceInItsRegionsThroughABackupAndAnExport() throws IOException {
+        Key order = Key.of("orders", "1");
+        BackupDirectory backup = writeBackup(1, List.of(order), Map.of("orders", List.of("na")));
+        Path exported = directory.resolve("orders.jsonl");
+        Exporter.exportItems(backup, _ -> true, exported, directory, Progress.IGNORED);
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> restoreBackup(writeBackup(2, KEYS, Map.of("carts", List.of("eu"))), false))
+                .withMessageContaining("'carts' is restricted to the regions [eu], but this cluster allows it in all");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> restoreBackup(backup, false))
+                .withMessageContaining("allows it in [eu]");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new Importer(createTarget(Progress.IGNORED)).importFile(exported, null, _ -> {}))
+                .withMessageContaining("--allow-relocation orders");
+
+        new Importer(createTarget(Progress.IGNORED, "orders")).importFile(exported, null, _ -> {});
+        assertThatIllegalArgumentException()
+                .isThrownBy(
+                        () -> new BackupRestorer(createTarget(Progress.IGNORED, "orders")).restoreBackup(backup, true))
+                .withMessageContaining("not empty");
+        assertThat(takeBackup().readManifest().regionsByKeyspace()).isEqualTo(Map.of("orders", List.of("eu")));
+    }
+
+    private BackupDirectory takeBackup() throws IOException {
+        var backup = new BackupDirectory(directory.resolve("taken"));
+        try (NodeConnection seed =
+                BackupFixtures.connectToNode(cluster.getMap().getNodes().getFirst())) {
+            BackupTaker.takeBackup(seed, BackupFixtures::connectToNode, backup, Progress.IGNORED);
+        }
+        return backup;
+    }
+
+    private void restoreBackup(BackupDirectory backup, boolean resume) throws IOException {
+        new BackupRestorer(createTarget(Progress.IGNORED)).restoreBackup(backup, resume);
+    }
+
+    private LoadTarget createTarget(Progress progress, String... relocatableKeyspaces) throws IOException {
+        return BackupFixtures.createTarget(cluster, client, directory, progress, relocatableKeyspaces);
+    }
+
+    private BackupDirectory writeBackup(long cutPosition, List<Key> keys, Map<String, List<String>> regionsByKeyspace)
+            throws IOException {
+        var backup = new BackupDirectory(directory.resolve("backup" + cutPosition));
+        backup.createEmpty();
+        PartBuilder part = backup.createPart(0, 16 << 20);
+        for (Key key : keys) {
+            part.addItem(new Item(key, new Version(1, key.getLocator()), VALUE.getBytes(UTF_8)));
+        }
+        int otherClusterId = ~cluster.getMap().getClusterId();
+        backup.writeManifest(
+                Manifest.createManifest(otherClusterId, cutPosition, List.of(part.finishPart()), regionsByKeyspace));
+        return backup;
+    }
+}
