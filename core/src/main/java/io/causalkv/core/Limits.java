@@ -13,8 +13,11 @@ public final class Limits {
     public static final int MAX_NODE_ID = 65_535;
     /** A session with this many explicit dots cannot write until the frontier covers some. */
     public static final int MAX_WRITE_DOTS = 256;
-    /** The most explicit dots in any context. A scan or a merge of tokens can exceed {@link #MAX_WRITE_DOTS}. */
+    /** The most explicit dots in a request. A scan or a merge of tokens can exceed {@link #MAX_WRITE_DOTS}. */
     public static final int MAX_CONTEXT_DOTS = 16_384;
+
+    /** The most caps in a request. A frontier has one for each group of nodes that failed together. */
+    public static final int MAX_CONTEXT_CAPS = 1024;
 
     private Limits() {}
 

@@ -141,7 +141,7 @@ public final class TokenCodec {
     private static TokenContents readBody(ByteBuf input) {
         int header = input.readByte();
         int tokenClusterId = input.readInt();
-        Context context = ContextCodec.readContext(input);
+        Context context = ContextCodec.readClientContext(input);
         long versionFloor = (header & FLOOR_FLAG) == 0 ? 0 : context.getMaxPosition() + Fields.readVarLong(input);
         return new TokenContents(tokenClusterId, context, versionFloor, (header & SIGNED_FLAG) != 0);
     }

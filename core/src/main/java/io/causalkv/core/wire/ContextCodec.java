@@ -6,6 +6,7 @@ import static io.causalkv.core.wire.Fields.readVarInt;
 import static io.causalkv.core.wire.Fields.readVarLong;
 import static io.causalkv.core.wire.Fields.writeVarLong;
 
+import io.causalkv.core.Invariants;
 import io.causalkv.core.Limits;
 import io.causalkv.core.context.Cap;
 import io.causalkv.core.context.Context;
@@ -18,13 +19,17 @@ import java.util.List;
 
 /** The encoding of a {@link Context}: 10 bytes, plus about 12 for each dot and 8 for each cap. */
 public final class ContextCodec {
-    private static final int MAX_CAP_COUNT = 4096;
     private static final long MAX_POSITION = (1L << 56) - 1;
 
     private ContextCodec() {}
 
     public static void writeContext(ByteBuf output, Context context) {
         long timestamp = context.getTimestamp();
+        Invariants.checkInvariant(
+                timestamp >= 0 && context.getMaxPosition() <= MAX_POSITION,
+                "timestamp=%d or maxPosition=%d does not fit seven bytes",
+                timestamp,
+                context.getMaxPosition());
         // Seven bytes of timestamp, and one of dot count that escapes to a variable-length integer.
         output.writeLong(timestamp << 8 | Math.min(context.getDotCount(), 0xFF));
         if (context.getDotCount() >= 0xFF) {
@@ -47,14 +52,25 @@ public final class ContextCodec {
         }
     }
 
+    /** Reads any context that {@link #writeContext} can write, so that a node logs and sends nothing undecodable. */
     public static Context readContext(ByteBuf input) {
+        // The origins of the caps are disjoint and not empty.
+        return readContext(input, Limits.MAX_NODE_ID + 1, Integer.MAX_VALUE);
+    }
+
+    /** Reads the context of a request or a token, within limits that bound the memory that it takes. */
+    public static Context readClientContext(ByteBuf input) {
+        return readContext(input, Limits.MAX_CONTEXT_CAPS, Limits.MAX_CONTEXT_DOTS);
+    }
+
+    private static Context readContext(ByteBuf input, int maxCapCount, int maxDotCount) {
         long header = input.readLong();
         long timestamp = header >>> 8;
         int dotCount = (header & 0xFF) < 0xFF
                 ? (int) header & 0xFF
-                : readVarInt(input, Math.min(input.readableBytes(), Limits.MAX_CONTEXT_DOTS));
+                : readVarInt(input, Math.min(input.readableBytes(), maxDotCount));
         int epoch = readVarInt(input);
-        int capCount = readVarInt(input, MAX_CAP_COUNT);
+        int capCount = readVarInt(input, maxCapCount);
         Context limits = capCount == 0 ? Context.of(epoch, timestamp) : readLimits(input, epoch, timestamp, capCount);
         if (dotCount == 0) {
             return limits;

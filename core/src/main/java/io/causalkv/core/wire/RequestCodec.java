@@ -1,6 +1,6 @@
 package io.causalkv.core.wire;
 
-import static io.causalkv.core.wire.ContextCodec.readContext;
+import static io.causalkv.core.wire.ContextCodec.readClientContext;
 import static io.causalkv.core.wire.ContextCodec.writeContext;
 import static io.causalkv.core.wire.Fields.createMalformed;
 import static io.causalkv.core.wire.Fields.readBytes;
@@ -87,9 +87,9 @@ public final class RequestCodec {
         return switch (type) {
             case GET -> readGet(input, id);
             case WRITE ->
-                new Request.Write(id, readKey(input), readValue(input), readVersion(input), readContext(input));
+                new Request.Write(id, readKey(input), readValue(input), readVersion(input), readClientContext(input));
             case SCAN -> readScan(input, id);
-            case COMPACT -> new Request.Compact(id, readContext(input));
+            case COMPACT -> new Request.Compact(id, readClientContext(input));
             case HELLO -> readHello(input, id);
             case PING -> new Request.Ping(id);
             case FETCH_MAP -> new Request.FetchMap(id);
@@ -137,7 +137,7 @@ public final class RequestCodec {
 
     private static Request readGet(ByteBuf input, long id) {
         Key key = readKey(input);
-        Context context = readContext(input);
+        Context context = readClientContext(input);
         Request.ReadMode mode = readEnum(input, READ_MODES);
         int flags = input.readByte();
         return new Request.Get(id, key, context, mode, (flags & LAST_RESORT_FLAG) != 0, (flags & STABLE_FLAG) != 0);
@@ -146,7 +146,7 @@ public final class RequestCodec {
     private static Request readScan(ByteBuf input, long id) {
         KeyRange range = readRange(input);
         int limit = readVarInt(input, Limits.MAX_SCAN_ITEMS);
-        Context context = readContext(input);
+        Context context = readClientContext(input);
         int flags = input.readByte();
         return new Request.Scan(id, range, limit, context, (flags & LAST_RESORT_FLAG) != 0, (flags & STABLE_FLAG) != 0);
     }

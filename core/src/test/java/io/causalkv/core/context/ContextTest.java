@@ -1,7 +1,9 @@
 package io.causalkv.core.context;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.wire.ContextCodec;
 import io.causalkv.core.wire.Fields;
 import io.netty.buffer.ByteBuf;
@@ -88,6 +90,21 @@ class ContextTest {
                 .toArray(Dot[]::new));
         assertThat(Fields.decodeFully(encodeContext(context), ContextCodec::readContext))
                 .isEqualTo(context);
+    }
+
+    @Test
+    void decodesAnyContextFromNodeButOnlyBoundedOneFromClient() {
+        Context context = Context.of(
+                0,
+                10_000,
+                IntStream.range(0, 4097)
+                        .mapToObj(nodeId -> new Cap(nodeId, NodeSet.of(nodeId)))
+                        .toList());
+
+        assertThat(Fields.decodeFully(encodeContext(context), ContextCodec::readContext))
+                .isEqualTo(context);
+        assertThatThrownBy(() -> Fields.decodeFully(encodeContext(context), ContextCodec::readClientContext))
+                .isInstanceOf(InvalidInputException.class);
     }
 
     @Test

@@ -65,6 +65,7 @@ class SecureClusterTest {
         store = SecurityStore.create(directory.resolve("security"), List.of(), Duration.ofDays(1));
         store.setUser("shop", Map.of("carts", Right.WRITE, "listings", Right.READ));
         store.setUser("cart-operator", Map.of("*", Right.READ, "carts", Right.ADMIN));
+        store.setUser("monitor", Map.of());
         store.setUser("former", Map.of("*", Right.WRITE));
         var security = new SecurityConfig(store.getNodeFiles().directory(), false);
         cluster = TestCluster.startCluster(directory, config -> config.withSecurity(security));
@@ -98,6 +99,17 @@ class SecureClusterTest {
             expectError(ErrorCode.FORBIDDEN, () -> admin.dumpEntries(_ -> {}));
             expectError(ErrorCode.FORBIDDEN, () -> admin.fetchEntries(List.of(CART)));
             expectError(ErrorCode.FORBIDDEN, () -> admin.executeCommand("unknown", new byte[0]));
+        }
+    }
+
+    @Test
+    void refusesCompactionToUserWithNoRight() throws Exception {
+        try (NodeConnection connection =
+                store.readCredentials("monitor").openConnection(cluster.getAddress(0), TestCluster.TIMEOUT)) {
+            assertThatThrownBy(
+                            connection.sendRequest(id -> new Request.Compact(id, Context.EMPTY), Reply.Done.class)
+                                    ::join)
+                    .hasMessageContaining(ErrorCode.FORBIDDEN.name());
         }
     }
 

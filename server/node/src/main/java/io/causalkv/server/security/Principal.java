@@ -36,8 +36,8 @@ public final class Principal {
             case Request.Get get -> checkRight(get.key(), Right.READ);
             case Request.Write write -> checkRight(write.key(), Right.WRITE);
             case Request.Scan scan -> checkRight(scan.range().start(), Right.READ);
-            case Request.Hello _, Request.Ping _, Request.FetchMap _, Request.Compact _, Request.Admin _ ->
-                checkNotRevoked();
+            case Request.Compact _ -> checkAnyRight();
+            case Request.Hello _, Request.Ping _, Request.FetchMap _, Request.Admin _ -> checkNotRevoked();
         }
     }
 
@@ -63,6 +63,13 @@ public final class Principal {
             checkClusterAdmin();
         } else if (getRights().byKeyspace.values().stream().noneMatch(right -> right.includes(Right.WRITE))) {
             throw createForbidden(Right.WRITE, "every keyspace");
+        }
+    }
+
+    /** Requires a right on at least one keyspace, without which a user has no use for a session. */
+    public void checkAnyRight() {
+        if (getRights().byKeyspace.isEmpty()) {
+            throw createForbidden(Right.READ, "every keyspace");
         }
     }
 

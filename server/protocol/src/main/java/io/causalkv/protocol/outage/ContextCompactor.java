@@ -1,17 +1,28 @@
 package io.causalkv.protocol.outage;
 
+import io.causalkv.core.Key;
+import io.causalkv.core.Limits;
+import io.causalkv.core.Locator;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
-import io.causalkv.core.map.Shard;
+import io.causalkv.core.context.ShardDots;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.state.DotCoverage;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
 
-/** Replaces the explicit dots of a context with the part of the frontier that covers them. */
+/**
+ * Replaces the explicit dots of a context with the part of the frontier that covers them.
+ *
+ * <p>A dot that no reachable replica holds may be invented, and its forced handoff refuses its key to every session.
+ * Only a write therefore forces handoffs, and only in its own keyspace, where its user could also delete the keys.
+ */
 public final class ContextCompactor {
+    private static final int NO_KEYSPACE = -1;
+
+    /** The unreachable dots of other keyspaces that a write keeps; more could exceed its limit for the whole outage. */
+    private static final int MAX_FOREIGN_DOTS = Limits.MAX_WRITE_DOTS * 3 / 4;
+
     private final LocalNode node;
     private final HandoffRequester handoffs;
 
@@ -22,6 +33,15 @@ public final class ContextCompactor {
 
     /** Returns a small context that covers {@code context} and the frontier up to {@code settledPosition}. */
     public Context compactContext(Context context, long settledPosition) {
+        return compactContext(context, settledPosition, NO_KEYSPACE);
+    }
+
+    /** Returns a small context that covers {@code context}, for a write of {@code key}. */
+    public Context compactDependencies(Context context, Key key) {
+        return compactContext(context, 0, Locator.getKeyspaceTag(key.getLocator()));
+    }
+
+    private Context compactContext(Context context, long settledPosition, int writtenKeyspaceTag) {
         Context frontier = node.state().getFrontier();
         // A session with caps takes those of the frontier, so that it sheds them after the outage.
         long position =
@@ -40,10 +60,10 @@ public final class ContextCompactor {
             }
         }
         Context compacted = context.uniteWith(frontier.truncateAt(position));
-        return hasCappedDots ? replaceCappedDots(compacted, frontier) : compacted;
+        return hasCappedDots ? replaceCappedDots(compacted, frontier, writtenKeyspaceTag) : compacted;
     }
 
-    private Context replaceCappedDots(Context context, Context frontier) {
+    private Context replaceCappedDots(Context context, Context frontier, int writtenKeyspaceTag) {
         long position = 0;
         var keptDots = new ArrayList<Dot>();
         var unreachableDots = new ArrayList<Dot>();
@@ -60,28 +80,31 @@ public final class ContextCompactor {
         if (unreachableDots.size() > node.config().overflowContextDots()) {
             // The gate shows the writes of a shard dot only if they are at or below the context's timestamp.
             position = Math.max(position, unreachableDots.getLast().position());
-            keptDots.addAll(reduceOverflow(unreachableDots));
+            keptDots.addAll(reduceOverflow(unreachableDots, writtenKeyspaceTag));
         } else {
             keptDots.addAll(unreachableDots);
         }
         return context.removeDots().uniteWith(frontier.truncateAt(position)).addDots(keptDots.toArray(Dot[]::new));
     }
 
-    /** Forces the handoff of each dot or, if its shard has no live replica, merges it into one dot per stream. */
-    private Collection<Dot> reduceOverflow(List<Dot> ascendingDots) {
-        var reduced = new LinkedHashMap<Dot, Dot>();
+    /** Merges the dots of shards with no live replica, and forces the handoff of the written keyspace's others. */
+    private List<Dot> reduceOverflow(List<Dot> ascendingDots, int writtenKeyspaceTag) {
+        var reduced = new ArrayList<Dot>();
+        var mergedDots = new ArrayList<Dot>();
+        var foreignDots = new ArrayList<Dot>();
         for (Dot dot : ascendingDots) {
-            Shard shard = dot.isShardDot() ? null : node.getMap().findShard(dot.locator());
-            if (dot.isShardDot()
-                    || (shard != null && handoffs.listCandidates(dot).isEmpty())) {
-                int shardId = shard == null ? dot.getShardId() : shard.id();
-                reduced.put(
-                        Dot.forShard(dot.origin(), 0, shardId), Dot.forShard(dot.origin(), dot.position(), shardId));
-            } else {
+            if (handoffs.listCandidates(dot).isEmpty()) {
+                mergedDots.add(dot);
+            } else if (Locator.getKeyspaceTag(dot.locator()) == writtenKeyspaceTag) {
                 handoffs.forceHandoff(dot);
-                reduced.put(dot, dot);
+                reduced.add(dot);
+            } else {
+                foreignDots.add(dot);
             }
         }
-        return reduced.values();
+        int maxForeignCount = writtenKeyspaceTag == NO_KEYSPACE ? Limits.MAX_CONTEXT_DOTS / 2 : MAX_FOREIGN_DOTS;
+        reduced.addAll(ShardDots.mergeDots(mergedDots, node.getMap(), 0));
+        reduced.addAll(ShardDots.mergeDots(foreignDots, node.getMap(), maxForeignCount));
+        return reduced;
     }
 }

@@ -11,10 +11,10 @@ import io.causalkv.protocol.state.Batches;
 import io.causalkv.protocol.state.DotCoverage;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 
 /**
@@ -42,7 +42,10 @@ public final class HandoffRequester implements DotCoverage {
 
     private final LocalNode node;
     private final FrontierTracker tracker;
-    private final Map<Dot, Handoff> handoffs = new HashMap<>();
+
+    /** In order of last use. A full table evicts, so that invented dots cannot keep real ones out of it. */
+    private final SequencedMap<Dot, Handoff> handoffs = new LinkedHashMap<>(16, 0.75f, true);
+
     private final Map<Destination, List<Dot>> unsentDots = new LinkedHashMap<>();
 
     public HandoffRequester(LocalNode node, FrontierTracker tracker) {
@@ -62,11 +65,12 @@ public final class HandoffRequester implements DotCoverage {
         if (dot.position() > frontier.getTimestamp()) {
             return PENDING;
         }
-        Handoff handoff = dot.isShardDot() || handoffs.size() >= MAX_HANDOFFS
-                ? handoffs.get(dot)
-                : handoffs.computeIfAbsent(dot, _ -> new Handoff());
-        if (handoff == null) {
+        if (dot.isShardDot()) {
             return UNREACHABLE;
+        }
+        Handoff handoff = handoffs.computeIfAbsent(dot, _ -> new Handoff());
+        if (handoffs.size() > MAX_HANDOFFS) {
+            handoffs.pollFirstEntry();
         }
         if (handoff.requirementPosition > 0) {
             if (handoff.requirementPosition <= frontier.getLimit(handoff.requirementOrigin)) {

@@ -81,7 +81,7 @@ public final class WriteService {
         Refusal refusal = Refusal.checkContext(node, request.context());
         refusal = refusal != null ? refusal : checkOrigin(writer, request.version());
         if (refusal == null) {
-            Context dependencies = compactor.compactContext(request.context(), 0);
+            Context dependencies = compactor.compactDependencies(request.context(), request.key());
             refusal = checkOrder(replica, request.version(), dependencies, writer);
             refusal = refusal != null ? refusal : checkCaps(dependencies);
             if (refusal == null) {
