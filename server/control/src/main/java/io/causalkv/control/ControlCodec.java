@@ -131,13 +131,18 @@ record ControlCodec<T>(BiConsumer<ByteBuf, T> writer, Function<ByteBuf, T> reade
     private static void writeReplica(ByteBuf output, ReplicaProgress replica) {
         output.writeBoolean(replica.initialized())
                 .writeBoolean(replica.collecting())
-                .writeLong(replica.checkpointedPosition());
+                .writeLong(replica.maxReceived())
+                .writeBoolean(replica.awaitsCheckpoint());
         writeEntries(output, replica.completeByOrigin(), ByteBuf::writeLong);
     }
 
     private static ReplicaProgress readReplica(ByteBuf input) {
         return new ReplicaProgress(
-                input.readBoolean(), input.readBoolean(), input.readLong(), readEntries(input, ByteBuf::readLong));
+                input.readBoolean(),
+                input.readBoolean(),
+                input.readLong(),
+                input.readBoolean(),
+                readEntries(input, ByteBuf::readLong));
     }
 
     private static void writeStart(ByteBuf output, Start start) {

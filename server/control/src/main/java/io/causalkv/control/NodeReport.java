@@ -41,7 +41,7 @@ record NodeReport(
         if (diagnostics.diskVerified()) {
             diagnostics
                     .replicas()
-                    .forEach(replica -> replicas.put(replica.status().shardId(), toProgress(replica.status())));
+                    .forEach(replica -> replicas.put(replica.status().shardId(), toProgress(replica)));
         }
         NodeSet heardNodes = diagnostics.available() ? senders.uniteWith(diagnostics.liveNodes()) : senders;
         return new NodeReport(
@@ -66,11 +66,13 @@ record NodeReport(
                         Map.Entry::getKey, entry -> entry.getValue().progress()));
     }
 
-    private static ReplicaProgress toProgress(ReplicaStatus status) {
+    private static ReplicaProgress toProgress(NodeDiagnostics.ReplicaDiagnostics replica) {
+        ReplicaStatus status = replica.status();
         return new ReplicaProgress(
                 status.initialized(),
                 status.collecting(),
-                status.checkpointedPosition(),
+                status.getMaxReceived(),
+                replica.awaitsCheckpoint(),
                 status.streams().stream().collect(Collectors.toMap(Watermarks::origin, Watermarks::complete)));
     }
 }

@@ -115,7 +115,7 @@ public final class Simulation {
             new FrontierAdversary(cluster).runUntil(events.getNowMicros() + durationMicros);
         }
         TopologyChanger changer = scenario.kind() == ScenarioKind.TOPOLOGY_CHANGE
-                ? new TopologyChanger(cluster, testbed.faults(), durationMicros)
+                ? new TopologyChanger(cluster, testbed.faults()).scheduleRandomChanges(durationMicros)
                 : null;
         events.runFor(durationMicros);
         if (changer != null) {

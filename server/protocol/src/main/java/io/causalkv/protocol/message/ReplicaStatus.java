@@ -27,6 +27,15 @@ public record ReplicaStatus(
         return phase.isCollecting();
     }
 
+    /** Returns the highest {@code received} watermark of the streams that are not sealed. */
+    public long getMaxReceived() {
+        return streams.stream()
+                .mapToLong(Watermarks::received)
+                .filter(received -> received != Watermarks.SEALED)
+                .max()
+                .orElse(0);
+    }
+
     public @Nullable Watermarks findStream(int origin) {
         for (Watermarks stream : streams) {
             if (stream.origin() == origin) {

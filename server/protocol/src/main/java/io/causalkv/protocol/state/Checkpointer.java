@@ -10,8 +10,6 @@ import java.util.List;
  * Bounds the log: flushes the version store, then replaces the log's prefix with a snapshot of the rest of the state.
  */
 public final class Checkpointer {
-    private static final long DEPARTURE_INTERVAL_MICROS = 2_000_000;
-
     private final DurableState state;
     private final DurableLog log;
     private final VersionStore store;
@@ -55,13 +53,14 @@ public final class Checkpointer {
                                 .anyMatch(held -> held.origin() == stream.getOrigin()));
     }
 
-    /** Returns whether a member with a sealed stream can leave the map only after a newer checkpoint. */
+    /** Returns whether a checkpoint now would be the first to cover all writes of a sealed stream. */
     private boolean isDepartureWaiting() {
         for (Replica replica : state.getReplicas()) {
             for (OriginStream stream : replica.getStreams()) {
                 if (stream.getComplete() == Watermarks.SEALED
-                        && replica.getSettledThrough() - replica.getStatus().checkpointedPosition()
-                                > DEPARTURE_INTERVAL_MICROS) {
+                        && stream.getSettledThrough() == Watermarks.SEALED
+                        && stream.getSettledBound() > replica.getStatus().checkpointedPosition()
+                        && stream.getSettledBound() <= replica.getSettledThrough()) {
                     return true;
                 }
             }

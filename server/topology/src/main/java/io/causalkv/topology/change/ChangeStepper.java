@@ -7,15 +7,17 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Computes the next map on the way to a target: first the {@link Layout}, then one {@link ShardTransition} per shard.
  *
- * <p>Its only state is when it first saw each departing member's stream sealed everywhere. A new instance may take over
- * at any time, and merely waits for one more checkpoint. The target may change between calls. Not thread-safe.
+ * <p>Its only state is a {@link Handover} for each shard with a departing member. A new instance may take over at any
+ * time, and merely repeats those proofs. The target may change between calls. Not thread-safe.
  */
 public final class ChangeStepper {
-    private final Map<ShardTransition.Departure, Long> sealTimes = new HashMap<>();
+    private final Map<Shard, Handover> handovers = new HashMap<>();
+    private int targetVersion;
 
     /**
      * Returns the next step.
@@ -33,12 +35,13 @@ public final class ChangeStepper {
                 .sorted(Comparator.comparing(shard -> shard.members().stream()
                         .noneMatch(member -> target.deadNodes().contains(member.nodeId()))))
                 .toList();
+        handovers.keySet().retainAll(target.version() == targetVersion ? Set.copyOf(pending) : Set.of());
+        targetVersion = target.version();
         if (pending.isEmpty()) {
-            sealTimes.clear();
             return new Step.Complete();
         }
         var context = new ShardTransition.StepContext(
-                current, target, reports, nowMicros, new CopySlots(current, target.maxCopiesPerNode()), sealTimes);
+                current, target, reports, nowMicros, new CopySlots(current, target), handovers);
         List<Shard> shards = new ArrayList<>(current.getShards());
         List<Step.Reason> reasons = new ArrayList<>();
         for (Shard shard : pending) {

@@ -13,10 +13,14 @@ final class CopySlots {
     private final Map<Integer, Integer> copyCounts = new HashMap<>();
     private final int maxCopiesPerNode;
 
-    CopySlots(ClusterMap map, int maxCopiesPerNode) {
-        this.maxCopiesPerNode = maxCopiesPerNode;
+    CopySlots(ClusterMap map, Target target) {
+        maxCopiesPerNode = target.maxCopiesPerNode();
         for (Shard shard : map.getShards()) {
-            if (shard.members().stream().anyMatch(member -> member.role() == Member.Role.JOINING)) {
+            // A joining member that the target omits may be dropped only after another copy, so it holds no slot.
+            Shard targetShard = target.placement().getShards().get(shard.id());
+            if (shard.members().stream()
+                    .anyMatch(member ->
+                            member.role() == Member.Role.JOINING && targetShard.findMember(member.nodeId()) != null)) {
                 occupySlots(shard.members());
             }
         }

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** The parts of a change that move no data and wait for no node: sites, nodes, keyspaces and splits. */
+/** The parts of a change that move no data and wait for no node: sites, groups, nodes, keyspaces and splits. */
 final class Layout {
     private Layout() {}
 
@@ -20,8 +20,9 @@ final class Layout {
         int epoch = current.getEpoch() + 1;
         List<Shard> shards = splitShards(current, target, epoch);
         List<Node> nodes = mergeNodes(current, target);
-        boolean replicasMoved = shards.stream().allMatch(shard -> hasTargetMembers(shard, target));
-        List<Site> sites = replicasMoved ? target.getSites() : relaxGroups(current.getSites(), target.getSites());
+        // Failure groups state which sites fail together now. Under the old groups, nodes would go on acknowledging
+        // writes with both copies in one new group for as long as the replicas take to move.
+        List<Site> sites = target.getSites();
         if (shards.size() == current.getShards().size()
                 && nodes.equals(current.getNodes())
                 && sites.equals(current.getSites())
@@ -62,33 +63,5 @@ final class Layout {
         memberIds.stream().forEach(nodeId -> nodes.put(nodeId, current.getNode(nodeId)));
         target.getNodes().forEach(node -> nodes.put(node.id(), node));
         return List.copyOf(nodes.values());
-    }
-
-    /**
-     * Returns the target's sites with groups that two sites share only if they share one both now and in the target.
-     * Acknowledgments count only between independent sites, so old and new replica sets are then both writable.
-     */
-    private static List<Site> relaxGroups(List<Site> currentSites, List<Site> targetSites) {
-        boolean alreadyRelaxed = currentSites.size() == targetSites.size()
-                && currentSites.stream()
-                        .allMatch(first -> currentSites.stream()
-                                .allMatch(second -> first.isIndependentOf(second)
-                                        || !targetSites.get(first.id()).isIndependentOf(targetSites.get(second.id()))));
-        List<Site> sites = new ArrayList<>();
-        for (Site site : targetSites) {
-            List<String> currentGroups = site.id() < currentSites.size()
-                    ? currentSites.get(site.id()).failureGroups()
-                    : site.failureGroups();
-            List<String> groups = alreadyRelaxed ? currentGroups : intersectGroups(currentGroups, site.failureGroups());
-            sites.add(new Site(site.id(), site.name(), site.region(), groups, site.roundTripMicros()));
-        }
-        return sites;
-    }
-
-    private static List<String> intersectGroups(List<String> currentGroups, List<String> targetGroups) {
-        return currentGroups.stream()
-                .flatMap(first ->
-                        targetGroups.stream().map(second -> first.equals(second) ? first : first + "&" + second))
-                .toList();
     }
 }

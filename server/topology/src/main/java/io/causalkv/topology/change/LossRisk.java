@@ -35,6 +35,7 @@ public record LossRisk(int shardId, List<Integer> nodeIds, boolean recoverable) 
         }
         List<Integer> lostNodeIds = shard.members().stream()
                 .filter(member -> member.hasStream()
+                        && !isCollected(shard, member, reports)
                         && (!member.isParticipant()
                                 || deadNodes.contains(member.nodeId())
                                 || isRecovering(shard, reports.get(member.nodeId()))))
@@ -83,6 +84,16 @@ public record LossRisk(int shardId, List<Integer> nodeIds, boolean recoverable) 
         }
         ReplicaProgress replica = report.replicas().get(shard.id());
         return replica == null || !replica.initialized() || replica.collecting();
+    }
+
+    /** A DEAD member's stream is sealed only after the other members hold every write that had a copy on it. */
+    private static boolean isCollected(Shard shard, Member member, Map<Integer, NodeProgress> reports) {
+        return !member.isParticipant()
+                && reports.values().stream()
+                        .filter(report -> report.epoch() >= member.joinEpoch())
+                        .map(report -> report.replicas().get(shard.id()))
+                        .anyMatch(replica ->
+                                replica != null && replica.getComplete(member.nodeId()) == ReplicaProgress.SEALED);
     }
 
     private static boolean isWiped(Shard shard, @Nullable NodeProgress report) {

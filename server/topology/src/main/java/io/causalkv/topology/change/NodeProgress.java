@@ -10,12 +10,18 @@ import java.util.Map;
  */
 public record NodeProgress(int epoch, Map<Integer, ReplicaProgress> replicas) {
     /**
-     * The fields of the protocol's {@code ReplicaStatus} that a change depends on.
+     * The state of one replica that a change depends on.
      *
+     * @param maxReceived the highest {@code received} watermark of the streams that are not sealed
+     * @param awaitsCheckpoint whether a sealed stream has an entry that is not yet durable in the version store
      * @param completeByOrigin the {@code complete} watermark of each stream; {@link #SEALED} once it has ended
      */
     public record ReplicaProgress(
-            boolean initialized, boolean collecting, long checkpointedPosition, Map<Integer, Long> completeByOrigin) {
+            boolean initialized,
+            boolean collecting,
+            long maxReceived,
+            boolean awaitsCheckpoint,
+            Map<Integer, Long> completeByOrigin) {
         public static final long SEALED = Long.MAX_VALUE;
 
         long getComplete(int origin) {

@@ -14,20 +14,18 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides the next change of one shard's members. New members go from JOINING to ACTIVE before any live one goes to
- * LEAVING, so the shard never has fewer copies than before.
+ * LEAVING, so the shard never has fewer copies than before. {@link Handover} decides when a member may be dropped.
  */
 final class ShardTransition {
     /** A joining member becomes active when it is this close to the others on every stream. */
     private static final long MAX_JOIN_LAG_MICROS = 2_000_000;
     /** A new stream starts this far ahead, so that the map reaches all members before the frontier gets there. */
     private static final long STREAM_START_DELAY_MICROS = 1_000_000;
-    /** A write's position can be ahead of the cluster's time by the protocol's limit on client clocks. */
-    private static final long MAX_POSITION_LEAD_MICROS = 1_000_000;
-
     /** What all transitions of one step share. */
     record StepContext(
             ClusterMap map,
@@ -35,10 +33,7 @@ final class ShardTransition {
             Map<Integer, NodeProgress> reports,
             long nowMicros,
             CopySlots copySlots,
-            Map<Departure, Long> sealTimes) {}
-
-    /** Identifies the stream of a LEAVING or DEAD member. */
-    record Departure(int shardId, int nodeId, int joinEpoch) {}
+            Map<Shard, Handover> handovers) {}
 
     sealed interface Outcome {}
 
@@ -58,9 +53,10 @@ final class ShardTransition {
 
     /** Returns the first change that is possible now, or else the first reason to wait. */
     Outcome computeOutcome() {
-        Predicate<Member> isAbandoned = member -> member.role() == Role.JOINING && !isInTarget(member);
-        if (findMember(isAbandoned).isPresent()) {
-            return new Changed(listMembers(isAbandoned.negate()));
+        // It has no stream to seal, and its copy is already lost.
+        Predicate<Member> isDeadJoiner = member -> member.role() == Role.JOINING && isDead(member);
+        if (findMember(isDeadJoiner).isPresent()) {
+            return new Changed(listMembers(isDeadJoiner.negate()));
         }
         Optional<Member> silent =
                 findMember(member -> member.isParticipant() && !isDead(member) && findReplica(member) == null);
@@ -72,7 +68,7 @@ final class ShardTransition {
             return markDeadMembers(dead.get());
         }
         List<Supplier<Optional<Outcome>>> rules =
-                List.of(this::activateMembers, this::addMembers, this::dropDepartedMember, this::retireMembers);
+                List.of(this::activateMembers, this::addMembers, this::dropDepartedMembers, this::retireMembers);
         Outcome firstBlocked = null;
         for (Supplier<Optional<Outcome>> rule : rules) {
             Outcome outcome = rule.get().orElse(null);
@@ -94,9 +90,9 @@ final class ShardTransition {
     }
 
     private Optional<Outcome> activateMembers() {
-        Predicate<Member> isReady = member -> member.role() == Role.JOINING && hasCaughtUp(member);
+        Predicate<Member> isReady = member -> isArriving(member) && hasCaughtUp(member);
         if (findMember(isReady).isEmpty()) {
-            return findBlocker(member -> member.role() == Role.JOINING, Condition.COPY);
+            return findBlocker(this::isArriving, Condition.COPY);
         }
         long startPosition = context.nowMicros() + STREAM_START_DELAY_MICROS;
         return Optional.of(updateMembers(
@@ -139,39 +135,42 @@ final class ShardTransition {
         return Optional.of(new Changed(members));
     }
 
-    private Optional<Outcome> dropDepartedMember() {
-        Optional<Outcome> firstBlocker = Optional.empty();
-        List<Member> remaining = new ArrayList<>();
-        for (Member member : shard.members()) {
-            boolean departing = member.role() == Role.LEAVING || member.role() == Role.DEAD;
-            Optional<Outcome> blocker = departing ? findDropBlocker(member) : Optional.empty();
-            firstBlocker = firstBlocker.or(() -> blocker);
-            if (!departing || blocker.isPresent()) {
-                remaining.add(member);
+    private Optional<Outcome> dropDepartedMembers() {
+        if (findMember(this::isDeparting).isEmpty()) {
+            return Optional.empty();
+        }
+        Handover handover = context.handovers().computeIfAbsent(shard, Handover::new);
+        handover.updateReports(listMembers(Member::isParticipant).stream()
+                .collect(Collectors.toMap(Member::nodeId, this::getReplica)));
+        Shard remaining = shard;
+        for (Member departing : listMembers(this::isDeparting)) {
+            if ((!departing.hasStream() || hasAllReplacements(remaining))
+                    && handover.canDropMember(context.map(), remaining, departing)) {
+                List<Member> members = new ArrayList<>(remaining.members());
+                members.remove(departing);
+                remaining = new Shard(shard.id(), shard.parentId(), shard.rangeEpoch(), members);
             }
         }
-        return remaining.size() < shard.members().size() ? Optional.of(new Changed(remaining)) : firstBlocker;
+        return remaining.equals(shard) ? findDropBlocker(handover) : Optional.of(new Changed(remaining.members()));
     }
 
-    /**
-     * A map without the member discards its stream, so every other member must hold all of it, settled and
-     * checkpointed. The time at which it was first seen sealed bounds its positions.
-     */
-    private Optional<Outcome> findDropBlocker(Member departing) {
-        var departure = new Departure(shard.id(), departing.nodeId(), departing.joinEpoch());
-        Predicate<Member> isOther = member -> member.isParticipant() && member.nodeId() != departing.nodeId();
-        Optional<Outcome> unsealed = findBlocker(
-                isOther.and(member -> !getReplica(member).initialized()
-                        || getReplica(member).getComplete(departing.nodeId()) != ReplicaProgress.SEALED),
-                Condition.SEAL);
-        if (unsealed.isPresent()) {
-            context.sealTimes().remove(departure);
-            return unsealed;
+    /** Returns whether every member of the target has finished its copy and is still in {@code remaining}. */
+    private boolean hasAllReplacements(Shard remaining) {
+        return targetShard.members().stream()
+                .map(member -> remaining.findMember(member.nodeId()))
+                .allMatch(member -> member != null && member.isServing());
+    }
+
+    private Optional<Outcome> findDropBlocker(Handover handover) {
+        for (Member departing : listMembers(this::isDeparting)) {
+            for (Member holder : listMembers(member -> member.isServing() && !member.equals(departing))) {
+                Condition condition = handover.findUnmetCondition(holder.nodeId());
+                if (condition != null) {
+                    return Optional.of(new Blocked(holder.nodeId(), condition));
+                }
+            }
         }
-        long sealTime = context.sealTimes().computeIfAbsent(departure, _ -> context.nowMicros());
-        return findBlocker(
-                isOther.and(member -> getReplica(member).checkpointedPosition() <= sealTime + MAX_POSITION_LEAD_MICROS),
-                Condition.CHECKPOINT);
+        return Optional.empty();
     }
 
     /** Applies only when every member of the target is active and no earlier departure is pending. */
@@ -196,6 +195,15 @@ final class ShardTransition {
 
     private boolean isInTarget(Member member) {
         return targetShard.findMember(member.nodeId()) != null;
+    }
+
+    private boolean isArriving(Member member) {
+        return member.role() == Role.JOINING && isInTarget(member);
+    }
+
+    /** Returns whether the member is LEAVING or DEAD, or was joining for a target that has since been replaced. */
+    private boolean isDeparting(Member member) {
+        return !member.isActive() && !isArriving(member);
     }
 
     private boolean isDead(Member member) {

@@ -30,6 +30,7 @@ public sealed interface Step {
         COPY("to copy the shard"),
         STREAM_START("to start its stream"),
         SEAL("to receive the end of a departing member's stream"),
+        HANDOVER("to receive the writes that a departing member holds"),
         CHECKPOINT("to write a checkpoint"),
         MAP("to receive the current map"),
         COPY_SLOT("to finish its other copies");

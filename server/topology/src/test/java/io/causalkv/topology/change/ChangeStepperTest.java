@@ -9,6 +9,7 @@ import io.causalkv.topology.TopologyReader;
 import io.causalkv.topology.change.NodeProgress.ReplicaProgress;
 import io.causalkv.topology.change.Step.Condition;
 import io.causalkv.topology.placement.Placement;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,9 +37,9 @@ class ChangeStepperTest {
     void activatesAMemberOnlyWhenItHasCaughtUp() {
         replaceUntil(3, Role.JOINING);
 
-        assertThat(runStepWith(3, replica -> new ReplicaProgress(false, true, 0, replica.completeByOrigin())))
+        assertThat(runStepWith(3, replica -> new ReplicaProgress(false, true, 0, false, replica.completeByOrigin())))
                 .isEqualTo(createWait(3, Condition.COPY));
-        assertThat(runStepWith(3, _ -> new ReplicaProgress(true, true, 0, Map.of(0, 1L, 1, 1L, 2, 1L))))
+        assertThat(runStepWith(3, _ -> new ReplicaProgress(true, true, 0, false, Map.of(0, 1L, 1, 1L, 2, 1L))))
                 .isEqualTo(createWait(3, Condition.COPY));
     }
 
@@ -47,25 +48,74 @@ class ChangeStepperTest {
         replaceUntil(3, Role.ACTIVE);
         cluster.nowMicros += 5_000_000;
 
-        assertThat(runStepWith(3, replica -> new ReplicaProgress(true, true, 0, replica.completeByOrigin())))
+        assertThat(runStepWith(3, replica -> new ReplicaProgress(true, true, 0, false, replica.completeByOrigin())))
                 .isEqualTo(createWait(3, Condition.STREAM_START));
     }
 
     @Test
-    void dropsAMemberOnlyAfterACheckpointThatFollowsItsSeal() {
+    void dropsAMemberOnlyAfterACheckpointOfItsSealedStream() {
         replaceUntil(0, Role.LEAVING);
 
-        assertThat(runStepWith(2, _ -> new ReplicaProgress(true, false, Long.MAX_VALUE, Map.of(0, 1L))))
+        assertThat(runStepWith(2, replica -> withComplete(replica, 0, cluster.nowMicros)))
                 .isEqualTo(createWait(2, Condition.SEAL));
-        // A client's clock may be a second ahead, and so may the stream's last position.
-        long lastPosition = cluster.nowMicros + 1_000_000;
-        cluster.runStep();
-        cluster.nowMicros += 5_000_000;
-        assertThat(runStepWith(
-                        2, replica -> new ReplicaProgress(true, false, lastPosition, replica.completeByOrigin())))
+        assertThat(runStepWith(2, replica -> new ReplicaProgress(true, false, 0, true, replica.completeByOrigin())))
                 .isEqualTo(createWait(2, Condition.CHECKPOINT));
         cluster.runStep();
         assertThat(findMember(0)).isEmpty();
+    }
+
+    /** Positions lead the cluster's time by up to {@code max_clock_ahead_micros}, which has no upper limit. */
+    @Test
+    void dropsAMemberOnlyWhenTheOthersHoldWhatItReceivedHoweverFarAheadOfTheClock() {
+        replaceUntil(0, Role.LEAVING);
+        long lastPosition = cluster.nowMicros + 60_000_000;
+        runStepWith(0, replica -> new ReplicaProgress(true, false, lastPosition, false, replica.completeByOrigin()));
+
+        while (cluster.nowMicros < lastPosition) {
+            assertThat(cluster.runStep()).isEqualTo(createWait(1, Condition.HANDOVER));
+        }
+        assertThat(runStepWith(3, replica -> withComplete(replica, 1, lastPosition - 1)))
+                .isEqualTo(createWait(3, Condition.HANDOVER));
+        cluster.runStep();
+        assertThat(findMember(0)).isEmpty();
+    }
+
+    @Test
+    void keepsALeavingMemberWhileAnotherRecoversFromALostDisk() {
+        replaceUntil(0, Role.LEAVING);
+
+        assertThat(runStepWith(1, replica -> new ReplicaProgress(true, true, 0, false, replica.completeByOrigin())))
+                .isEqualTo(createWait(1, Condition.STREAM_START));
+    }
+
+    @Test
+    void keepsADeadMemberUntilItsReplacementIsActive() {
+        cluster.downNodeIds.addAll(List.of(0, 3));
+        cluster.target =
+                cluster.createPlanner().replaceNode(0, NONE).markDead(0).createTarget();
+        cluster.runStep();
+        cluster.runStep();
+
+        for (int stepCount = 0; stepCount < 5; stepCount++) {
+            assertThat(cluster.runStep()).isEqualTo(createWait(3, Condition.REPORT));
+        }
+        assertThat(findMember(0)).extracting(Member::role).containsExactly(Role.DEAD);
+    }
+
+    @Test
+    void keepsTheCopyOfACanceledJoinWhileAnotherMemberHasLostItsDisk() {
+        replaceUntil(3, Role.JOINING);
+        cluster.target = cluster.createPlanner()
+                .replaceNode(3, NONE)
+                .setMaxCopiesPerNode(1)
+                .createTarget();
+
+        for (int stepCount = 0; stepCount < 5; stepCount++) {
+            runStepWith(1, _ -> new ReplicaProgress(false, true, 0, false, Map.of()));
+        }
+        assertThat(findMember(3)).extracting(Member::role).containsExactly(Role.JOINING);
+        assertThat(findMember(4)).isNotEmpty();
+        cluster.runToCompletion();
     }
 
     @Test
@@ -124,7 +174,7 @@ class ChangeStepperTest {
                 cluster.createPlanner().replaceNode(0, NONE).markDead(0).createTarget();
         cluster.runStep();
 
-        assertThat(runStepWith(1, _ -> new ReplicaProgress(false, true, 0, Map.of())))
+        assertThat(runStepWith(1, _ -> new ReplicaProgress(false, true, 0, false, Map.of())))
                 .isEqualTo(createWait(0, Condition.FORCE));
     }
 
@@ -184,6 +234,12 @@ class ChangeStepperTest {
         return cluster.map.getShards().getFirst().members().stream()
                 .filter(member -> member.nodeId() == nodeId)
                 .toList();
+    }
+
+    private static ReplicaProgress withComplete(ReplicaProgress replica, int origin, long complete) {
+        var completeByOrigin = new HashMap<>(replica.completeByOrigin());
+        completeByOrigin.put(origin, complete);
+        return new ReplicaProgress(true, false, replica.maxReceived(), false, completeByOrigin);
     }
 
     private static Step createWait(int nodeId, Condition condition) {

@@ -80,7 +80,9 @@ final class ModelCluster {
             for (Member member : shard.members()) {
                 Objects.requireNonNull(reports.get(member.nodeId()))
                         .replicas()
-                        .put(shard.id(), new ReplicaProgress(true, member.role() == Role.JOINING, nowMicros, streams));
+                        .put(
+                                shard.id(),
+                                new ReplicaProgress(true, member.role() == Role.JOINING, nowMicros, false, streams));
             }
         }
         reports.keySet().removeAll(downNodeIds);
@@ -108,9 +110,12 @@ final class ModelCluster {
                 assertThat(shard.rangeEpoch()).isEqualTo(parent.rangeEpoch()).isEqualTo(next.getEpoch());
             }
         }
-        if (target.deadNodes().isEmpty()) {
+        assertThat(next.getSites()).isEqualTo(target.placement().getSites());
+        // Only a group that contains all replicas of a shard makes it unwritable, until one of them has moved.
+        if (target.deadNodes().isEmpty() && next.getSites().equals(map.getSites())) {
             assertThat(Availability.computeAvailability(next, _ -> true).writable())
-                    .isEqualTo(1);
+                    .isGreaterThanOrEqualTo(
+                            Availability.computeAvailability(map, _ -> true).writable());
         }
     }
 

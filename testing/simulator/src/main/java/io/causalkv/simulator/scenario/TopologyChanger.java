@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -32,6 +33,7 @@ import java.util.stream.Collectors;
  */
 public final class TopologyChanger {
     private static final long STEP_INTERVAL_MICROS = 300 * MILLISECOND;
+    private static final long MAX_ABSENCE_MICROS = 5000 * MILLISECOND;
     private static final double LEADER_FAILOVER_PROBABILITY = 0.02;
 
     private enum Edit {
@@ -39,6 +41,8 @@ public final class TopologyChanger {
         REMOVE_NODE,
         REPLACE_NODE,
         REPLACE_DEAD_NODE,
+        /** The node is taken for dead, but returns with its disk. */
+        REPLACE_ABSENT_NODE,
         DRAIN_SITE,
         SET_KEYSPACE,
         SET_FAILURE_GROUP
@@ -52,17 +56,25 @@ public final class TopologyChanger {
     private ChangeStepper stepper = new ChangeStepper();
     private Step lastStep = new Step.Complete();
 
-    /** Schedules up to three changes within the next {@code windowMicros}. They may overlap. */
-    public TopologyChanger(SimulatedCluster cluster, FaultInjector faults, long windowMicros) {
+    public TopologyChanger(SimulatedCluster cluster, FaultInjector faults) {
         this.cluster = cluster;
         this.faults = faults;
         environment = cluster.getEnvironment();
         random = environment.random().splitSource();
         target = Target.createInitial(cluster.getMap());
+        environment.events().scheduleRepeating(STEP_INTERVAL_MICROS, this::runStep);
+    }
+
+    /** Schedules up to three changes within the next {@code windowMicros}. They may overlap. */
+    public TopologyChanger scheduleRandomChanges(long windowMicros) {
         for (int remaining = random.nextInt(1, 4); remaining > 0; remaining--) {
             environment.events().scheduleAfter(random.nextLong(windowMicros), this::requestChange);
         }
-        environment.events().scheduleRepeating(STEP_INTERVAL_MICROS, this::runStep);
+        return this;
+    }
+
+    public void submitChange(UnaryOperator<ChangePlanner> edits) {
+        target = edits.apply(new ChangePlanner(cluster.getMap(), target)).createTarget();
     }
 
     /** Describes what the change waits for, or is empty if the cluster has reached the target. */
@@ -76,12 +88,12 @@ public final class TopologyChanger {
     private void requestChange() {
         Edit edit = random.drawOne(Edit.values());
         Node node = random.drawElement(cluster.getMap().getNodes());
-        boolean killsNode = edit == Edit.REPLACE_DEAD_NODE;
+        boolean killsNode = edit == Edit.REPLACE_DEAD_NODE || edit == Edit.REPLACE_ABSENT_NODE;
         if (killsNode && !faults.canLoseDisk(cluster.getNode(node.id()))) {
             return;
         }
         try {
-            target = planEdit(edit, node).createTarget();
+            submitChange(planner -> planEdit(planner, edit, node).setMaxCopiesPerNode(random.drawOne(1, 2, 2, 8)));
         } catch (TopologyException refusal) {
             environment.counters().incrementSum("topology.refused");
             return;
@@ -89,20 +101,25 @@ public final class TopologyChanger {
         environment.traceOperation(() -> "CHANGE %s at n%d".formatted(edit, node.id()));
         environment.counters().incrementSum("topology", edit);
         if (killsNode) {
-            cluster.getNode(node.id()).cutPower();
-            cluster.getNode(node.id()).wipeDisk();
+            SimulatedNode deadNode = cluster.getNode(node.id());
+            deadNode.cutPower();
+            deadNode.declareDead();
+            if (edit == Edit.REPLACE_DEAD_NODE) {
+                deadNode.wipeDisk();
+            } else {
+                environment.events().scheduleAfter(random.nextLong(MAX_ABSENCE_MICROS), deadNode::startNode);
+            }
         }
     }
 
-    private ChangePlanner planEdit(Edit edit, Node node) {
-        var planner = new ChangePlanner(cluster.getMap(), target);
+    private ChangePlanner planEdit(ChangePlanner planner, Edit edit, Node node) {
         List<Site> sites = cluster.getMap().getSites();
         String siteName = sites.get(node.siteId()).name();
         return switch (edit) {
             case ADD_NODE -> planner.addNode(random.drawElement(sites).name(), SimulatedClient.ADDRESSES);
             case REMOVE_NODE -> planner.removeNode(node.id());
             case REPLACE_NODE -> planner.replaceNode(node.id(), SimulatedClient.ADDRESSES);
-            case REPLACE_DEAD_NODE ->
+            case REPLACE_DEAD_NODE, REPLACE_ABSENT_NODE ->
                 planner.replaceNode(node.id(), SimulatedClient.ADDRESSES).markDead(node.id());
             case DRAIN_SITE -> planner.drainSite(siteName);
             case SET_KEYSPACE ->
@@ -111,7 +128,9 @@ public final class TopologyChanger {
             case SET_FAILURE_GROUP ->
                 planner.setFailureGroup(
                         "regrouped",
-                        random.drawSample(sites, 2).stream().map(Site::name).toList());
+                        random.drawSample(sites, random.drawOne(2, 2, 3)).stream()
+                                .map(Site::name)
+                                .toList());
         };
     }
 
@@ -134,7 +153,7 @@ public final class TopologyChanger {
                 && reasons.stream().anyMatch(reason -> reason.condition() == Step.Condition.FORCE)) {
             // The stepper cannot tell a new member from one that lost its disk. Here no two disks of a shard are lost.
             environment.counters().incrementSum("topology.forced");
-            target = new ChangePlanner(cluster.getMap(), target).setForced(true).createTarget();
+            submitChange(planner -> planner.setForced(true));
         }
         ClusterMap newest = cluster.getMap();
         random.drawElement(cluster.getNodes()).runAction(protocol -> protocol.installMap(newest));
@@ -144,15 +163,17 @@ public final class TopologyChanger {
         return new NodeProgress(
                 diagnostics.epoch(),
                 diagnostics.replicas().stream()
-                        .map(NodeDiagnostics.ReplicaDiagnostics::status)
-                        .collect(Collectors.toMap(
-                                ReplicaStatus::shardId,
-                                status -> new NodeProgress.ReplicaProgress(
-                                        status.initialized(),
-                                        status.collecting(),
-                                        status.checkpointedPosition(),
-                                        status.streams().stream()
-                                                .collect(
-                                                        Collectors.toMap(Watermarks::origin, Watermarks::complete))))));
+                        .filter(_ -> diagnostics.diskVerified())
+                        .collect(Collectors.toMap(replica -> replica.status().shardId(), TopologyChanger::toProgress)));
+    }
+
+    private static NodeProgress.ReplicaProgress toProgress(NodeDiagnostics.ReplicaDiagnostics replica) {
+        ReplicaStatus status = replica.status();
+        return new NodeProgress.ReplicaProgress(
+                status.initialized(),
+                status.collecting(),
+                status.getMaxReceived(),
+                replica.awaitsCheckpoint(),
+                status.streams().stream().collect(Collectors.toMap(Watermarks::origin, Watermarks::complete)));
     }
 }

@@ -1,0 +1,74 @@
+package io.causalkv.topology.change;
+
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.DeletionRule;
+import io.causalkv.core.map.Member;
+import io.causalkv.core.map.Shard;
+import io.causalkv.topology.change.NodeProgress.ReplicaProgress;
+import io.causalkv.topology.change.Step.Condition;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proves that the other members of one shard hold every acknowledged write of a departing member, so that a map may
+ * drop it. An instance is valid for one list of members and one target.
+ *
+ * <p>The proof uses no clock. Once every participant has reported under a map in which the member is no second copy, no
+ * further write can depend on it. The highest position that any of them has received is the barrier. The other
+ * members must then be complete up to it in the streams of the active members, and have all of the other streams.
+ */
+final class Handover {
+    private static final long NO_BARRIER = -1;
+
+    private final List<Member> formerOrigins;
+    private Map<Integer, ReplicaProgress> replicasByNodeId = Map.of();
+    private long barrierPosition = NO_BARRIER;
+
+    Handover(Shard shard) {
+        formerOrigins = shard.members().stream()
+                .filter(member -> member.hasStream() && !member.isActive())
+                .toList();
+    }
+
+    /** Adopts a round of reports, which has one from every participant under the current map. */
+    void updateReports(Map<Integer, ReplicaProgress> newReplicasByNodeId) {
+        replicasByNodeId = newReplicasByNodeId;
+        if (barrierPosition == NO_BARRIER) {
+            barrierPosition = replicasByNodeId.values().stream()
+                    .mapToLong(ReplicaProgress::maxReceived)
+                    .max()
+                    .orElseThrow();
+        }
+    }
+
+    boolean canDropMember(ClusterMap map, Shard shard, Member departing) {
+        return DeletionRule.canDeleteCopy(
+                map,
+                shard,
+                departing.nodeId(),
+                nodeId -> nodeId != departing.nodeId() && findUnmetCondition(nodeId) == null);
+    }
+
+    /** Returns what the participant {@code nodeId} must do before it replaces the copy of a departing member. */
+    @Nullable
+    Condition findUnmetCondition(int nodeId) {
+        ReplicaProgress replica = Objects.requireNonNull(replicasByNodeId.get(nodeId));
+        if (!replica.initialized()) {
+            return Condition.COPY;
+        }
+        // A member that has lost its disk may need the departing one for writes above the barrier too.
+        if (replica.collecting()) {
+            return Condition.STREAM_START;
+        }
+        if (formerOrigins.stream().anyMatch(origin -> replica.getComplete(origin.nodeId()) != ReplicaProgress.SEALED)) {
+            return Condition.SEAL;
+        }
+        if (replica.completeByOrigin().values().stream().anyMatch(complete -> complete < barrierPosition)) {
+            return Condition.HANDOVER;
+        }
+        // A map without the member discards its stream, so the stream's writes must be durable in the version store.
+        return replica.awaitsCheckpoint() ? Condition.CHECKPOINT : null;
+    }
+}
