@@ -77,7 +77,7 @@ class ControlPlaneTest {
     void removesTwoDeadVotersOnlyAfterAResetAndByForce(@TempDir Path directory) throws IOException {
         try (var cluster = new InProcessCluster(directory, null)) {
             String token = writeKeys(cluster);
-            createKeyspace(cluster, "first");
+            cluster.createKeyspace("first");
             cluster.waitUntilKeyCount(2, KEY_COUNT);
             cluster.stopNode(0);
             cluster.stopNode(1);
@@ -116,7 +116,7 @@ class ControlPlaneTest {
         secrets.addAuthority();
         TlsMaterial oldMaterial = secrets.getNodeFiles().readTlsMaterial();
         try (var cluster = new InProcessCluster(directory, secrets)) {
-            List<Node> voters = createKeyspace(cluster, "first").map().getNodes();
+            List<Node> voters = cluster.createKeyspace("first").map().getNodes();
 
             secrets.renewCertificate(List.of(HOST), Duration.ofDays(1));
             secrets.removeOldAuthorities();
@@ -128,7 +128,7 @@ class ControlPlaneTest {
                     assertThatThrownBy(() -> listRaftGroups(voter, oldMaterial)).hasStackTraceContaining("UNAVAILABLE");
                 });
             }
-            assertThat(createKeyspace(cluster, "second").map().getKeyspaces())
+            assertThat(cluster.createKeyspace("second").map().getKeyspaces())
                     .extracting(Keyspace::name)
                     .contains("first", "second");
         }
@@ -143,7 +143,7 @@ class ControlPlaneTest {
                 Files.readAllBytes(secrets.getNodeFiles().getAuthorityFile()),
                 StandardOpenOption.APPEND);
         try (var cluster = new InProcessCluster(directory, secrets)) {
-            ControlStatus status = createKeyspace(cluster, "first");
+            ControlStatus status = cluster.createKeyspace("first");
             Node leader = status.map().getNode(status.voterIds().getFirst());
 
             assertThat(listRaftGroups(leader, secrets.getNodeFiles().readTlsMaterial()))
@@ -157,12 +157,12 @@ class ControlPlaneTest {
             cluster.stopNode(wipedId);
             Files.move(cluster.getControlDirectory(wipedId), directory.resolve("lost"));
             cluster.startNode(wipedId);
-            createKeyspace(cluster, "second");
+            cluster.createKeyspace("second");
             assertThat(containsText(cluster.getControlDirectory(wipedId), "second"))
                     .isTrue();
             cluster.stopNode(status.voterIds().get(2));
 
-            assertThat(createKeyspace(cluster, "third").map().getKeyspaces())
+            assertThat(cluster.createKeyspace("third").map().getKeyspaces())
                     .extracting(Keyspace::name)
                     .containsExactly("", "first", "second", "third");
         }
@@ -171,7 +171,7 @@ class ControlPlaneTest {
     @Test
     void restoresAVoterThatLostItsLogWhileNoChangeRuns(@TempDir Path directory) throws IOException {
         try (var cluster = new InProcessCluster(directory, null)) {
-            int wipedId = createKeyspace(cluster, "first").voterIds().get(1);
+            int wipedId = cluster.createKeyspace("first").voterIds().get(1);
 
             cluster.stopNode(wipedId);
             Files.move(cluster.getControlDirectory(wipedId), directory.resolve("lost"));
@@ -188,7 +188,7 @@ class ControlPlaneTest {
     void servesAndRestartsWithoutAMajorityOfVoters(@TempDir Path directory) throws IOException {
         try (var cluster = new InProcessCluster(directory, null)) {
             String token = writeKeys(cluster);
-            createKeyspace(cluster, "first");
+            cluster.createKeyspace("first");
 
             // Without its Raft state, a node runs no voter until a leader starts one.
             IntStream.range(0, 3).parallel().forEach(cluster::stopNode);
@@ -207,7 +207,7 @@ class ControlPlaneTest {
     @Test
     void keepsAnsweringCommandsAfterItRemovedItselfAsLeader(@TempDir Path directory) throws IOException {
         try (var cluster = new InProcessCluster(directory, null)) {
-            ControlStatus status = createKeyspace(cluster, "first");
+            ControlStatus status = cluster.createKeyspace("first");
             Node leader = status.map().getNode(status.voterIds().getFirst());
 
             cluster.control.submitTarget(cluster.createPlanner()
@@ -220,13 +220,6 @@ class ControlPlaneTest {
                 assertThat(admin.executeCommand(ControlCommands.START, start)).isEmpty();
             }
         }
-    }
-
-    private static ControlStatus createKeyspace(InProcessCluster cluster, String name) throws IOException {
-        cluster.control.submitTarget(cluster.createPlanner()
-                .setKeyspace(new Keyspace(name, 3, List.of()))
-                .createTarget());
-        return cluster.waitUntilComplete();
     }
 
     private static boolean containsText(Path directory, String text) throws IOException {
@@ -242,7 +235,7 @@ class ControlPlaneTest {
         }
     }
 
-    private static List<RaftGroupId> listRaftGroups(Node node, @Nullable TlsMaterial material) throws IOException {
+    static List<RaftGroupId> listRaftGroups(Node node, @Nullable TlsMaterial material) throws IOException {
         RaftPeer peer = RaftPeer.newBuilder()
                 .setId("" + node.id())
                 .setAddress(HOST + ":" + node.controlPort())

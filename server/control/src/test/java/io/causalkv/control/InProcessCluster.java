@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.model.Address;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Site;
 import io.causalkv.core.wire.ClusterMapCodec;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -55,6 +57,11 @@ final class InProcessCluster implements AutoCloseable {
     final ControlClient control;
 
     InProcessCluster(Path directory, @Nullable SecurityStore secrets) throws IOException {
+        this(directory, secrets, null);
+    }
+
+    /** The node with the id of {@code fixedNode} gets its address. */
+    InProcessCluster(Path directory, @Nullable SecurityStore secrets, @Nullable Node fixedNode) throws IOException {
         this.directory = directory;
         security = new SecurityConfig(
                 secrets == null ? null : secrets.getNodeFiles().directory(), false);
@@ -63,7 +70,9 @@ final class InProcessCluster implements AutoCloseable {
                 TopologyReader.parseText("t", "sites: {a: , b: , c: }"),
                 1,
                 NEXT_CLUSTER_ID.incrementAndGet(),
-                this::allocateAddress);
+                (nodeId, site, index) -> fixedNode != null && fixedNode.id() == nodeId
+                        ? new NodeAddress(HOST, fixedNode.port(), 0, 0, fixedNode.controlPort())
+                        : allocateAddress(nodeId, site, index));
         control = connectControl(TIMEOUT);
         startNewNodes(initialMap);
         for (NodeServer server : servers.values()) {
@@ -72,7 +81,12 @@ final class InProcessCluster implements AutoCloseable {
     }
 
     ControlClient connectControl(Duration leaderTimeout) {
-        return new ControlClient(initialMap, endpoint -> credentials.openConnection(endpoint, TIMEOUT), leaderTimeout);
+        return connectControl(leaderTimeout, TIMEOUT);
+    }
+
+    ControlClient connectControl(Duration leaderTimeout, Duration requestTimeout) {
+        return new ControlClient(
+                initialMap, endpoint -> credentials.openConnection(endpoint, requestTimeout), leaderTimeout);
     }
 
     CausalKvClient connectClient() {
@@ -118,8 +132,30 @@ final class InProcessCluster implements AutoCloseable {
         }
     }
 
+    ControlStatus createKeyspace(String name) throws IOException {
+        control.submitTarget(
+                createPlanner().setKeyspace(new Keyspace(name, 3, List.of())).createTarget());
+        return waitUntilComplete();
+    }
+
+    void waitUntilEpoch(int epoch) {
+        await().atMost(TIMEOUT)
+                .until(() -> servers.values().stream()
+                        .allMatch(server -> server.getMap().getEpoch() >= epoch));
+    }
+
+    /** Returns the first error that stops one of the nodes that run now. */
+    CompletableFuture<Object> getFirstFailure() {
+        return CompletableFuture.anyOf(
+                servers.values().stream().map(NodeServer::getFailure).toArray(CompletableFuture<?>[]::new));
+    }
+
     void startNode(int nodeId) throws IOException {
-        servers.put(nodeId, NodeServer.start(getConfig(nodeId), List.of(new ControlService())));
+        startNode(nodeId, ControlSettings.DEFAULT);
+    }
+
+    void startNode(int nodeId, ControlSettings settings) throws IOException {
+        servers.put(nodeId, NodeServer.start(getConfig(nodeId), List.of(new ControlService(settings))));
     }
 
     /** Stops a node as a crash would: with no draining. */
