@@ -68,11 +68,11 @@ public final class Marketplace {
 
         // The buyer's next requests reach the other site, and the cookie brings the cart along.
         buyer.sendRequest(sellerSite, session -> {
-            printItems("cart", session.streamPartition(cartLine).toList());
+            printItems("cart", session.getPartition(cartLine));
             session.putText(orderEvent, "bicycle ordered");
             session.deleteValue(cartLine);
         });
-        buyer.sendRequest(buyerSite, session -> printItems("order", session.streamPartition(orderEvent).toList()));
+        buyer.sendRequest(buyerSite, session -> printItems("order", session.getPartition(orderEvent)));
     }
 
     private static void printItems(String label, List<ReadResult> items) {

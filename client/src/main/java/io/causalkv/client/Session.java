@@ -12,6 +12,7 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
+import io.causalkv.core.Limits;
 import io.causalkv.core.Version;
 import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
@@ -84,9 +85,27 @@ public final class Session {
         return thread.submitTask(createScan(range, limit));
     }
 
+    /** Reads all items of {@code range}, up to 64 MiB, in order and from one causally consistent snapshot. */
+    public List<ReadResult> getRange(KeyRange range) {
+        return thread.runTask(createRangeRead(range));
+    }
+
+    public CompletableFuture<List<ReadResult>> getRangeAsync(KeyRange range) {
+        return thread.submitTask(createRangeRead(range));
+    }
+
+    /** Reads all items of the partition of {@code key}, whose sort key is ignored. See {@link #getRange}. */
+    public List<ReadResult> getPartition(Key key) {
+        return getRange(toPartitionRange(key));
+    }
+
+    public CompletableFuture<List<ReadResult>> getPartitionAsync(Key key) {
+        return getRangeAsync(toPartitionRange(key));
+    }
+
     /**
      * Returns all items of {@code range} in order. Pages are read as the stream is consumed, each from its own
-     * snapshot.
+     * snapshot, so a late item may depend on a newer version of an early one. {@link #getRange} rules that out.
      */
     public Stream<ReadResult> streamRange(KeyRange range) {
         var pages = new Iterator<ScanPage>() {
@@ -113,7 +132,7 @@ public final class Session {
 
     /** Returns all items of the partition of {@code key}, whose sort key is ignored. See {@link #streamRange}. */
     public Stream<ReadResult> streamPartition(Key key) {
-        return streamRange(new KeyRange(key.withSortKey(new byte[0]), null));
+        return streamRange(toPartitionRange(key));
     }
 
     /**
@@ -201,6 +220,11 @@ public final class Session {
         return (engine, callback) -> engine.scanRange(state, range, limit, callback);
     }
 
+    private EngineThread.Task<List<ReadResult>> createRangeRead(KeyRange range) {
+        Objects.requireNonNull(range, "range");
+        return (engine, callback) -> engine.readRange(state, range, Limits.MAX_SCAN_ITEMS, page -> {}, callback);
+    }
+
     private EngineThread.Task<Version> createPut(Key key, byte[] value) {
         Objects.requireNonNull(key, "key");
         byte[] copy = value.clone();
@@ -219,5 +243,9 @@ public final class Session {
                         mutation.value() == null ? null : mutation.value().clone()))
                 .toList();
         return (engine, callback) -> engine.writeBatch(state, copy, callback);
+    }
+
+    private static KeyRange toPartitionRange(Key key) {
+        return new KeyRange(key.withSortKey(new byte[0]), null);
     }
 }

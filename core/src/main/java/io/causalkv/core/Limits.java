@@ -10,6 +10,10 @@ public final class Limits {
     public static final int MAX_VALUE_BYTES = 4 << 20;
     public static final int MAX_FRAME_BYTES = 16 << 20;
     public static final int MAX_SCAN_ITEMS = 10_000;
+
+    /** A range that is read from one snapshot, as counted by {@link #computeItemBytes}. */
+    public static final int MAX_RANGE_BYTES = 64 << 20;
+
     public static final int MAX_NODE_ID = 65_535;
     /** A session with this many explicit dots cannot write until the frontier covers some. */
     public static final int MAX_WRITE_DOTS = 256;
@@ -19,7 +23,14 @@ public final class Limits {
     /** The most caps in a request. A frontier has one for each group of nodes that failed together. */
     public static final int MAX_CONTEXT_CAPS = 1024;
 
+    private static final int ITEM_OVERHEAD_BYTES = 128;
+
     private Limits() {}
+
+    /** Returns the approximate memory of an item of a range. */
+    public static int computeItemBytes(int sortKeyBytes, int valueBytes) {
+        return ITEM_OVERHEAD_BYTES + sortKeyBytes + valueBytes;
+    }
 
     public static void checkValueSize(int byteCount) {
         if (byteCount > MAX_VALUE_BYTES) {

@@ -17,6 +17,7 @@ import io.causalkv.core.map.Site;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,6 +113,23 @@ public final class ClientEngine {
             rejectArgument(callback, "scan limit=%d is outside [1, %d]".formatted(limit, Limits.MAX_SCAN_ITEMS));
         } else if (checkSession(session, range.start(), callback)) {
             new ScanOperation(dispatcher, session, range, limit, callback).startOperation();
+        }
+    }
+
+    /**
+     * Reads all of {@code range}, up to {@link Limits#MAX_RANGE_BYTES}, from one snapshot. The timeout applies to each page.
+     *
+     * @param pageLimit the most items that one reply carries
+     * @param pageListener sees each page as it arrives, and may end the read with an {@link InvalidInputException}
+     */
+    public void readRange(
+            SessionState session,
+            KeyRange range,
+            int pageLimit,
+            Consumer<List<ReadResult>> pageListener,
+            Callback<List<ReadResult>> callback) {
+        if (checkSession(session, range.start(), callback)) {
+            new RangeRead(dispatcher, session, range, pageLimit, pageListener, callback).startSnapshot();
         }
     }
 

@@ -26,6 +26,7 @@ abstract class Operation {
     private static final long MIN_BACKOFF_MICROS = 20_000;
     private static final long MAX_BACKOFF_MICROS = 320_000;
 
+    static final int NO_NODE = -1;
     private static final int INACTIVE = -1;
 
     final Dispatcher dispatcher;
@@ -51,6 +52,8 @@ abstract class Operation {
 
     /** The replicas tried in this pass, by index in the shard's members. */
     int triedMask;
+    /** The replica to try first. After a success, it is the one that answered. */
+    int preferredNodeId = NO_NODE;
 
     // The state of QueuePolicy.
     @Nullable
@@ -158,6 +161,7 @@ abstract class Operation {
         if (slot != INACTIVE) {
             deactivateOperation();
             dispatcher.servingSite = attempt.link.binding.getSite();
+            preferredNodeId = attempt.link.node.id();
             completeOperation(reply);
         }
     }

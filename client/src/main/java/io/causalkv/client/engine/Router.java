@@ -79,6 +79,9 @@ final class Router {
             }
             // A write that is sent to a dead node becomes indeterminate, so a doubtful node must answer first.
             if (link.isUsable() && (live || link.isReady()) && !operation.hasAttemptAt(link)) {
+                if (member.nodeId() == operation.preferredNodeId) {
+                    return link;
+                }
                 long cost = link.computeCost(nowMicros) + (live && link.isAvailable() ? 0 : NOT_LIVE_PENALTY_MICROS);
                 if (cost < bestCost) {
                     best = link;

@@ -4,6 +4,7 @@ import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.client.model.ScanPage;
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.Reply;
@@ -29,23 +30,29 @@ final class ScanOperation extends Operation {
 
     @Override
     Request createRequest(long id, boolean lastResort, long nowMicros) {
-        return new Request.Scan(id, range, limit, context, lastResort, session.isStable());
+        return new Request.Scan(id, range, limit, context, lastResort, session.isStable(), Request.Scan.SINGLE_PAGE);
     }
 
     @Override
     void completeOperation(Reply reply) {
         var page = (Reply.Page) reply;
+        session.applyRead(context, page.context(), page.inherited());
+        callback.handleSuccess(convertPage(dispatcher, range, page));
+    }
+
+    /** Returns the items of {@code page}, and records their size for the choice of the next request's connection. */
+    static ScanPage convertPage(Dispatcher dispatcher, KeyRange range, Reply.Page page) {
+        Key key = range.start();
         var items = new ArrayList<ReadResult>(page.items().size());
         int byteCount = 0;
         for (Reply.Item item : page.items()) {
             items.add(new ReadResult(key.withSortKey(item.sortKey()), item.version(), item.value()));
             byteCount += item.value().length;
         }
-        session.applyRead(context, page.context(), page.inherited());
         dispatcher.recordValueSize(key.getLocator(), byteCount);
         byte[] nextSortKey = page.nextSortKey();
-        callback.handleSuccess(new ScanPage(
-                items, nextSortKey == null ? null : new KeyRange(key.withSortKey(nextSortKey), range.end())));
+        return new ScanPage(
+                items, nextSortKey == null ? null : new KeyRange(key.withSortKey(nextSortKey), range.end()));
     }
 
     @Override

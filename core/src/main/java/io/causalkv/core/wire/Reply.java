@@ -63,6 +63,14 @@ public sealed interface Reply {
         }
     }
 
+    /** A page of the snapshot of a whole range. The node holds the following pages for a few seconds. */
+    record SnapshotPage(long snapshotId, Page page) implements Reply {
+        @Override
+        public long id() {
+            return page.id();
+        }
+    }
+
     /** An element of a {@link Page}. */
     record Item(byte[] sortKey, Version version, byte[] value) {}
 

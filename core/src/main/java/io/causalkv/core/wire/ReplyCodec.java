@@ -35,6 +35,7 @@ public final class ReplyCodec {
     private static final int DONE = 5;
     private static final int ADMIN_RESULT = 6;
     private static final int FAILURE = 7;
+    private static final int SNAPSHOT_PAGE = 10;
 
     private ReplyCodec() {}
 
@@ -57,10 +58,9 @@ public final class ReplyCodec {
         } else if (reply instanceof Reply.Done done) {
             writeContext(writeHeader(output, DONE, reply), done.context());
         } else if (reply instanceof Reply.Page page) {
-            writeContext(writeHeader(output, PAGE, reply), page.context());
-            writeList(output, page.items(), ReplyCodec::writeItem);
-            writeNullableBytes(output, page.nextSortKey());
-            writeInherited(output, page.inherited());
+            writePage(writeHeader(output, PAGE, reply), page);
+        } else if (reply instanceof Reply.SnapshotPage snapshot) {
+            writePage(writeHeader(output, SNAPSHOT_PAGE, reply).writeLong(snapshot.snapshotId()), snapshot.page());
         } else if (reply instanceof Reply.Failure failure) {
             ErrorCode code = wireVersion == WireVersion.V1 ? failure.code().getVersion1Code() : failure.code();
             writeString(writeHeader(output, FAILURE, reply).writeByte(code.getNumber()), failure.message());
@@ -98,13 +98,8 @@ public final class ReplyCodec {
                         readVarLong(input),
                         readInherited(input));
             case DONE -> new Reply.Done(id, readContext(input));
-            case PAGE ->
-                new Reply.Page(
-                        id,
-                        readContext(input),
-                        readList(input, ReplyCodec::readItem),
-                        readNullableBytes(input),
-                        readInherited(input));
+            case PAGE -> readPage(input, id);
+            case SNAPSHOT_PAGE -> new Reply.SnapshotPage(input.readLong(), readPage(input, id));
             case FAILURE -> readFailure(input, id);
             case NODE_STATE ->
                 new Reply.NodeState(
@@ -139,6 +134,22 @@ public final class ReplyCodec {
 
     private static @Nullable Context readInherited(ByteBuf input) {
         return input.isReadable() ? readContext(input) : null;
+    }
+
+    private static void writePage(ByteBuf output, Reply.Page page) {
+        writeContext(output, page.context());
+        writeList(output, page.items(), ReplyCodec::writeItem);
+        writeNullableBytes(output, page.nextSortKey());
+        writeInherited(output, page.inherited());
+    }
+
+    private static Reply.Page readPage(ByteBuf input, long id) {
+        return new Reply.Page(
+                id,
+                readContext(input),
+                readList(input, ReplyCodec::readItem),
+                readNullableBytes(input),
+                readInherited(input));
     }
 
     private static void writeItem(ByteBuf output, Reply.Item item) {

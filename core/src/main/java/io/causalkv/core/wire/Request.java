@@ -61,11 +61,22 @@ public sealed interface Request {
         }
     }
 
-    /** Answered by {@link Reply.Page}, with at most {@code limit} items from one causally consistent snapshot. */
-    record Scan(long id, KeyRange range, int limit, Context context, boolean lastResort, boolean stable)
+    /**
+     * Reads at most {@code limit} items from one causally consistent snapshot.
+     *
+     * @param snapshotId {@link #SINGLE_PAGE}, {@link #NEW_SNAPSHOT}, or the id of the snapshot to continue
+     */
+    record Scan(
+            long id, KeyRange range, int limit, Context context, boolean lastResort, boolean stable, long snapshotId)
             implements Request {
+        /** The snapshot covers only the reply, which is a {@link Reply.Page}. */
+        public static final long SINGLE_PAGE = 0;
+
+        /** The snapshot covers the whole range, and the reply is its first {@link Reply.SnapshotPage}. */
+        public static final long NEW_SNAPSHOT = 1;
+
         public Scan(long id, KeyRange range, int limit, Context context, boolean lastResort) {
-            this(id, range, limit, context, lastResort, false);
+            this(id, range, limit, context, lastResort, false, SINGLE_PAGE);
         }
     }
 

@@ -62,6 +62,9 @@ public final class RequestCodec {
             writeVarLong(output, scan.limit());
             writeContext(output, scan.context());
             output.writeByte(toReadFlags(scan.lastResort(), scan.stable()));
+            if (scan.snapshotId() != Request.Scan.SINGLE_PAGE) {
+                output.writeLong(scan.snapshotId());
+            }
         } else if (request instanceof Request.Compact compact) {
             writeContext(writeHeader(output, COMPACT, request), compact.context());
         } else if (request instanceof Request.Hello hello) {
@@ -148,7 +151,14 @@ public final class RequestCodec {
         int limit = readVarInt(input, Limits.MAX_SCAN_ITEMS);
         Context context = readClientContext(input);
         int flags = input.readByte();
-        return new Request.Scan(id, range, limit, context, (flags & LAST_RESORT_FLAG) != 0, (flags & STABLE_FLAG) != 0);
+        return new Request.Scan(
+                id,
+                range,
+                limit,
+                context,
+                (flags & LAST_RESORT_FLAG) != 0,
+                (flags & STABLE_FLAG) != 0,
+                input.isReadable() ? input.readLong() : Request.Scan.SINGLE_PAGE);
     }
 
     private static byte @Nullable [] readValue(ByteBuf input) {

@@ -168,7 +168,9 @@ final class NativePort {
                 throw new InvalidInputException(
                         ErrorCode.UNREACHABLE, "this is node " + nodeId + ", not " + hello.nodeId());
             }
-            if (!admission.clientConnections().tryAdmit(channel)) {
+            boolean reserved = hello.administrative()
+                    && admission.administrativeConnections().tryAdmit(channel);
+            if (!reserved && !admission.clientConnections().tryAdmit(channel)) {
                 throw new InvalidInputException(
                         ErrorCode.OVERLOADED,
                         "the node has its maximum of %d clients"

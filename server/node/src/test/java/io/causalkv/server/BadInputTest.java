@@ -146,13 +146,18 @@ class BadInputTest {
     }
 
     @Test
-    void limitsClientsButStillAcceptsPeers() throws IOException {
+    void limitsClientsButStillAcceptsPeersAndAdministration() throws IOException {
         var connections = new ArrayList<RawConnection>();
         while (connections.size() < MAX_CONNECTIONS - 1) {
             connections.add(RawConnection.connectClient(address, ""));
         }
 
         expectRejection(encodeRequest(HELLO), ErrorCode.OVERLOADED);
+        try (var administration = RawConnection.connect(address)) {
+            assertThat(administration.exchangeMessages(new Request.Hello(
+                            0, RequestCodec.WIRE_VERSION, 0, "", "", "", Request.Hello.ANY_NODE, true)))
+                    .isInstanceOf(Reply.NodeState.class);
+        }
         try (var peer = RawConnection.connect(address)) {
             peer.sendBytes(encodePeerHello(TestCluster.CLUSTER_ID, 0));
             assertThat(peer.readReply()).isInstanceOf(Reply.Done.class);

@@ -115,9 +115,9 @@ public final class ProtocolNode {
         antiEntropy = new AntiEntropy(node);
         handoffRequester = new HandoffRequester(node, frontier);
         handoffResponder = new HandoffResponder(node, streams, this::sendOrDeliver);
-        settler = new Settler(node.state(), host.store(), handoffRequester);
+        settler = new Settler(node.state(), handoffRequester);
         // Handoffs need peers, which a node has not heard from during replay.
-        replaySettler = new Settler(node.state(), host.store(), DotCoverage.WITHOUT_HANDOFFS);
+        replaySettler = new Settler(node.state(), DotCoverage.WITHOUT_HANDOFFS);
         checkpointer = new Checkpointer(node.state(), host.log(), host.store());
         compactor = new ContextCompactor(node, handoffRequester);
         siteSession = new SiteSession(node, compactor, handoffRequester);
@@ -425,6 +425,7 @@ public final class ProtocolNode {
         }
         if (tickCount % GARBAGE_INTERVAL_TICKS == 0) {
             closeExpiredBackup();
+            scans.removeIdleSnapshots();
             garbageCollector.collectGarbage(backup == null ? Long.MAX_VALUE : backup.getRetainedPosition());
             antiEntropy.startRoundIfDue();
             handoffRequester.removeCoveredDots();

@@ -42,6 +42,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Six independent sites, 40 ms apart, with one node each; a node's id is that of its site. Shard 0 is on nodes 0, 1 and
@@ -53,6 +54,11 @@ final class ScriptedCluster {
             .mapToObj(number -> Key.of("k", "p" + number))
             .toList();
 
+    /** The keys of one partition, in order. */
+    static final List<Key> PARTITION_KEYS = IntStream.range(10, 40)
+            .mapToObj(number -> Key.of("k", "hash").withSortKey(new byte[] {(byte) number}))
+            .toList();
+
     private static final int SITE_COUNT = 6;
     private static final int ROUND_TRIP_MICROS = 40_000;
 
@@ -60,7 +66,12 @@ final class ScriptedCluster {
     private int sessionCount;
 
     private ScriptedCluster(ClusterMap map, ProtocolConfig config) {
-        testbed = Testbed.startCluster(new Environment(1, Trace.NONE), map, config, HostProfile.DEFAULT, KEYS);
+        testbed = Testbed.startCluster(
+                new Environment(1, Trace.NONE),
+                map,
+                config,
+                HostProfile.DEFAULT,
+                Stream.concat(KEYS.stream(), PARTITION_KEYS.stream()).toList());
         testbed.awaitRecovery();
     }
 

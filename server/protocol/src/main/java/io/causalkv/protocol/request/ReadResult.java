@@ -55,6 +55,12 @@ final class ReadResult {
         value = null;
     }
 
+    /** Replaces the dots that the frontier covers, so that a long range does not accumulate them. */
+    void compactDots(ContextCompactor compactor) {
+        context = toContext(compactor);
+        inherited = toInherited(compactor);
+    }
+
     int getDotCount() {
         return context.getDotCount();
     }

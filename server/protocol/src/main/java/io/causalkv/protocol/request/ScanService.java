@@ -2,6 +2,7 @@ package io.causalkv.protocol.request;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
+import io.causalkv.core.KeyRange;
 import io.causalkv.core.Limits;
 import io.causalkv.core.Locator;
 import io.causalkv.core.context.Context;
@@ -10,6 +11,7 @@ import io.causalkv.core.context.ReadValidity;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.VersionStore;
+import io.causalkv.protocol.message.Row;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.outage.ContextCompactor;
 import io.causalkv.protocol.state.Replica;
@@ -26,47 +28,64 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves scans. A page is one snapshot: if an item depends on a version of another key in the range, the page has that
- * version or a newer one. The range is read again under the grown context until that is certain.
+ * Serves scans of a page or of a whole range. The result is one snapshot: if an item depends on a version of another
+ * key in the range, the result has that version or a newer one.
+ *
+ * <p>A scan first reads the {@link StoredRange}. Then, within one event, it merges in the unsettled writes that the
+ * session may see, and repeats that merge under the grown context until the result is closed under dependencies. No
+ * write arrives between those rounds, so concurrent writers cannot make a scan fail.
  */
 public final class ScanService {
     private static final long PARTITION_MASK = -Locator.SORT_HASH_COUNT;
 
-    private static final int MAX_PAGE_BYTES = 1 << 20;
+    static final int MAX_PAGE_BYTES = 1 << 20;
 
     private final LocalNode node;
     private final ReadAdmission admission;
     private final ContextCompactor compactor;
+    private final RangeSnapshots snapshots;
 
     public ScanService(LocalNode node, ReadAdmission admission, ContextCompactor compactor) {
         this.node = node;
         this.admission = admission;
         this.compactor = compactor;
+        snapshots = new RangeSnapshots(node);
     }
 
     public void handleScan(Request.Scan request, Consumer<Reply> onReply) {
         if (request.limit() < 1) {
             onReply.accept(Refusal.of(ErrorCode.INVALID_REQUEST, "limit=" + request.limit() + " is below 1")
                     .toReply(request));
-        } else {
+        } else if (request.snapshotId() == Request.Scan.SINGLE_PAGE
+                || request.snapshotId() == Request.Scan.NEW_SNAPSHOT) {
             new Attempt(request, onReply).run();
+        } else {
+            onReply.accept(snapshots.continueSnapshot(request));
         }
+    }
+
+    public void removeIdleSnapshots() {
+        snapshots.removeIdleSnapshots();
     }
 
     private final class Attempt implements Runnable {
         private final Request.Scan request;
         private final Consumer<Reply> onReply;
         private final long partition;
+        private final boolean wholeRange;
         private final long deadlineMicros = admission.computeDeadline();
         private final TreeMap<Key, UnsettledWrite> selected = new TreeMap<>();
         private Context context;
         private long validUntil;
         private int round;
+        private long reservedBytes;
+        private long storedItemBytes;
 
         Attempt(Request.Scan request, Consumer<Reply> onReply) {
             this.request = request;
             this.onReply = onReply;
             partition = Locator.toPartition(request.range().start().getLocator());
+            wholeRange = request.snapshotId() == Request.Scan.NEW_SNAPSHOT;
             context = request.context();
         }
 
@@ -76,20 +95,74 @@ public final class ScanService {
             Refusal refusal = replica == null
                     ? Refusal.forMissingReplica(node, request.range().start())
                     : checkGuard(replica);
-            refusal = refusal != null ? refusal : admission.beginDiskRead(request);
             if (refusal != null) {
                 admission.parkOrRefuse(refusal, request, onReply, deadlineMicros, this);
             } else if (replica != null) {
-                selectWrites(replica);
-                node.host().store().scanRows(request.range(), request.limit(), rows -> {
-                    admission.endDiskRead(request);
-                    if (replica.isReplaced()) {
-                        run();
-                    } else {
-                        finishPage(replica, rows);
-                    }
-                });
+                var stored = new StoredRange(request.range());
+                node.state().getRowWatchers().addWatcher(stored);
+                readPage(replica, stored, request.range());
             }
+        }
+
+        private void readPage(Replica replica, StoredRange stored, KeyRange range) {
+            Refusal refusal = admission.beginDiskRead(request);
+            if (refusal != null) {
+                endRead(stored);
+                onReply.accept(refusal.toReply(request));
+                return;
+            }
+            node.host().store().scanRows(range, wholeRange ? Limits.MAX_SCAN_ITEMS : request.limit(), page -> {
+                admission.endDiskRead(request);
+                handlePage(replica, stored, page);
+            });
+        }
+
+        private void handlePage(Replica replica, StoredRange stored, VersionStore.RowPage page) {
+            stored.addPage(page);
+            Refusal refusal = wholeRange ? reserveMemory(page) : null;
+            if (refusal == null && wholeRange && page.nextKey() != null) {
+                readPage(
+                        replica,
+                        stored,
+                        new KeyRange(page.nextKey(), request.range().end()));
+                return;
+            }
+            endRead(stored);
+            if (refusal != null) {
+                onReply.accept(refusal.toReply(request));
+            } else if (replica.isReplaced()) {
+                run();
+            } else {
+                takeSnapshot(replica, new VersionStore.RowPage(stored.listRows(), stored.getNextKey()));
+            }
+        }
+
+        private @Nullable Refusal reserveMemory(VersionStore.RowPage page) {
+            long pageBytes = 0;
+            for (Row row : page.rows()) {
+                pageBytes += row.getByteCount();
+                if (row.value() != null) {
+                    storedItemBytes += Limits.computeItemBytes(row.key().getSortKey().length, row.value().length);
+                }
+            }
+            if (storedItemBytes > Limits.MAX_RANGE_BYTES) {
+                return RangeSnapshots.refuseForSize();
+            }
+            // The last page is released within this event, so a range of one page never lacks memory.
+            if (page.nextKey() != null) {
+                if (!snapshots.tryReserve(pageBytes, reservedBytes)) {
+                    return snapshots.refuseForMemory();
+                }
+                reservedBytes += pageBytes;
+            }
+            return null;
+        }
+
+        private void endRead(StoredRange stored) {
+            node.state().getRowWatchers().removeWatcher(stored);
+            snapshots.releaseBytes(reservedBytes);
+            reservedBytes = 0;
+            storedItemBytes = 0;
         }
 
         private @Nullable Refusal checkGuard(Replica replica) {
@@ -135,7 +208,13 @@ public final class ScanService {
             return keys;
         }
 
-        private void finishPage(Replica replica, VersionStore.RowPage stored) {
+        private void takeSnapshot(Replica replica, VersionStore.RowPage stored) {
+            Refusal refusal = checkGuard(replica);
+            if (refusal != null) {
+                admission.parkOrRefuse(refusal, request, onReply, deadlineMicros, this);
+                return;
+            }
+            selectWrites(replica);
             var result = new ReadResult(context, request.stable());
             result.observeAbsence(replica);
             var items = new ArrayList<Reply.Item>();
@@ -144,16 +223,16 @@ public final class ScanService {
             Context united = result.toContext(compactor);
             var validity = new ReadValidity(context.addDots(shownDots.toArray(Dot[]::new)), validUntil);
             if (validity.holdsUnder(united, locator -> Locator.toPartition(locator) == partition)) {
-                onReply.accept(new Reply.Page(
+                var page = new Reply.Page(
                         request.id(),
                         united,
                         items,
                         nextKey == null ? null : nextKey.getSortKey(),
-                        result.toInherited(compactor)));
+                        result.toInherited(compactor));
+                onReply.accept(wholeRange ? snapshots.openSnapshot(request, page) : page);
             } else if (++round < ReadAdmission.MAX_SNAPSHOT_ROUNDS) {
-                admission.recordSnapshotRead();
                 context = united.uniteWith(node.state().getFrontier());
-                run();
+                takeSnapshot(replica, stored);
             } else {
                 onReply.accept(Refusal.forContendedSnapshot().toReply(request));
             }
@@ -172,6 +251,7 @@ public final class ScanService {
             var writes = new ArrayDeque<>((storedEnd == null ? selected : selected.headMap(storedEnd)).values());
             var rows = new ArrayDeque<>(stored.rows());
             long byteCount = 0;
+            int maxDotCount = context.getDotCount() + Limits.MAX_WRITE_DOTS;
             while (!writes.isEmpty() || !rows.isEmpty()) {
                 int order = writes.isEmpty()
                         ? 1
@@ -184,10 +264,13 @@ public final class ScanService {
                 Key key = order <= 0
                         ? writes.getFirst().getEntry().key()
                         : rows.getFirst().key();
-                if (items.size() == request.limit()
-                        || byteCount >= MAX_PAGE_BYTES
-                        || result.getDotCount() >= context.getDotCount() + Limits.MAX_WRITE_DOTS) {
+                boolean hasManyDots = result.getDotCount() >= maxDotCount;
+                if (!wholeRange && (items.size() == request.limit() || byteCount >= MAX_PAGE_BYTES || hasManyDots)) {
                     return key;
+                }
+                if (hasManyDots) {
+                    result.compactDots(compactor);
+                    maxDotCount = result.getDotCount() + Limits.MAX_WRITE_DOTS;
                 }
                 UnsettledWrite write = order <= 0 ? writes.removeFirst() : null;
                 result.observeKey(replica, write, order >= 0 ? rows.removeFirst() : null);

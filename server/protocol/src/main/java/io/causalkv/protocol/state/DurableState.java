@@ -42,6 +42,7 @@ public final class DurableState {
     private final Map<Long, List<HeldEntry>> receivedEntries = new HashMap<>();
     private final HoldTable holds = new HoldTable();
 
+    private final RowWatchers rowWatchers = new RowWatchers();
     private ClusterMap map;
     private boolean mapLogged;
     private boolean firstStart;
@@ -124,6 +125,16 @@ public final class DurableState {
     /** Returns whether the writes on the heap, and {@code stagedBytes} more, exceed what replication may add to. */
     public boolean exceedsReplicationLimit(long stagedBytes) {
         return getUnsettledBytes() + retainedBytes + stagedBytes > REPLICATION_LIMIT_RATIO * config.maxUnsettledBytes();
+    }
+
+    public RowWatchers getRowWatchers() {
+        return rowWatchers;
+    }
+
+    /** Every row enters the store here, so that the scans in progress see it. */
+    void mergeRow(Row row) {
+        store.mergeRow(row);
+        rowWatchers.notifyWatchers(row);
     }
 
     void countSettledBytes(int byteCount) {
@@ -229,7 +240,7 @@ public final class DurableState {
         for (Row row : settled.rows()) {
             if (row.position() > knownThrough
                     || row.version().timestamp() > knownThrough - config.maxVersionAgeMicros()) {
-                store.mergeRow(row);
+                mergeRow(row);
             }
         }
     }
@@ -322,7 +333,7 @@ public final class DurableState {
     private void storeUnsettledWrites(Replica replica, LocatorSet locators) {
         for (HeldEntry held : replica.listEntries(_ -> 0)) {
             if (held.entry() instanceof Entry.Write write && locators.contains(write.getLocator())) {
-                store.mergeRow(new Row(write.key(), write.version(), write.value(), write.position(), List.of()));
+                mergeRow(new Row(write.key(), write.version(), write.value(), write.position(), List.of()));
             }
         }
     }

@@ -2,7 +2,6 @@ package io.causalkv.protocol.state;
 
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
-import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.Row;
 import java.util.ArrayList;
@@ -19,15 +18,13 @@ public final class Settler {
     private static final int STEP_PER_ARRIVAL = 3;
 
     private final DurableState state;
-    private final VersionStore store;
     private final DotCoverage coverage;
     private final Predicate<UnsettledWrite> trySettle = this::trySettle;
     private int nextReplicaIndex;
     private long lastWriteCount;
 
-    public Settler(DurableState state, VersionStore store, DotCoverage coverage) {
+    public Settler(DurableState state, DotCoverage coverage) {
         this.state = state;
-        this.store = store;
         this.coverage = coverage;
     }
 
@@ -106,7 +103,7 @@ public final class Settler {
             residualDots = List.copyOf(unreachableDots);
         }
         if (covered) {
-            store.mergeRow(new Row(entry.key(), entry.version(), entry.value(), position, residualDots));
+            state.mergeRow(new Row(entry.key(), entry.version(), entry.value(), position, residualDots));
         }
         return covered;
     }

@@ -38,7 +38,7 @@ class DurableStateTest {
         Context frontier = Context.of(0, 1000, List.of());
         state.applyRecord(new LogRecord.FrontierAdvanced(frontier, frontier));
 
-        new Settler(state, store, (dot, _) -> dot.position()).settleWrites(10);
+        new Settler(state, (dot, _) -> dot.position()).settleWrites(10);
 
         assertThat(state.getUnsettledBytes()).isZero();
         assertThat(state.exceedsReplicationLimit(0)).isTrue();

@@ -62,7 +62,9 @@ final class ClientConnection implements Connection {
     private static Request toLastResort(Request request) {
         return switch (request) {
             case Request.Get get -> new Request.Get(get.id(), get.key(), get.context(), get.mode(), true);
-            case Request.Scan scan -> new Request.Scan(scan.id(), scan.range(), scan.limit(), scan.context(), true);
+            case Request.Scan scan ->
+                new Request.Scan(
+                        scan.id(), scan.range(), scan.limit(), scan.context(), true, scan.stable(), scan.snapshotId());
             default -> request;
         };
     }

@@ -83,14 +83,28 @@ public final class CheckedSession {
     }
 
     public void scanRange(KeyRange range, int limit, Callback<ScanPage> callback) {
-        List<Key> keys =
-                ledger.getKeys().stream().filter(range::containsKey).sorted().toList();
+        List<Key> keys = listKeys(range);
         client.getEngine()
                 .scanRange(
                         state,
                         range,
                         limit,
                         beginRead("scan", keys, page -> toObservations(keys, limit, page), callback));
+    }
+
+    public void readRange(KeyRange range, int pageLimit, Callback<List<ReadResult>> callback) {
+        List<Key> keys = listKeys(range);
+        client.getEngine()
+                .readRange(
+                        state,
+                        range,
+                        pageLimit,
+                        _ -> {},
+                        beginRead(
+                                "range",
+                                keys,
+                                items -> toObservations(keys, keys.size(), new ScanPage(items, null)),
+                                callback));
     }
 
     /** Puts a unique value. */
@@ -127,6 +141,10 @@ public final class CheckedSession {
                                     writes.forEach(write -> finishWrite(startMicros, write, failure));
                                     onDone.run();
                                 }));
+    }
+
+    private List<Key> listKeys(KeyRange range) {
+        return ledger.getKeys().stream().filter(range::containsKey).sorted().toList();
     }
 
     private WriteRecord submitWrite(WriteRecord write, Callback<Version> callback) {

@@ -156,6 +156,7 @@ public final class Workload {
         switch (random.nextInt(8)) {
             case 0 -> session.getValues(drawKeys(4, this::drawReadKey), ignoreOutcome(onDone));
             case 1 -> session.scanRange(drawRange(), random.drawOne(1, 2, 100), ignoreOutcome(onDone));
+            case 2 -> session.readRange(drawRange(), random.drawOne(1, 2, 100), ignoreOutcome(onDone));
             default -> session.getValue(drawReadKey(), ignoreOutcome(onDone));
         }
     }

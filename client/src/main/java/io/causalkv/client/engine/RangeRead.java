@@ -1,0 +1,109 @@
+package io.causalkv.client.engine;
+
+import io.causalkv.client.model.Failure;
+import io.causalkv.client.model.ReadResult;
+import io.causalkv.client.model.ScanPage;
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.InvalidInputException;
+import io.causalkv.core.KeyRange;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Reads a whole range from one snapshot. One replica takes the snapshot and holds it while the pages are fetched. If it
+ * fails meanwhile, the read starts again at another.
+ */
+final class RangeRead {
+    /** One for each replica that may fail, and one that succeeds. */
+    private static final int MAX_SNAPSHOT_COUNT = 4;
+
+    private final Dispatcher dispatcher;
+    private final SessionState session;
+    private final Context context;
+    private final KeyRange range;
+    private final int pageLimit;
+    private final Consumer<List<ReadResult>> pageListener;
+    private final Callback<List<ReadResult>> callback;
+    private final List<ReadResult> items = new ArrayList<>();
+    private int snapshotCount;
+
+    RangeRead(
+            Dispatcher dispatcher,
+            SessionState session,
+            KeyRange range,
+            int pageLimit,
+            Consumer<List<ReadResult>> pageListener,
+            Callback<List<ReadResult>> callback) {
+        this.dispatcher = dispatcher;
+        this.session = session;
+        this.range = range;
+        this.pageLimit = pageLimit;
+        this.pageListener = pageListener;
+        this.callback = callback;
+        context = session.getContext();
+    }
+
+    void startSnapshot() {
+        snapshotCount++;
+        items.clear();
+        new PageRead(range, Request.Scan.NEW_SNAPSHOT, Operation.NO_NODE).startOperation();
+    }
+
+    private final class PageRead extends Operation {
+        private final KeyRange remainingRange;
+        private final long snapshotId;
+
+        PageRead(KeyRange remainingRange, long snapshotId, int holderId) {
+            super(RangeRead.this.dispatcher, range.start());
+            this.remainingRange = remainingRange;
+            this.snapshotId = snapshotId;
+            preferredNodeId = holderId;
+        }
+
+        @Override
+        Request createRequest(long id, boolean lastResort, long nowMicros) {
+            return new Request.Scan(id, remainingRange, pageLimit, context, lastResort, session.isStable(), snapshotId);
+        }
+
+        /** No other replica has the snapshot, so a failure ends the page unless its holder may still answer. */
+        @Override
+        void recordAttemptFailure(ErrorCode code, boolean mayHaveRun) {
+            if (snapshotId != Request.Scan.NEW_SNAPSHOT && !isAwaitingResponsiveNode()) {
+                failWithLastCause();
+            }
+        }
+
+        @Override
+        void completeOperation(Reply reply) {
+            var received = (Reply.SnapshotPage) reply;
+            ScanPage page = ScanOperation.convertPage(dispatcher, range, received.page());
+            try {
+                pageListener.accept(page.items());
+            } catch (InvalidInputException e) {
+                callback.handleFailure(new Failure(e.getCode(), String.valueOf(e.getMessage())));
+                return;
+            }
+            items.addAll(page.items());
+            if (page.remainingRange() != null) {
+                new PageRead(page.remainingRange(), received.snapshotId(), preferredNodeId).startOperation();
+            } else {
+                session.applyRead(
+                        context, received.page().context(), received.page().inherited());
+                callback.handleSuccess(items);
+            }
+        }
+
+        @Override
+        void reportFailure(ErrorCode code, String message) {
+            if (snapshotId != Request.Scan.NEW_SNAPSHOT && code.isRetryable() && snapshotCount < MAX_SNAPSHOT_COUNT) {
+                startSnapshot();
+            } else {
+                callback.handleFailure(new Failure(code, message));
+            }
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package io.causalkv.protocol.state;
+
+import io.causalkv.core.KeyRange;
+import io.causalkv.core.Locator;
+import io.causalkv.protocol.message.Row;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** Passes each row that is merged into the store to the scans that are reading its range at that time. */
+public final class RowWatchers {
+    /** A read of a range that is in progress. */
+    public interface Watcher {
+        KeyRange getRange();
+
+        void handleMergedRow(Row row);
+    }
+
+    private final Long2ObjectOpenHashMap<Set<Watcher>> watchersByPartition = new Long2ObjectOpenHashMap<>();
+
+    public void addWatcher(Watcher watcher) {
+        watchersByPartition
+                .computeIfAbsent(getPartition(watcher), _ -> new LinkedHashSet<>())
+                .add(watcher);
+    }
+
+    public void removeWatcher(Watcher watcher) {
+        Set<Watcher> watchers = watchersByPartition.get(getPartition(watcher));
+        if (watchers != null && watchers.remove(watcher) && watchers.isEmpty()) {
+            watchersByPartition.remove(getPartition(watcher));
+        }
+    }
+
+    void notifyWatchers(Row row) {
+        Set<Watcher> watchers =
+                watchersByPartition.get(Locator.toPartition(row.key().getLocator()));
+        if (watchers != null) {
+            for (Watcher watcher : watchers) {
+                if (watcher.getRange().containsKey(row.key())) {
+                    watcher.handleMergedRow(row);
+                }
+            }
+        }
+    }
+
+    private static long getPartition(Watcher watcher) {
+        return Locator.toPartition(watcher.getRange().start().getLocator());
+    }
+}

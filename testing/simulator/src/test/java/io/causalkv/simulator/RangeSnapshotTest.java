@@ -1,0 +1,72 @@
+package io.causalkv.simulator;
+
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.client.engine.Callback;
+import io.causalkv.client.model.ReadResult;
+import io.causalkv.core.Key;
+import io.causalkv.core.KeyRange;
+import io.causalkv.simulator.scenario.Fault;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reads of a whole partition that take many pages. The oracle checks that each result is one snapshot. */
+class RangeSnapshotTest {
+    private static final List<Key> FIELDS = ScriptedCluster.PARTITION_KEYS;
+    private static final Key MESSAGE = FIELDS.getFirst();
+    private static final Key REPLY = FIELDS.getLast();
+
+    private final ScriptedCluster cluster = ScriptedCluster.startCluster();
+    private final ScriptedCluster.Session writer = cluster.openSession(1);
+    private final List<List<ReadResult>> results = new ArrayList<>();
+
+    @Test
+    void neverReturnsReplyWithoutItsMessageUnderConcurrentWrites() {
+        FIELDS.forEach(writer::putValue);
+        cluster.runFor(SECOND);
+
+        for (int count = 1; count <= 5; count++) {
+            startRead(5);
+            while (results.size() < count) {
+                writer.putValue(MESSAGE);
+                writer.putValue(REPLY);
+            }
+        }
+
+        assertThat(results).allSatisfy(items -> assertThat(items).hasSameSizeAs(FIELDS));
+        assertThat(results).extracting(items -> items.getLast().version()).doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void succeedsWhicheverReplicaStallsBetweenPages(int memberIndex) {
+        FIELDS.forEach(writer::putValue);
+        cluster.runFor(SECOND);
+
+        int nodeId = ScriptedCluster.MAP
+                .findShard(MESSAGE.getLocator())
+                .members()
+                .get(memberIndex)
+                .nodeId();
+        startRead(5);
+        cluster.runFor(SECOND / 2);
+        assertThat(results).isEmpty();
+        cluster.injectFault(Fault.NodeAction.PAUSE, 30 * SECOND, nodeId);
+        cluster.runUntil(() -> !results.isEmpty(), 4 * SECOND);
+
+        assertThat(results.getFirst()).extracting(ReadResult::key).isEqualTo(FIELDS);
+    }
+
+    private void startRead(int siteId) {
+        cluster.openSession(siteId)
+                .checked
+                .readRange(
+                        new KeyRange(MESSAGE, null),
+                        1,
+                        Callback.of(results::add, failure -> assertThat(failure).isNull()));
+    }
+}
