@@ -214,10 +214,7 @@ public final class NodeServer implements NodeContext, AutoCloseable {
         startEmulation();
         watchSecurityFiles();
         registerBuiltInCommands();
-        loop.callAndWait(() -> {
-            runtime.start();
-            return true;
-        });
+        startProtocol();
         new NativePort(runtime, loop, security, config.limits())
                 .bindPort(new InetSocketAddress(config.listenAddress(), self.port()));
         LOGGER.info(
@@ -229,6 +226,26 @@ public final class NodeServer implements NodeContext, AutoCloseable {
                 config.emulation() != null,
                 getAdmission().limits().clientConnectionCount(),
                 getAdmission().limits().memoryBytes());
+    }
+
+    /** Must precede the opening of the port, so that no shard is created before the marker is durable. */
+    private void startProtocol() throws IOException {
+        var marker = new FirstStartMarker(config, getMap().getClusterId());
+        boolean firstStart = marker.isFirstStart();
+        var logged = new CompletableFuture<Boolean>();
+        loop.callAndWait(() -> {
+            if (firstStart) {
+                runtime.getProtocol().declareFirstStart(() -> logged.complete(true));
+            }
+            runtime.start();
+            return true;
+        });
+        if (firstStart) {
+            CompletableFuture.anyOf(logged, getFailure()).join();
+            if (logged.isDone()) {
+                marker.writeMarker();
+            }
+        }
     }
 
     private void startEmulation() throws IOException {

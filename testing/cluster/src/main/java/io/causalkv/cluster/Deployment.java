@@ -62,6 +62,7 @@ public final class Deployment {
                 Files.createDirectories(outputDirectory).resolve(ClusterDirectory.MAP_FILE_NAME),
                 ClusterMapCodec.toBytes(map),
                 StandardOpenOption.CREATE_NEW);
+        Files.createDirectories(outputDirectory.resolve(NodeConfig.MARKER_DIRECTORY_NAME));
         List<ConfiguredNode> nodes = new ArrayList<>();
         for (NodeConfig config : configs) {
             Node node = map.getNode(config.nodeId());

@@ -140,8 +140,10 @@ public final class GetService {
             }
             var result = new ReadResult(context, request.stable());
             result.observeKey(replica, selected, row);
-            Refusal refusal =
-                    request.lastResort() && result.getVersion() == null ? admission.checkAbsence(replica) : null;
+            Refusal refusal = LossCheck.checkVersion(replica, result.getVersion());
+            if (refusal == null && request.lastResort() && result.getVersion() == null) {
+                refusal = admission.checkAbsence(replica);
+            }
             if (refusal != null) {
                 refuseRead(refusal);
                 return;

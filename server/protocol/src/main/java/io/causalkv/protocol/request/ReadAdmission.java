@@ -47,6 +47,12 @@ public final class ReadAdmission {
         return diskReads.getCount();
     }
 
+    /** Returns whether {@code replica} would answer a session that has seen the frontier, at least as a last resort. */
+    public boolean canServeShard(Replica replica) {
+        return replica.getSelf().isServing()
+                && checkServingReplica(replica, node.state().getFrontier(), true) == null;
+    }
+
     void recordSnapshotRead() {
         snapshotsActiveUntilMicros = node.getMonotonicMicros() + SNAPSHOT_ACTIVITY_TIMEOUTS * node.getTimeoutMicros();
     }
@@ -62,8 +68,14 @@ public final class ReadAdmission {
         if (refusal != null) {
             return refusal;
         }
-        if (!replica.getSelf().isServing()) {
-            return Refusal.forMissingReplica(node, key);
+        return replica.getSelf().isServing()
+                ? checkServingReplica(replica, context, lastResort)
+                : Refusal.forMissingReplica(node, key);
+    }
+
+    private @Nullable Refusal checkServingReplica(Replica replica, Context context, boolean lastResort) {
+        if (!replica.isInitialized() && replica.getLoss().isOpen()) {
+            return LossCheck.checkVersion(replica, null);
         }
         if (!replica.isInitialized() || !verifier.allowsReads()) {
             return Refusal.of(

@@ -65,6 +65,18 @@ public final class WriteService {
         }
     }
 
+    /** Returns whether {@code replica} would take a new session's write now, or would only ask it to slow down. */
+    public boolean canCoordinateWrites(Replica replica) {
+        StreamWriter writer = streams.findWriter(replica);
+        if (writer == null) {
+            return false;
+        }
+        Refusal refusal = checkOrigin(writer, new Version(node.clock().getTimeMicros(), 0));
+        return refusal == null
+                || (refusal.code() == ErrorCode.OVERLOADED
+                        && !node.host().store().isFull());
+    }
+
     /** Writes another origin's entry again, with the same version and dependencies. */
     public void handleResubmission(Entry.Write entry, Consumer<Reply> onReply) {
         attemptWrite(

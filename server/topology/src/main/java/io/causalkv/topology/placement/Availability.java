@@ -57,6 +57,16 @@ public record Availability(double readable, double writable, Map<String, Shares>
                 unwritable.add(shard);
             }
         }
+        return excludeShards(sharesByKeyspace, unreadable, unwritable);
+    }
+
+    /** Returns the availability while all shards but the given ones are readable and writable. */
+    public static Availability excludeShards(ClusterMap map, List<Shard> unreadable, List<Shard> unwritable) {
+        return excludeShards(computeSharesByKeyspace(map), unreadable, unwritable);
+    }
+
+    private static Availability excludeShards(
+            Map<String, double[]> sharesByKeyspace, List<Shard> unreadable, List<Shard> unwritable) {
         Map<String, Shares> keyspaces = new LinkedHashMap<>();
         sharesByKeyspace.forEach((label, shares) -> keyspaces.put(
                 label, new Shares(computeRemainder(shares, unreadable), computeRemainder(shares, unwritable))));

@@ -36,12 +36,17 @@ public final class SimulatedNode {
 
     private Disk disk = Disk.createEmpty();
     private @Nullable Disk backup;
+    private @Nullable Disk unmountedVolume;
     private @Nullable NodeProcess process;
     private int stopCount = 1;
     private int startCount;
     private int pauseCount;
     private long sentMessageCount;
     private boolean poweredOff;
+
+    /** Kept outside the disk, as the marker file of a real node is. */
+    private boolean firstStartRecorded;
+
     private boolean declaredDead;
     private boolean rollbackUndetected;
     private boolean recoveringDisk = true;
@@ -128,7 +133,12 @@ public final class SimulatedNode {
             process = new NodeProcess(cluster, this, disk, initialMap);
             cluster.notifyObservers(observer -> observer.handleNodeStarted(this));
             process.setPaused(pauseCount > 0);
-            process.runAction(ProtocolNode::start);
+            process.runAction(protocol -> {
+                if (!firstStartRecorded) {
+                    protocol.declareFirstStart(() -> firstStartRecorded = true);
+                }
+                protocol.start();
+            });
         }
     }
 
@@ -147,6 +157,22 @@ public final class SimulatedNode {
     /** Replaces the disk of the stopped node with an empty one. */
     public void wipeDisk() {
         replaceDisk(Disk.createEmpty());
+    }
+
+    /** As {@link #wipeDisk}, but the host also forgets that the node has started before. */
+    public void rebuildHost() {
+        wipeDisk();
+        firstStartRecorded = false;
+    }
+
+    /** Gives the stopped node an empty disk, and keeps its own for {@link #remountVolume}. */
+    public void unmountVolume() {
+        unmountedVolume = disk;
+        wipeDisk();
+    }
+
+    public void remountVolume() {
+        replaceDisk(Objects.requireNonNull(unmountedVolume, "unmountedVolume"));
     }
 
     public void takeBackup() {
@@ -223,7 +249,7 @@ public final class SimulatedNode {
 
     private void receiveMessage(SimulatedNode sender, int senderStart, PeerMessage message) {
         runAction(protocol -> {
-            if (heardStartByPeerId.merge(sender.getId(), senderStart, Math::max) == senderStart) {
+            if (firstStartRecorded && heardStartByPeerId.merge(sender.getId(), senderStart, Math::max) == senderStart) {
                 environment.traceMessage(() -> this + " <- " + sender + " " + message);
                 protocol.handleMessage(sender.getId(), message);
             }
