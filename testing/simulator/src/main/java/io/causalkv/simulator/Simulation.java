@@ -19,6 +19,7 @@ import io.causalkv.simulator.scenario.FaultTrigger;
 import io.causalkv.simulator.scenario.FrontierAdversary;
 import io.causalkv.simulator.scenario.Scenario;
 import io.causalkv.simulator.scenario.ScenarioKind;
+import io.causalkv.simulator.scenario.SimulatedImports;
 import io.causalkv.simulator.scenario.TopologyChanger;
 import io.causalkv.simulator.scenario.Workload;
 import java.util.Optional;
@@ -33,11 +34,14 @@ public final class Simulation {
 
     private static final long TINY_CHUNK_CONVERGENCE_MICROS = 180 * SECOND;
 
+    private static final int SEEDS_PER_IMPORT = 2;
+
     private final Scenario scenario;
     private final EventQueue events;
     private final Counters counters;
     private final Testbed testbed;
     private final SimulatedCluster cluster;
+    private final SimulatedImports imports;
 
     private Simulation(Scenario scenario, Environment environment, MessageFilter filter) {
         this.scenario = scenario;
@@ -51,6 +55,7 @@ public final class Simulation {
                 scenario.workload().keys());
         cluster = testbed.cluster();
         cluster.setFilter(filter);
+        imports = new SimulatedImports(cluster, testbed.ledger());
     }
 
     /** Runs {@code scenario} with the timing and operations of {@code seed}. Equal arguments give equal results. */
@@ -62,7 +67,7 @@ public final class Simulation {
         environment.counters().incrementSum("scenario", scenario.kind());
         RuntimeException error = null;
         try {
-            new Simulation(scenario, environment, filter).runPhases();
+            new Simulation(scenario, environment, filter).runPhases(seed % SEEDS_PER_IMPORT == 0);
         } catch (RuntimeException exception) {
             error = exception;
             environment.traceOperation(() -> "FAILED: " + exception);
@@ -72,7 +77,7 @@ public final class Simulation {
         return new SeedResult(seed, scenario.kind(), environment.events().getDigest(), environment.counters(), error);
     }
 
-    private void runPhases() {
+    private void runPhases(boolean hasImports) {
         if (!scenario.startsCold()) {
             testbed.awaitRecovery();
             events.scheduleAfter(
@@ -85,9 +90,13 @@ public final class Simulation {
         if (hasTinyChunks()) {
             events.scheduleAfter(scenario.getHealMicros() + TINY_CHUNK_LOAD_MICROS, workload::stopUsers);
         }
+        if (hasImports && !scenario.kind().isOutage() && !hasTinyChunks()) {
+            imports.scheduleImports(scenario.getHealMicros());
+        }
         runFaults();
         runRecovery(workload);
 
+        imports.endHolds();
         workload.probeSessions();
         awaitIdle(workload);
         testbed.awaitConvergence(Testbed.CONVERGENCE_MICROS);
@@ -138,6 +147,7 @@ public final class Simulation {
                             node.getSentMessageCount() * SECOND / events.getNowMicros()));
         }
         workload.stopUsers();
+        imports.stopWrites();
         awaitIdle(workload);
         testbed.awaitConvergence(healMicros + timeoutMicros - events.getNowMicros());
     }
@@ -148,7 +158,9 @@ public final class Simulation {
 
     private void awaitIdle(Workload workload) {
         testbed.awaitNoDefect(
-                () -> workload.isIdle() ? Optional.empty() : Optional.of("an operation has outlived its timeout"),
+                () -> workload.isIdle() && imports.isIdle()
+                        ? Optional.empty()
+                        : Optional.of("an operation has outlived its timeout"),
                 2 * EngineConfig.DEFAULT.timeoutMicros() + SECOND,
                 Violation.Kind.UNAVAILABLE);
     }

@@ -1,0 +1,61 @@
+package io.causalkv.simulator.oracle;
+
+import io.causalkv.core.Key;
+import io.causalkv.core.Version;
+import io.causalkv.protocol.message.Entry;
+import io.causalkv.protocol.message.LogRecord;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.Row;
+import io.causalkv.simulator.host.ClusterObserver;
+import io.causalkv.simulator.host.SimulatedCluster;
+import io.causalkv.simulator.host.SimulatedNode;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+
+/**
+ * Checks that no write can bring back a deleted key: once any replica has purged a tombstone, its shard has no older
+ * version that is unsettled or still to be written. Comparing across keys finds a fault without a matching delete.
+ */
+public final class PurgeChecker implements ClusterObserver {
+    private final SimulatedCluster cluster;
+    private final Map<Key, Version> purgedVersions = new TreeMap<>();
+
+    public PurgeChecker(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    @Override
+    public void handleTombstonePurged(SimulatedNode node, Row tombstone) {
+        purgedVersions.merge(tombstone.key(), tombstone.version(), BinaryOperator.maxBy(Comparator.naturalOrder()));
+        for (SimulatedNode replica : cluster.getReplicas(tombstone.key())) {
+            if (replica.hasRebuiltReplicas()) {
+                replica.getProtocol().listUnsettled().forEach(held -> checkEntry(replica, held.entry()));
+            }
+        }
+    }
+
+    @Override
+    public void handleRecordDurable(SimulatedNode node, LogRecord record) {
+        if (record instanceof PeerMessage.Append append && append.to().origin() == node.getId()) {
+            append.entries().forEach(entry -> checkEntry(node, entry));
+        }
+    }
+
+    private void checkEntry(SimulatedNode node, Entry entry) {
+        if (!(entry instanceof Entry.Write write)) {
+            return;
+        }
+        purgedVersions.forEach((key, version) -> {
+            if (version.isNewerThan(write.version())
+                    && cluster.getShard(key).id()
+                            == cluster.getShard(write.key()).id()) {
+                throw new Violation(
+                        Violation.Kind.LOST_WRITE,
+                        "%s has yet to settle %s at %s, but its shard has purged the delete of %s at %s"
+                                .formatted(node, write.key(), write.version(), key, version));
+            }
+        });
+    }
+}

@@ -1,0 +1,143 @@
+package io.causalkv.simulator;
+
+import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
+import io.causalkv.core.Version;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.protocol.message.PurgeHold;
+import io.causalkv.protocol.message.Row;
+import io.causalkv.simulator.oracle.PurgeChecker;
+import io.causalkv.simulator.scenario.Fault.NodeAction;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The rules under which an import writes versions that exceed the maximum age. */
+class PurgeHoldTest {
+    private static final Key KEY = ScriptedCluster.getKeys(0).getFirst();
+    private static final Key OTHER_KEY = ScriptedCluster.getKeys(0).getLast();
+
+    /** Longer than a tombstone lives without a hold. */
+    private static final long PURGE_MICROS = 30 * SECOND;
+
+    private final ScriptedCluster cluster =
+            ScriptedCluster.startCluster(ScriptedCluster.MAP, ScriptedCluster.createConfig(SECOND, 1 << 16, 4));
+    private final long startTimestamp = cluster.getCluster().getTrueTimeMicros();
+    private final PurgeHold hold = PurgeHold.createActive("catalog", "", startTimestamp, startTimestamp, 1);
+    private long importedCount;
+
+    @BeforeEach
+    void addChecker() {
+        cluster.getCluster().addObserver(new PurgeChecker(cluster.getCluster()));
+    }
+
+    @Test
+    void keepsALaterDeleteUntilTheHoldEndsAlthoughEveryReplicaLosesItsDiskInTurn() {
+        sendHold(0, hold);
+        cluster.runFor(SECOND);
+        Version deleteVersion = cluster.openSession(0).deleteValue(KEY);
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            cluster.injectFault(NodeAction.WIPE, MILLISECOND, nodeId);
+            cluster.runFor(PURGE_MICROS);
+        }
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND, 0, 1, 2, 3, 4);
+        cluster.runFor(PURGE_MICROS);
+
+        assertThat(importKey(0, KEY)).isInstanceOf(Reply.Done.class);
+        cluster.awaitConvergence();
+        assertThat(listRows(KEY)).extracting(Row::version).containsOnly(deleteVersion);
+
+        sendHold(2, hold.withFinishedPart(0));
+        cluster.runFor(PURGE_MICROS);
+        assertThat(listRows(KEY)).containsOnlyNulls();
+        assertRefusal(importKey(0, KEY), ErrorCode.VERSION_EXPIRED);
+    }
+
+    @Test
+    void refusesAnImportWhoseVersionThePurgeHorizonHasPassed() {
+        cluster.runFor(SECOND);
+        cluster.openSession(0).deleteValue(KEY);
+        cluster.runFor(PURGE_MICROS);
+
+        sendHold(0, hold);
+        cluster.runFor(SECOND);
+
+        assertRefusal(importKey(0, KEY), ErrorCode.VERSION_EXPIRED);
+    }
+
+    @Test
+    void refusesAnOldVersionUntilASecondFailureGroupHasTheHold() {
+        // A replica that is down stops the horizon.
+        cluster.injectFault(NodeAction.POWER_LOSS, 60 * SECOND, 2);
+        cluster.runFor(5 * SECOND);
+
+        sendHold(0, hold);
+        cluster.runUntil(
+                () -> !cluster.getNode(0)
+                        .getProtocol()
+                        .getPurgeHolds()
+                        .listHolds()
+                        .isEmpty(),
+                SECOND);
+        assertRefusal(importKey(0, KEY), ErrorCode.NOT_ENOUGH_REPLICAS);
+        cluster.runFor(SECOND);
+        assertThat(importKey(0, KEY)).isInstanceOf(Reply.Done.class);
+    }
+
+    @Test
+    void transfersImportedRowsToAReplicaThatMissedTheirWrites() {
+        sendHold(0, hold);
+        cluster.runFor(5 * SECOND);
+        cluster.injectFault(NodeAction.POWER_LOSS, 10 * SECOND, 2);
+        cluster.runFor(3 * SECOND);
+
+        assertThat(importKey(0, KEY)).isInstanceOf(Reply.Done.class);
+        sendHold(0, hold.withFinishedPart(0));
+        cluster.runFor(8 * SECOND);
+        cluster.awaitConvergence();
+
+        assertThat(listRows(KEY)).doesNotContainNull();
+        assertThat(cluster.getCount("event.divergence_repaired")).isZero();
+    }
+
+    @Test
+    void comparesAndRepairsNewerRowsDuringAHold() {
+        sendHold(0, hold);
+        cluster.runFor(5 * SECOND);
+        cluster.openSession(0).putValue(KEY);
+        importKey(0, OTHER_KEY);
+        cluster.awaitConvergence();
+
+        cluster.getNode(2).removeRow(KEY);
+        cluster.getNode(2).removeRow(OTHER_KEY);
+
+        cluster.runUntil(() -> cluster.getNode(2).getRows().size() == 2, 60 * SECOND);
+    }
+
+    private void sendHold(int nodeId, PurgeHold update) {
+        cluster.getNode(nodeId).runAction(protocol -> protocol.getPurgeHolds().mergeHold(update));
+    }
+
+    private Reply importKey(int nodeId, Key key) {
+        return cluster.sendRequest(
+                nodeId, cluster.createWrite(key, false, new Version(startTimestamp, ++importedCount)));
+    }
+
+    private List<Row> listRows(Key key) {
+        return Stream.of(0, 1, 2)
+                .map(nodeId -> cluster.getNode(nodeId).findRow(key))
+                .toList();
+    }
+
+    private static void assertRefusal(Reply reply, ErrorCode expectedCode) {
+        assertThat(reply)
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(expectedCode));
+    }
+}
