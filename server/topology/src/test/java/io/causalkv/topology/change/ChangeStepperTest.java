@@ -179,6 +179,17 @@ class ChangeStepperTest {
     }
 
     @Test
+    void doesNotCountAWipedMemberAsASource() {
+        ChangePlanner planner = cluster.createPlanner().setForced(true);
+        List.of(0, 1).forEach(nodeId -> planner.replaceNode(nodeId, NONE).markDead(nodeId));
+        cluster.target = planner.createTarget();
+        cluster.runStep();
+
+        assertThat(runStepWith(2, _ -> new ReplicaProgress(false, true, 0, false, Map.of())))
+                .isEqualTo(createWait(0, Condition.FORCE));
+    }
+
+    @Test
     void neverRemovesTheLastCopy() {
         ChangePlanner planner = cluster.createPlanner().setForced(true);
         List.of(0, 1, 2).forEach(nodeId -> planner.replaceNode(nodeId, NONE).markDead(nodeId));
