@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -25,7 +26,8 @@ public final class ClientBuilder {
     private EngineConfig config = EngineConfig.DEFAULT;
     private Supplier<@Nullable SslContext> sslContexts = () -> null;
     private @Nullable AuthorityFile authorityFile;
-    private List<TokenKey> tokenKeys = List.of();
+    private @Nullable List<TokenKey> tokenKeys;
+    private boolean unsignedTokensAccepted;
     private int threadCount = 1;
 
     ClientBuilder() {}
@@ -67,11 +69,17 @@ public final class ClientBuilder {
     }
 
     /**
-     * Signs exported tokens with the first key, and accepts only tokens that one of the keys signed. Set this if tokens
-     * pass through untrusted hands, as cookies do. Without keys, a token has a checksum.
+     * Signs exported tokens with the first key, and accepts only tokens that one of the keys signed. With no key, a
+     * token has only a checksum. The default is the cluster's own keys if TLS is enabled, and otherwise none.
      */
     public ClientBuilder setTokenKeys(List<TokenKey> keys) {
         tokenKeys = List.copyOf(keys);
+        return this;
+    }
+
+    /** Accepts unsigned tokens too, for as long as cookies from before the introduction of signing are in use. */
+    public ClientBuilder setUnsignedTokensAccepted(boolean accepted) {
+        unsignedTokensAccepted = accepted;
         return this;
     }
 
@@ -126,10 +134,22 @@ public final class ClientBuilder {
                 clusterId = thread.awaitMap().getClusterId();
                 threadConfig = config.withSite(thread.getBoundSite());
             }
-            return new CausalKvClient(group, threads, new TokenCodec(clusterId, tokenKeys));
+            return new CausalKvClient(
+                    group, threads, new TokenCodec(clusterId, loadTokenKeys(threads.get(0)), unsignedTokensAccepted));
         } catch (RuntimeException e) {
             CausalKvClient.stopThreads(group, threads);
             throw e;
         }
+    }
+
+    private Supplier<List<TokenKey>> loadTokenKeys(EngineThread thread) {
+        if (tokenKeys != null || sslContexts.get() == null) {
+            List<TokenKey> fixedKeys = Objects.requireNonNullElse(tokenKeys, List.of());
+            return () -> fixedKeys;
+        }
+        var clusterKeys = new ClusterTokenKeys();
+        thread.watchTokenKeys(clusterKeys);
+        clusterKeys.awaitKeys(config.timeoutMicros());
+        return clusterKeys::getKeys;
     }
 }

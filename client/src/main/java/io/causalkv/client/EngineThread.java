@@ -59,6 +59,10 @@ final class EngineThread {
         return map;
     }
 
+    void watchTokenKeys(Callback<byte[]> listener) {
+        loop.execute(() -> engine.watchTokenKeys(listener));
+    }
+
     String getBoundSite() {
         return boundSite;
     }

@@ -1,6 +1,7 @@
 package io.causalkv.client;
 
 import io.causalkv.client.engine.SessionState;
+import io.causalkv.client.engine.TokenBudget;
 import io.causalkv.client.model.CausalKvException;
 import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.Mutation;
@@ -176,9 +177,24 @@ public final class Session {
         return thread.submitTask(createBatch(mutations));
     }
 
-    /** Returns the session's causal past as short URL-safe text, for a cookie, a header or a message. */
+    /**
+     * Returns the session's causal past as URL-safe text of under 1,024 characters, for a cookie, a header or a message.
+     * If the past has more than about 50 writes that are not replicated everywhere yet, this waits for them: normally
+     * for under half a second, and in an outage for up to 3 seconds. It never fails.
+     */
     public String exportToken() {
-        return tokenCodec.encodeText(state);
+        return thread.isCurrentThread()
+                ? tokenCodec.encodeText(state)
+                : exportTokenAsync().join();
+    }
+
+    public CompletableFuture<String> exportTokenAsync() {
+        var snapshot = new SessionState(state.getContext(), state.getVersionFloor());
+        if (TokenBudget.fitsToken(snapshot.getContext())) {
+            return CompletableFuture.completedFuture(tokenCodec.encodeText(snapshot));
+        }
+        return thread.<SessionState>submitTask((engine, callback) -> engine.compactSession(state, callback))
+                .handle((compacted, closedOrFull) -> tokenCodec.encodeText(compacted == null ? snapshot : compacted));
     }
 
     /**

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Sends independent writes: each depends on the session's past before the batch, and none on another. Their dots are
  * collected apart from the session, and compacted while the batch runs so that any number of writes fits a context.
  */
-final class BatchWrite {
+final class BatchWrite implements PolledTask {
     private static final int MAX_IN_FLIGHT_COUNT = 2048;
     private static final long MAX_IN_FLIGHT_BYTES = 16 << 20;
 
@@ -63,12 +63,14 @@ final class BatchWrite {
         outcomes = new WriteOutcome[mutations.size()];
     }
 
-    boolean isFinished() {
+    @Override
+    public boolean isFinished() {
         return finished;
     }
 
     /** Starts the writes and compactions that are possible now, or finishes. Called after each outcome and tick. */
-    void advanceBatch() {
+    @Override
+    public void advanceTask() {
         if (advancing || finished) {
             return;
         }
@@ -123,7 +125,7 @@ final class BatchWrite {
             inFlightCount--;
             inFlightBytes -= byteCount;
             collectWrite(writer, outcome);
-            advanceBatch();
+            advanceTask();
         };
         new WriteOperation(
                         dispatcher,
@@ -158,7 +160,7 @@ final class BatchWrite {
         collectNewDots();
         Consumer<Object> onOutcome = outcome -> {
             compacting = false;
-            advanceBatch();
+            advanceTask();
         };
         new CompactOperation(dispatcher, collected, routingKey, Callback.of(onOutcome, onOutcome::accept))
                 .startOperation();

@@ -37,7 +37,7 @@ public final class ClientEngine {
     public static final int MAX_MULTI_GET_BYTES = 64 << 20;
 
     private final Dispatcher dispatcher;
-    private final List<BatchWrite> batches = new ArrayList<>();
+    private final List<PolledTask> tasks = new ArrayList<>();
 
     public ClientEngine(EngineConfig config, EngineHost host) {
         dispatcher = new Dispatcher(config, host);
@@ -62,7 +62,7 @@ public final class ClientEngine {
 
     public void handleTick() {
         dispatcher.handleTick();
-        advanceBatches();
+        advanceTasks();
     }
 
     public @Nullable ClusterMap getMap() {
@@ -171,10 +171,25 @@ public final class ClientEngine {
             }
         }
         if (mutations.isEmpty() || checkSession(session, mutations.get(0).key(), callback)) {
-            var batch = new BatchWrite(dispatcher, session, mutations, callback);
-            batches.add(batch);
-            batch.advanceBatch();
+            startTask(new BatchWrite(dispatcher, session, mutations, callback));
         }
+    }
+
+    /**
+     * Reports the state to encode as the token of {@code session}: at once the session itself if it fits a token, and
+     * otherwise, within 3 seconds, a compacted copy. It never fails.
+     */
+    public void compactSession(SessionState session, Callback<SessionState> callback) {
+        if (TokenBudget.fitsToken(session.getContext())) {
+            callback.handleSuccess(session);
+        } else {
+            startTask(new TokenCompaction(dispatcher, session, callback));
+        }
+    }
+
+    /** Reports the cluster's token keys repeatedly, in the format of {@link io.causalkv.core.wire.TokenKeysCodec}. */
+    public void watchTokenKeys(Callback<byte[]> listener) {
+        dispatcher.tokenKeys.startFetching(listener);
     }
 
     /** Returns whether the engine was closed, or has stopped because a seed refused it or its site is unknown. */
@@ -185,13 +200,18 @@ public final class ClientEngine {
     /** Fails all current and future operations with CLOSED, and closes all connections. */
     public void close() {
         dispatcher.stopEngine(new Failure(ErrorCode.CLOSED, "the client is closed"));
-        advanceBatches();
+        advanceTasks();
     }
 
-    private void advanceBatches() {
-        if (!batches.isEmpty()) {
-            List.copyOf(batches).forEach(BatchWrite::advanceBatch);
-            batches.removeIf(BatchWrite::isFinished);
+    private void startTask(PolledTask task) {
+        tasks.add(task);
+        task.advanceTask();
+    }
+
+    private void advanceTasks() {
+        if (!tasks.isEmpty()) {
+            List.copyOf(tasks).forEach(PolledTask::advanceTask);
+            tasks.removeIf(PolledTask::isFinished);
         }
     }
 

@@ -26,6 +26,7 @@ final class Dispatcher {
     final TimerTable<Operation> operations = new TimerTable<>();
     final AttemptBudget retryBudget = new AttemptBudget(0.2);
     final AttemptBudget hedgeBudget = new AttemptBudget(0.05);
+    final TokenKeyFetcher tokenKeys = new TokenKeyFetcher();
     final SeedDiscovery discovery;
 
     /** The site of the attempt that succeeded last. */

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class MultiGet {
     private static final int MAX_ROUND_COUNT = 8;
 
+    /** A version above the frontier adds a dot to the session, so only this many keys may return one. */
+    private static final int MAX_OPTIONAL_VERSIONS = 32;
+
     private final Dispatcher dispatcher;
     private final SessionState session;
     private final Context initialContext;
@@ -121,7 +124,8 @@ final class MultiGet {
 
         @Override
         Request createRequest(long id, boolean lastResort, long nowMicros) {
-            return new Request.Get(id, key, context, mode, lastResort, session.isStable());
+            boolean stable = session.isStable() || index >= MAX_OPTIONAL_VERSIONS;
+            return new Request.Get(id, key, context, mode, lastResort, stable);
         }
 
         @Override

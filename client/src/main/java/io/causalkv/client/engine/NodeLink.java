@@ -49,6 +49,7 @@ final class NodeLink {
     private @Nullable Connection connection;
     private int connectionNumber;
     private boolean ready;
+    private boolean bulkSocketUsed;
     private boolean available = true;
     private @Nullable Failure failure;
     private long reconnectMicros = Long.MIN_VALUE;
@@ -188,6 +189,7 @@ final class NodeLink {
             return; // The Hello was refused within the call, which has failed the attempt.
         }
         if (bulk) {
+            bulkSocketUsed = true;
             connection.sendBulkRequest(request);
         } else {
             connection.sendRequest(request);
@@ -260,6 +262,7 @@ final class NodeLink {
     private void closeConnection() {
         connectionNumber++;
         ready = false;
+        bulkSocketUsed = false;
         stateRequested = false;
         minPingMicros = Long.MAX_VALUE;
         silence.recordActivity();
@@ -326,6 +329,9 @@ final class NodeLink {
         if (connection != null && dispatcher.tryStartMapFetch(state.epoch(), nowMicros)) {
             connection.sendRequest(new Request.FetchMap(FETCH_MAP_ID));
         }
+        if (connection != null) {
+            dispatcher.tokenKeys.fetchIfDue(connection, nowMicros);
+        }
     }
 
     private void removeAttempt(Attempt attempt) {
@@ -370,10 +376,13 @@ final class NodeLink {
                 if (reply.id() == (ready ? PING_ID : HELLO_ID)) {
                     handleState(state, nowMicros);
                 }
+            } else if (reply.id() == TokenKeyFetcher.REQUEST_ID) {
+                dispatcher.tokenKeys.handleReply(reply, nowMicros);
             } else if (reply instanceof Reply.CurrentMap current) {
                 dispatcher.handleFetchedMap(current.map());
             } else if (reply instanceof Reply.Failure refusal && (reply.id() == HELLO_ID || reply.id() == PING_ID)) {
-                failConnection(new Failure(refusal.code(), refusal.message()), ready);
+                // With two sockets, the node may have accepted the other one and run its requests.
+                failConnection(new Failure(refusal.code(), refusal.message()), ready || bulkSocketUsed);
             }
         }
 

@@ -1,6 +1,7 @@
 package io.causalkv.client.token;
 
 import io.causalkv.client.engine.SessionState;
+import io.causalkv.client.engine.TokenBudget;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.context.Context;
@@ -14,6 +15,7 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 
 /**
@@ -37,7 +39,8 @@ public final class TokenCodec {
     private static final long MAX_AHEAD_MICROS = 10_000_000;
 
     private final int clusterId;
-    private final List<TokenKey> keys;
+    private final Supplier<List<TokenKey>> currentKeys;
+    private final boolean unsignedAccepted;
 
     /**
      * Creates a codec.
@@ -45,19 +48,36 @@ public final class TokenCodec {
      * @param keys the first signs and all verify; if there is none, tokens have a checksum instead
      */
     public TokenCodec(int clusterId, List<TokenKey> keys) {
+        this(clusterId, () -> keys, false);
+    }
+
+    /**
+     * Creates a codec whose keys may change.
+     *
+     * @param unsignedAccepted whether a token with only a checksum is valid although there are keys
+     */
+    public TokenCodec(int clusterId, Supplier<List<TokenKey>> currentKeys, boolean unsignedAccepted) {
         this.clusterId = clusterId;
-        this.keys = List.copyOf(keys);
+        this.currentKeys = currentKeys;
+        this.unsignedAccepted = unsignedAccepted;
     }
 
     public int getClusterId() {
         return clusterId;
     }
 
+    /**
+     * Returns fewer than 1,024 characters. To avoid the refusals that {@link TokenBudget#raiseLimits} can cause, pass
+     * the result of {@link io.causalkv.client.engine.ClientEngine#compactSession}.
+     */
     public String encodeText(SessionState session) {
-        return Base64.getUrlEncoder().withoutPadding().encodeToString(encodeBytes(session));
+        var bounded = new SessionState(TokenBudget.raiseLimits(session.getContext()), session.getVersionFloor());
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(encodeBytes(bounded));
     }
 
+    /** Encodes the session exactly, whatever its size. */
     public byte[] encodeBytes(SessionState session) {
+        List<TokenKey> keys = currentKeys.get();
         Context context = session.getContext();
         long floorOffset = session.getVersionFloor() - context.getMaxPosition();
         ByteBuf output = Unpooled.buffer(64);
@@ -97,8 +117,9 @@ public final class TokenCodec {
                     "token is from cluster %08x, but this is cluster %08x; a restore also changes the id"
                             .formatted(contents.clusterId(), clusterId));
         }
-        if (contents.signed() || !keys.isEmpty()) {
-            verifySignature(token, contents.signed());
+        List<TokenKey> keys = currentKeys.get();
+        if (contents.signed() || !(keys.isEmpty() || unsignedAccepted)) {
+            verifySignature(token, contents.signed(), keys);
         }
         var session = new SessionState(contents.context(), contents.versionFloor());
         long aheadMicros = session.getMaxTimestamp() - clusterTimeMicros;
@@ -146,7 +167,7 @@ public final class TokenCodec {
         return new TokenContents(tokenClusterId, context, versionFloor, (header & SIGNED_FLAG) != 0);
     }
 
-    private void verifySignature(byte[] token, boolean signed) {
+    private static void verifySignature(byte[] token, boolean signed, List<TokenKey> keys) {
         if (!signed) {
             throw createInvalid("token is not signed, and signing keys are configured");
         }

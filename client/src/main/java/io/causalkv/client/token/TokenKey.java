@@ -24,6 +24,10 @@ public final class TokenKey {
         id = computeMac(this.secret, new byte[0], 0)[0];
     }
 
+    public byte[] getSecret() {
+        return secret.getEncoded();
+    }
+
     /** Returns a hint for selecting the key. Two keys may have the same id. */
     byte getId() {
         return id;

@@ -54,6 +54,7 @@ final class FakeCluster implements EngineHost {
     static final class FakeNode {
         Mode mode = Mode.UP;
         boolean available = true;
+        boolean refusesBulkSocket;
         long serviceMicros;
         long busyUntilMicros;
         /** The queueing delay above which the node sheds requests. */
@@ -268,6 +269,16 @@ final class FakeCluster implements EngineHost {
             long oneWayMicros =
                     100L + (bound == null ? 0 : bound.roundTripMicros().get(nodeId) / 2);
             scheduleEvent(oneWayMicros, () -> receiveRequest(request, oneWayMicros));
+        }
+
+        @Override
+        public void sendBulkRequest(Request request) {
+            if (node.refusesBulkSocket) {
+                // After the first socket's requests have reached a neighboring site, and before their replies.
+                scheduleEvent(25_000, () -> listener.handleReply(new Reply.Failure(0, ErrorCode.OVERLOADED, "full")));
+            } else {
+                sendRequest(request);
+            }
         }
 
         @Override

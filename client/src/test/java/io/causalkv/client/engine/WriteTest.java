@@ -212,4 +212,20 @@ class WriteTest extends EngineFixture {
         cluster.refuseRequests(0, ErrorCode.NOT_ENOUGH_REPLICAS);
         cluster.runFor(200_000);
     }
+
+    @Test
+    void writeIsIndeterminateIfOnlyTheSecondSocketWasRefused() {
+        cluster.refuseRequests(0, ErrorCode.RECOVERING);
+        cluster.refuseRequests(2, ErrorCode.RECOVERING);
+        cluster.nodes.get(1).refusesBulkSocket = true;
+        var small = new Outcome<Version>();
+        engine.putValue(session, KEY, VALUE, small);
+        engine.putValue(session, Key.of("carts", "large"), new byte[1 << 20], new Outcome<>());
+
+        cluster.runFor(30_000);
+        assertThat(cluster.listReceivers(Request.Write.class)).contains(1);
+        engine.close();
+
+        assertThat(small.getFailure().isIndeterminate()).isTrue();
+    }
 }

@@ -7,6 +7,7 @@ import io.causalkv.core.map.Node;
 import io.causalkv.core.wire.ClusterMapCodec;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
+import io.causalkv.core.wire.TokenKeysCodec;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.site.SiteSession;
@@ -17,6 +18,7 @@ import io.causalkv.server.admin.Json;
 import io.causalkv.server.admin.LookupCommand;
 import io.causalkv.server.admin.NodeStatus;
 import io.causalkv.server.admin.ShardDigest;
+import io.causalkv.server.admin.TokenKeysCommand;
 import io.causalkv.server.admission.AdmissionControl;
 import io.causalkv.server.config.NodeConfig;
 import io.causalkv.server.emulation.Emulator;
@@ -270,6 +272,7 @@ public final class NodeServer implements NodeContext, AutoCloseable {
         VersionStore store = storage.getStore();
         registerAdminCommand(NodeStatus.COMMAND, _ -> fetchStatus().thenApplyAsync(Json::encode, BLOCKING_EXECUTOR));
         registerAdminCommand(DumpCommand.NAME, new DumpCommand(protocol, store, loop, BLOCKING_EXECUTOR));
+        registerAdminCommand(TokenKeysCodec.COMMAND, new TokenKeysCommand(security));
         registerAdminCommand(LookupCommand.NAME, new LookupCommand(protocol, store));
         registerAdminCommand(
                 ShardDigest.COMMAND, new DigestCommand(self.id(), protocol, store, loop, BLOCKING_EXECUTOR));

@@ -1,0 +1,45 @@
+package io.causalkv.client;
+
+import io.causalkv.client.engine.Callback;
+import io.causalkv.client.model.CausalKvException;
+import io.causalkv.client.model.Failure;
+import io.causalkv.client.token.TokenKey;
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.wire.TokenKeysCodec;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** The token keys of a secured cluster, as an engine last fetched them. Thread-safe. */
+final class ClusterTokenKeys implements Callback<byte[]> {
+    private final CompletableFuture<Optional<Failure>> firstOutcome = new CompletableFuture<>();
+    private volatile List<TokenKey> keys = List.of();
+
+    List<TokenKey> getKeys() {
+        return keys;
+    }
+
+    /** Waits for the first fetch, and throws a {@link CausalKvException} unless it succeeds in time. */
+    void awaitKeys(long timeoutMicros) {
+        var timeout = new Failure(
+                ErrorCode.UNREACHABLE, "a seed supplied the cluster map, but no node in it supplied the token keys");
+        Optional<Failure> failure = firstOutcome
+                .completeOnTimeout(Optional.of(timeout), timeoutMicros, TimeUnit.MICROSECONDS)
+                .join();
+        if (failure.isPresent()) {
+            throw new CausalKvException(failure.get());
+        }
+    }
+
+    @Override
+    public void handleSuccess(byte[] payload) {
+        keys = TokenKeysCodec.decodeSecrets(payload).stream().map(TokenKey::new).toList();
+        firstOutcome.complete(Optional.empty());
+    }
+
+    @Override
+    public void handleFailure(Failure failure) {
+        firstOutcome.complete(Optional.of(failure));
+    }
+}

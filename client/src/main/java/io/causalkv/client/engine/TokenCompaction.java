@@ -1,0 +1,88 @@
+package io.causalkv.client.engine;
+
+import io.causalkv.core.Key;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.map.ClusterMap;
+
+/**
+ * Shrinks a copy of a session that is too large for a token. It asks nodes to compact the copy until the frontier has
+ * covered enough of its dots. What remains after that, in an outage, is merged into shard dots.
+ */
+final class TokenCompaction implements PolledTask {
+    /** By this age, the frontier has covered a dot or its handoff, unless all of the dot's copies are unreachable. */
+    private static final long MAX_WAIT_MICROS = 3_000_000;
+
+    private final Dispatcher dispatcher;
+    private final SessionState session;
+    private final Context initialContext;
+    private final SessionState copy;
+    private final Callback<SessionState> callback;
+    private final long deadlineMicros;
+    private long nextRequestMicros = Long.MIN_VALUE;
+    private int failureCount;
+    private boolean finished;
+
+    TokenCompaction(Dispatcher dispatcher, SessionState session, Callback<SessionState> callback) {
+        this.dispatcher = dispatcher;
+        this.session = session;
+        this.callback = callback;
+        initialContext = session.getContext();
+        copy = new SessionState(initialContext, session.getVersionFloor());
+        deadlineMicros =
+                dispatcher.host.getMonotonicMicros() + Math.min(MAX_WAIT_MICROS, dispatcher.config.timeoutMicros());
+    }
+
+    @Override
+    public boolean isFinished() {
+        return finished;
+    }
+
+    @Override
+    public void advanceTask() {
+        long nowMicros = dispatcher.host.getMonotonicMicros();
+        SiteSelector selector = dispatcher.findSelector();
+        if (selector == null || nowMicros >= deadlineMicros || dispatcher.getTerminalFailure() != null) {
+            finishCompaction();
+        } else if (!finished && nowMicros >= nextRequestMicros) {
+            nextRequestMicros = Long.MAX_VALUE;
+            new CompactOperation(
+                            dispatcher,
+                            copy,
+                            createRoutingKey(selector.getCurrent().getSite().name()),
+                            Callback.of(compacted -> handleOutcome(true), failure -> handleOutcome(false)))
+                    .startOperation(nowMicros, deadlineMicros);
+        }
+    }
+
+    /** Any node can compact. The key selects one at the bound site, and another after each failure. */
+    private Key createRoutingKey(String siteName) {
+        String partition = Long.toString(initialContext.getMaxPosition() + failureCount);
+        Key nearKey = Key.of("token", siteName, partition, "");
+        return dispatcher.getMap().findShard(nearKey.getLocator()) == null ? Key.of("token", partition) : nearKey;
+    }
+
+    private void handleOutcome(boolean compacted) {
+        long nowMicros = dispatcher.host.getMonotonicMicros();
+        nextRequestMicros = nowMicros + Operation.RECHECK_MICROS;
+        failureCount += compacted ? 0 : 1;
+        Context context = copy.getContext();
+        boolean hasRecentDot = context.getDotCount() > 0
+                && context.getDot(context.getDotCount() - 1).position()
+                        > dispatcher.view.getClusterTime(nowMicros) - MAX_WAIT_MICROS;
+        if (compacted && (TokenBudget.fitsToken(context) || !hasRecentDot)) {
+            finishCompaction();
+        }
+    }
+
+    private void finishCompaction() {
+        if (finished) {
+            return;
+        }
+        finished = true;
+        Context context = copy.getContext();
+        session.applyReply(initialContext, context);
+        ClusterMap map = dispatcher.findMap();
+        callback.handleSuccess(
+                new SessionState(map == null ? context : TokenBudget.mergeDots(context, map), copy.getVersionFloor()));
+    }
+}
