@@ -82,6 +82,11 @@ abstract class Operation {
         return false;
     }
 
+    /** Returns whether a late reply of a responsive node is worth a hedge. */
+    boolean isLatencySensitive() {
+        return true;
+    }
+
     /** Returns the expected latency at {@code origin} beyond the round trip to it. */
     long getServiceMicros(Shard target, Node origin) {
         return 0;
@@ -130,7 +135,7 @@ abstract class Operation {
         } else if (latestAttempt != null) {
             NodeLink link = latestAttempt.link;
             // A node that has stopped answering does no work, so replacing its attempt adds no load.
-            if (link.isSilent() || dispatcher.hedgeBudget.tryAcquire()) {
+            if (link.isSilent() || (isLatencySensitive() && dispatcher.hedgeBudget.tryAcquire())) {
                 Router.routeAttempt(this, nowMicros);
             } else {
                 setTimer(nowMicros + RECHECK_MICROS);

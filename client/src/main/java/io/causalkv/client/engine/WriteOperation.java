@@ -32,7 +32,7 @@ final class WriteOperation extends Operation {
     private final Callback<Version> callback;
     private Context context = Context.EMPTY;
     private @Nullable Version version;
-    private boolean versionIsFixed;
+    private boolean isImport;
     private boolean mayBeStored;
 
     WriteOperation(
@@ -47,13 +47,18 @@ final class WriteOperation extends Operation {
     static WriteOperation createImport(Dispatcher dispatcher, VersionedValue item, Callback<Version> callback) {
         var operation = new WriteOperation(dispatcher, new SessionState(), item.key(), item.value(), callback);
         operation.version = item.version();
-        operation.versionIsFixed = true;
+        operation.isImport = true;
         return operation;
     }
 
     @Override
     boolean isWrite() {
         return true;
+    }
+
+    @Override
+    boolean isLatencySensitive() {
+        return !isImport;
     }
 
     @Override
@@ -76,7 +81,7 @@ final class WriteOperation extends Operation {
 
     @Override
     Request createRequest(long id, boolean lastResort, long nowMicros) {
-        if (version == null || !(versionIsFixed || isIndeterminate())) {
+        if (version == null || !(isImport || isIndeterminate())) {
             context = session.getContext();
             long floor = Math.max(context.getMaxPosition(), session.getVersionFloor());
             version = new Version(
