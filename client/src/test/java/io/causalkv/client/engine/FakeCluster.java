@@ -244,7 +244,8 @@ final class FakeCluster implements EngineHost {
     }
 
     private Context compactContext(Context context) {
-        return context.uniteWith(Context.of(0, getClusterTime() - FRONTIER_LAG_MICROS));
+        Context united = context.uniteWith(Context.of(0, getClusterTime() - FRONTIER_LAG_MICROS));
+        return united.removeDotsIf(united::coversByLimit);
     }
 
     private final class FakeConnection implements Connection {

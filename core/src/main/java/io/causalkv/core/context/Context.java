@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The <em>limit</em> of an origin is its cap if it has one, and the timestamp otherwise. A context <em>covers</em> a
  * dot that is at or below its origin's limit, or that it lists explicitly. The epoch is that of the newest cluster map
  * under which a covered write may have been made.
+ *
+ * <p>No union drops an explicit dot, even one that the limits cover: limits also pass positions that an origin with an old
+ * disk has skipped. Only a node, which knows those gaps, replaces dots.
  */
 public final class Context {
     private static final Cap[] NO_CAPS = {};
@@ -23,7 +27,7 @@ public final class Context {
     private final long timestamp;
     /** Ascending distinct positions below the timestamp, with disjoint nonempty origins. */
     private final Cap[] caps;
-    /** Ascending, distinct, and above their origins' limits. */
+    /** Ascending and distinct. */
     private final Dot[] dots;
 
     private Context(int epoch, long timestamp, Cap[] caps, Dot[] dots) {
@@ -138,10 +142,7 @@ public final class Context {
     /** Returns the smallest context that covers both operands; this instance if it already does. */
     public Context uniteWith(Context other) {
         Context limits = containsLimits(other) ? this : other.containsLimits(this) ? other : uniteLimits(other);
-        if (limits == this && other.dots.length == 0) {
-            return this;
-        }
-        Dot[] united = limits.mergeUncoveredDots(dots, other.dots);
+        Dot[] united = other.dots.length == 0 ? dots : mergeDots(dots, other.dots);
         return limits == this && united.length == dots.length
                 ? this
                 : new Context(limits.epoch, limits.timestamp, limits.caps, united);
@@ -151,7 +152,7 @@ public final class Context {
         return addDots(dot);
     }
 
-    /** Returns this context with the dots of {@code added} that it does not cover. Takes ownership of the array. */
+    /** Returns this context with the dots of {@code added}. Takes ownership of the array. */
     public Context addDots(Dot... added) {
         for (int index = 1; index < added.length; index++) {
             if (added[index - 1].compareTo(added[index]) > 0) {
@@ -159,13 +160,33 @@ public final class Context {
                 break;
             }
         }
-        Dot[] united = mergeUncoveredDots(dots, added);
+        Dot[] united = mergeDots(dots, added);
         return united.length == dots.length ? this : new Context(epoch, timestamp, caps, united);
     }
 
     /** Returns the epoch and limits alone. */
     public Context removeDots() {
         return dots.length == 0 ? this : new Context(epoch, timestamp, caps, NO_DOTS);
+    }
+
+    /** Returns this context without its {@code dotCount} lowest explicit dots. */
+    public Context removeFirstDots(int dotCount) {
+        if (dotCount == dots.length) {
+            return removeDots();
+        }
+        return dotCount == 0
+                ? this
+                : new Context(epoch, timestamp, caps, Arrays.copyOfRange(dots, dotCount, dots.length));
+    }
+
+    public Context removeDotsIf(Predicate<Dot> condition) {
+        return dots.length == 0
+                ? this
+                : new Context(
+                        epoch,
+                        timestamp,
+                        caps,
+                        Arrays.stream(dots).filter(condition.negate()).toArray(Dot[]::new));
     }
 
     /** Returns the epoch and limits, with every limit lowered to at most {@code position}. */
@@ -199,7 +220,7 @@ public final class Context {
         return of(Math.max(epoch, other.epoch), later.timestamp, united);
     }
 
-    private Dot[] mergeUncoveredDots(Dot[] left, Dot[] right) {
+    private static Dot[] mergeDots(Dot[] left, Dot[] right) {
         if (left.length + right.length == 0) {
             return NO_DOTS;
         }
@@ -211,7 +232,7 @@ public final class Context {
             boolean takeLeft = rightIndex == right.length
                     || (leftIndex < left.length && left[leftIndex].compareTo(right[rightIndex]) <= 0);
             Dot dot = takeLeft ? left[leftIndex++] : right[rightIndex++];
-            if (!coversByLimit(dot) && (count == 0 || merged[count - 1].compareTo(dot) != 0)) {
+            if (count == 0 || merged[count - 1].compareTo(dot) != 0) {
                 merged[count++] = dot;
             }
         }

@@ -25,10 +25,12 @@ import io.causalkv.protocol.outage.Resubmitter;
 import io.causalkv.protocol.recovery.AntiEntropy;
 import io.causalkv.protocol.recovery.CatchUp;
 import io.causalkv.protocol.recovery.DiskVerifier;
+import io.causalkv.protocol.recovery.GapCloser;
 import io.causalkv.protocol.recovery.GarbageCollector;
 import io.causalkv.protocol.recovery.LossMonitor;
 import io.causalkv.protocol.recovery.ShardCreator;
 import io.causalkv.protocol.recovery.StreamCollector;
+import io.causalkv.protocol.recovery.StreamResumer;
 import io.causalkv.protocol.recovery.TransferSource;
 import io.causalkv.protocol.replication.SplitRouter;
 import io.causalkv.protocol.replication.Streams;
@@ -66,6 +68,8 @@ public final class ProtocolNode {
     private final SplitRouter splitRouter;
     private final FrontierTracker frontier;
     private final DiskVerifier verifier;
+    private final StreamResumer resumer;
+    private final GapCloser gapCloser;
     private final CatchUp catchUp;
     private final TransferSource transferSource;
     private final LossMonitor losses;
@@ -105,6 +109,8 @@ public final class ProtocolNode {
         splitRouter = new SplitRouter(node, this::handleShardMessage);
         frontier = new FrontierTracker(node, peers);
         verifier = new DiskVerifier(node, peers);
+        resumer = new StreamResumer(node, peers);
+        gapCloser = new GapCloser(node, peers);
         catchUp = new CatchUp(node, peers, streams, frontier);
         transferSource = new TransferSource(node);
         losses = new LossMonitor(node, peers);
@@ -117,7 +123,7 @@ public final class ProtocolNode {
         handoffResponder = new HandoffResponder(node, streams, this::sendOrDeliver);
         settler = new Settler(node.state(), handoffRequester);
         // Handoffs need peers, which a node has not heard from during replay.
-        replaySettler = new Settler(node.state(), DotCoverage.WITHOUT_HANDOFFS);
+        replaySettler = new Settler(node.state(), DotCoverage.createWithoutHandoffs(node.state()));
         checkpointer = new Checkpointer(node.state(), host.log(), host.store());
         compactor = new ContextCompactor(node, handoffRequester);
         siteSession = new SiteSession(node, compactor, handoffRequester);
@@ -154,6 +160,8 @@ public final class ProtocolNode {
         followReplicaChanges();
         maps.installMap(initialMap);
         verifier.start();
+        resumer.start();
+        node.gaps().start();
         node.reportEvent(NodeEvent.Type.STARTED, "epoch=" + getMap().getEpoch() + " replicas=" + knownReplicas.size());
     }
 
@@ -209,6 +217,14 @@ public final class ProtocolNode {
             }
             case PeerMessage.HandoffReply reply -> handoffRequester.handleReply(senderId, reply);
             case PeerMessage.SiteSession session -> siteSession.handleMessage(senderId, session);
+            case PeerMessage.GapEnvelope envelope -> {
+                if (node.gaps().acceptEnvelope(senderId, envelope)) {
+                    handleMessage(senderId, envelope.content());
+                } else {
+                    node.sendMessage(senderId, new PeerMessage.GapTableRequest());
+                }
+            }
+            case PeerMessage.GapTableRequest _ -> node.gaps().handleTableRequest(senderId);
             case PeerMessage.MapRequest _ -> maps.sendMap(senderId);
             case PeerMessage.MapUpdate update -> maps.installMap(update.map());
         }
@@ -357,7 +373,11 @@ public final class ProtocolNode {
             return;
         }
         switch (message) {
-            case PeerMessage.Append append -> streams.handleAppend(replica, append);
+            case PeerMessage.Append append -> {
+                if (gapCloser.acceptsAppend(replica, senderId)) {
+                    streams.handleAppend(replica, append);
+                }
+            }
             case PeerMessage.Acknowledge acknowledge ->
                 streams.handleAcknowledgment(replica, senderId, acknowledge.received());
             case PeerMessage.TransferRequest request -> transferSource.handleRequest(replica, senderId, request);
@@ -405,11 +425,15 @@ public final class ProtocolNode {
     /** The part of a tick that reads durable state, and so follows the commit of the tick's heartbeats. */
     private void finishTick() {
         tickAwaitsCommit = false;
+        gapCloser.publishGaps();
         frontier.sendReport(verifier.isVerified());
         frontier.aggregateReports();
         verifier.handleTick();
         if (!verifier.isVerified()) {
             return;
+        }
+        if (node.clock().isEstablished()) {
+            resumer.resumeStreams();
         }
         catchUp.handleTick();
         transferSource.closeObsoleteTransfers();
@@ -418,6 +442,7 @@ public final class ProtocolNode {
             losses.updateLosses();
             creator.createShards();
             collector.collectStreams();
+            gapCloser.closeGaps();
             resubmitter.resubmitWrites();
         }
         if (tickCount % STATUS_INTERVAL_TICKS == 2 && !node.host().store().isFull()) {

@@ -9,9 +9,10 @@ public enum Lane {
     TRANSFER;
 
     public static Lane selectFor(PeerMessage message) {
-        if (message instanceof PeerMessage.FrontierMessage || message instanceof PeerMessage.SiteSession) {
+        PeerMessage content = message.unwrapContent();
+        if (content instanceof PeerMessage.FrontierMessage || content instanceof PeerMessage.SiteSession) {
             return FRONTIER;
         }
-        return message instanceof PeerMessage.TransferChunk ? TRANSFER : REPLICATION;
+        return content instanceof PeerMessage.TransferChunk ? TRANSFER : REPLICATION;
     }
 }

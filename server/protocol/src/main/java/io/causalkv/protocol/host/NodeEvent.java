@@ -21,6 +21,9 @@ public record NodeEvent(Type type, String detail) {
         CATCH_UP_STARTED,
         CATCH_UP_FINISHED,
         STREAM_RESUMED,
+        /** A stream has resumed after a restart although a member of its shard has not answered. */
+        GAP_OPENED,
+        GAP_CLOSED,
         /** Two or more replicas of a shard lack their data, so its reads are refused. */
         COPIES_MISSING,
         /** Enough of their disks have returned, and no write is lost. */

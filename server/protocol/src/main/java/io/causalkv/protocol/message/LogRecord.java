@@ -18,10 +18,18 @@ public sealed interface LogRecord
                 LogRecord.PhaseChanged,
                 LogRecord.LossChanged,
                 LogRecord.HorizonAdvanced,
+                LogRecord.GapsAdvanced,
+                LogRecord.GapClosed,
                 LogRecord.HoldChanged,
                 LogRecord.ReplicaRestored {
     /** Raises the frontier, and the part of it up to which versions settle. */
     record FrontierAdvanced(Context frontier, Context settleFrontier) implements LogRecord {}
+
+    /** Adds to the gaps that the frontier does not cover. */
+    record GapsAdvanced(GapTable table) implements LogRecord {}
+
+    /** Closes the {@link StreamGap} that ends at {@code end}. */
+    record GapClosed(int shardId, int origin, long end) implements LogRecord {}
 
     /** Replaces the causal past of the session of {@code siteId}, of which the node is a registrar. */
     record SitePastAdvanced(int siteId, Context past) implements LogRecord {}

@@ -39,6 +39,9 @@ public final class LogRecordCodec {
     private static final int LOSS_CHANGED = 42;
     private static final int SITE_PAST_ADVANCED = 60;
 
+    private static final int GAPS_ADVANCED = 70;
+    private static final int GAP_CLOSED = 71;
+
     private LogRecordCodec() {}
 
     public static void writeRecord(ByteBuf output, LogRecord record) {
@@ -51,6 +54,13 @@ public final class LogRecordCodec {
             }
             case LogRecord.SitePastAdvanced advanced ->
                 writeContext(output.writeByte(SITE_PAST_ADVANCED).writeInt(advanced.siteId()), advanced.past());
+            case LogRecord.GapsAdvanced advanced ->
+                GapFields.writeTable(output.writeByte(GAPS_ADVANCED), advanced.table());
+            case LogRecord.GapClosed closed ->
+                output.writeByte(GAP_CLOSED)
+                        .writeInt(closed.shardId())
+                        .writeShort(closed.origin())
+                        .writeLong(closed.end());
             case LogRecord.RowsReceived received -> {
                 writeSettledRows(
                         output.writeByte(ROWS_RECEIVED)
@@ -99,6 +109,8 @@ public final class LogRecordCodec {
             case MAP_UPDATE -> new PeerMessage.MapUpdate(ClusterMapCodec.readMap(input));
             case FRONTIER_ADVANCED -> new LogRecord.FrontierAdvanced(readContext(input), readContext(input));
             case SITE_PAST_ADVANCED -> new LogRecord.SitePastAdvanced(input.readInt(), readContext(input));
+            case GAPS_ADVANCED -> new LogRecord.GapsAdvanced(GapFields.readTable(input));
+            case GAP_CLOSED -> new LogRecord.GapClosed(input.readInt(), input.readUnsignedShort(), input.readLong());
             case ROWS_RECEIVED ->
                 new LogRecord.RowsReceived(
                         input.readInt(), input.readInt(), readSettledRows(input), input.readBoolean());

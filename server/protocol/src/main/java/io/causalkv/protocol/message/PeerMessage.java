@@ -9,6 +9,38 @@ import org.jspecify.annotations.Nullable;
 
 /** A message between nodes. */
 public sealed interface PeerMessage {
+    /** Returns whether the message can raise its receiver's frontier, and so needs the sender's {@link GapTable}. */
+    default boolean carriesFrontier() {
+        return this instanceof FrontierMessage
+                || this instanceof DigestReply
+                || (this instanceof TransferChunk chunk && chunk.settled() != null);
+    }
+
+    /** Returns the message without its envelopes. */
+    default PeerMessage unwrapContent() {
+        return this;
+    }
+
+    /** A message that carries another, and travels in the same lane. */
+    sealed interface Envelope extends PeerMessage {
+        PeerMessage content();
+
+        @Override
+        default PeerMessage unwrapContent() {
+            return content().unwrapContent();
+        }
+    }
+
+    /**
+     * A message that {@link #carriesFrontier carries a frontier}, from a node whose gap table is not empty.
+     *
+     * @param table null if an earlier envelope with the same {@code tableId} had it
+     */
+    record GapEnvelope(long tableId, @Nullable GapTable table, PeerMessage content) implements Envelope {}
+
+    /** States that the sender has dropped a {@link GapEnvelope} whose table it lacks. */
+    record GapTableRequest() implements PeerMessage {}
+
     /** A message between the replicas of one shard. It is ignored unless both have the same {@code rangeEpoch}. */
     sealed interface ShardMessage extends PeerMessage {
         int shardId();
@@ -48,6 +80,7 @@ public sealed interface PeerMessage {
      * @param incarnation a random number that identifies this start of the sender
      * @param echoedIncarnation the newest incarnation of the addressee that the sender knows; {@code replicas} reflects
      *     everything that the sender will ever accept from earlier ones
+     * @param frontierLimit the addressee's limit in the sender's frontier
      * @param holds durable at the sender; all of its active ones, and some that have ended
      */
     record Status(
@@ -55,6 +88,7 @@ public sealed interface PeerMessage {
             long wallClockMicros,
             long incarnation,
             long echoedIncarnation,
+            long frontierLimit,
             List<ReplicaStatus> replicas,
             List<PurgeHold> holds)
             implements PeerMessage {}

@@ -42,6 +42,10 @@ public final class PeerMessageCodec {
     private static final int DIGEST_REPLY = 15;
     private static final int SITE_SESSION = 60;
 
+    private static final int GAP_ENVELOPE = 70;
+    private static final int GAP_TABLE_REQUEST = 71;
+    private static final int MAX_ENVELOPE_DEPTH = 2;
+
     private PeerMessageCodec() {}
 
     public static void writeMessage(ByteBuf output, PeerMessage message) {
@@ -54,7 +58,8 @@ public final class PeerMessageCodec {
                         .writeInt(status.epoch())
                         .writeLong(status.wallClockMicros())
                         .writeLong(status.incarnation())
-                        .writeLong(status.echoedIncarnation());
+                        .writeLong(status.echoedIncarnation())
+                        .writeLong(status.frontierLimit());
                 writeList(output, status.replicas(), ReplicaFields::writeReplicaStatus);
                 writeList(output, status.holds(), PurgeHold::writeHold);
             }
@@ -102,6 +107,14 @@ public final class PeerMessageCodec {
                 writeNodeSet(output.writeByte(SITE_SESSION).writeInt(session.siteId()), session.registrarIds());
                 SiteSessionMessage.writeMessage(output, session.body());
             }
+            case PeerMessage.GapEnvelope envelope -> {
+                writeNullable(
+                        output.writeByte(GAP_ENVELOPE).writeLong(envelope.tableId()),
+                        envelope.table(),
+                        GapFields::writeTable);
+                writeMessage(output, envelope.content());
+            }
+            case PeerMessage.GapTableRequest _ -> output.writeByte(GAP_TABLE_REQUEST);
             case PeerMessage.MapRequest _ -> output.writeByte(MAP_REQUEST);
             case PeerMessage.MapUpdate update -> ClusterMapCodec.writeMap(output.writeByte(MAP_UPDATE), update.map());
             case PeerMessage.NodeReport report ->
@@ -120,6 +133,13 @@ public final class PeerMessageCodec {
 
     /** Reads one message; use with {@link io.causalkv.core.wire.Fields#decodeFully}. */
     public static PeerMessage readMessage(ByteBuf input) {
+        return readNestedMessage(input, 0);
+    }
+
+    private static PeerMessage readNestedMessage(ByteBuf input, int depth) {
+        if (depth > MAX_ENVELOPE_DEPTH) {
+            throw createMalformed("a peer message has more than " + MAX_ENVELOPE_DEPTH + " envelopes");
+        }
         int type = input.readUnsignedByte();
         return switch (type) {
             case APPEND -> readAppend(input);
@@ -127,6 +147,7 @@ public final class PeerMessageCodec {
             case STATUS ->
                 new PeerMessage.Status(
                         input.readInt(),
+                        input.readLong(),
                         input.readLong(),
                         input.readLong(),
                         input.readLong(),
@@ -167,6 +188,12 @@ public final class PeerMessageCodec {
                         input.readInt(), input.readInt(), input.readLong(), ReplicaFields.readSettledRows(input));
             case SITE_SESSION ->
                 new PeerMessage.SiteSession(input.readInt(), readNodeSet(input), SiteSessionMessage.readMessage(input));
+            case GAP_ENVELOPE ->
+                new PeerMessage.GapEnvelope(
+                        input.readLong(),
+                        readNullable(input, GapFields::readTable),
+                        readNestedMessage(input, depth + 1));
+            case GAP_TABLE_REQUEST -> new PeerMessage.GapTableRequest();
             case MAP_REQUEST -> new PeerMessage.MapRequest();
             case MAP_UPDATE -> new PeerMessage.MapUpdate(ClusterMapCodec.readMap(input));
             case NODE_REPORT -> new PeerMessage.NodeReport(readNullable(input, ContextCodec::readContext));

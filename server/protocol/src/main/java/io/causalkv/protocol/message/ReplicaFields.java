@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodings of the fields that peer messages and log records share. */
 final class ReplicaFields {
+    /** Set in the encoding of a {@code received} watermark, which is never negative, if a list of gaps follows. */
+    private static final long HAS_GAPS_FLAG = Long.MIN_VALUE;
+
     private ReplicaFields() {}
 
     static void writeAppend(ByteBuf output, PeerMessage.Append append) {
@@ -45,14 +48,21 @@ final class ReplicaFields {
     }
 
     static void writeWatermarks(ByteBuf output, Watermarks watermarks) {
-        output.writeShort(watermarks.origin()).writeLong(watermarks.received());
+        boolean hasGaps = !watermarks.gaps().isEmpty();
+        output.writeShort(watermarks.origin()).writeLong(watermarks.received() | (hasGaps ? HAS_GAPS_FLAG : 0));
         writeVarLong(output, watermarks.received() - watermarks.complete());
+        if (hasGaps) {
+            writeList(output, watermarks.gaps(), GapFields::writeGap);
+        }
     }
 
     static Watermarks readWatermarks(ByteBuf input) {
         int origin = input.readUnsignedShort();
-        long received = input.readLong();
-        return new Watermarks(origin, received, received - readVarLong(input));
+        long encoded = input.readLong();
+        long received = encoded & ~HAS_GAPS_FLAG;
+        long complete = received - readVarLong(input);
+        return new Watermarks(
+                origin, received, complete, encoded == received ? List.of() : readList(input, GapFields::readGap));
     }
 
     static void writeHeldEntry(ByteBuf output, HeldEntry held) {

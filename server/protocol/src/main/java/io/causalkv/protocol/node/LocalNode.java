@@ -11,16 +11,24 @@ import io.causalkv.protocol.state.DurableState;
 
 /** The node's identity, host and state, which every part of the protocol uses. */
 public record LocalNode(
-        int id, ProtocolConfig config, Host host, DurableState state, CommitQueue commits, ClusterClock clock) {
+        int id,
+        ProtocolConfig config,
+        Host host,
+        DurableState state,
+        CommitQueue commits,
+        ClusterClock clock,
+        GapExchange gaps) {
     public static LocalNode create(int id, ClusterMap initialMap, ProtocolConfig config, Host host) {
         var state = new DurableState(id, initialMap, config, host.store());
+        var commits = new CommitQueue(state, host.log(), host.clock());
         return new LocalNode(
                 id,
                 config,
                 host,
                 state,
-                new CommitQueue(state, host.log(), host.clock()),
-                new ClusterClock(config, host.clock(), host.events()));
+                commits,
+                new ClusterClock(config, host.clock(), host.events()),
+                new GapExchange(state, commits, host));
     }
 
     public ClusterMap getMap() {
@@ -44,7 +52,7 @@ public record LocalNode(
     }
 
     public void sendMessage(int nodeId, PeerMessage message) {
-        host.network().sendMessage(nodeId, message);
+        host.network().sendMessage(nodeId, gaps.wrapMessage(nodeId, message));
     }
 
     public void reportEvent(NodeEvent.Type type, String detail) {

@@ -87,6 +87,7 @@ public final class PeerMonitor {
                             wallClockMicros,
                             incarnation,
                             echoes.getOrDefault(peerId, 0L),
+                            node.state().getFrontier().getLimit(peerId),
                             replicas.stream()
                                     .map(replica -> replicaStatuses.computeIfAbsent(replica, Replica::getStatus))
                                     .toList(),
@@ -99,6 +100,14 @@ public final class PeerMonitor {
     public boolean isResponsive(int peerId) {
         ReceivedStatus received = statuses.get(peerId);
         return received != null && node.getMonotonicMicros() - received.receivedAtMicros <= node.getTimeoutMicros();
+    }
+
+    /** Returns this node's highest limit in the frontier of any peer that has sent a status. */
+    public long getHighestOwnLimit() {
+        return statuses.values().stream()
+                .mapToLong(received -> received.status.frontierLimit())
+                .max()
+                .orElse(0);
     }
 
     /** Returns whether the peer's latest status reflects all that earlier starts of this node have sent to it. */
@@ -166,6 +175,7 @@ public final class PeerMonitor {
                         node.host().clock().getWallClockMicros(),
                         incarnation,
                         echoedIncarnation,
+                        0,
                         List.of(),
                         List.of()));
     }

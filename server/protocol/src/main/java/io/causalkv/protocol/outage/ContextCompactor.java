@@ -53,14 +53,21 @@ public final class ContextCompactor {
                         && context.getDot(passedCount).position() <= frontier.getTimestamp();
                 passedCount++) {
             Dot dot = context.getDot(passedCount);
-            if (frontier.coversByLimit(dot)) {
+            if (node.state().coversDot(frontier, dot)) {
                 position = Math.max(position, dot.position());
             } else {
                 hasCappedDots = true;
             }
         }
-        Context compacted = context.uniteWith(frontier.truncateAt(position));
+        Context compacted =
+                context.removeFirstDots(hasCappedDots ? 0 : passedCount).uniteWith(frontier.truncateAt(position));
         return hasCappedDots ? replaceCappedDots(compacted, frontier, writtenKeyspaceTag) : compacted;
+    }
+
+    /** Returns {@code context} with the same limits, without the dots that both they and the frontier cover. */
+    public Context removeRedundantDots(Context context) {
+        return context.removeDotsIf(dot -> context.coversByLimit(dot)
+                && node.state().coversDot(node.state().getFrontier(), dot));
     }
 
     private Context replaceCappedDots(Context context, Context frontier, int writtenKeyspaceTag) {

@@ -59,7 +59,7 @@ public final class HandoffRequester implements DotCoverage {
 
     @Override
     public long findCoveringPosition(Dot dot, Context frontier) {
-        if (frontier.coversByLimit(dot)) {
+        if (node.state().coversDot(frontier, dot)) {
             return dot.position();
         }
         if (dot.position() > frontier.getTimestamp()) {
@@ -71,6 +71,9 @@ public final class HandoffRequester implements DotCoverage {
         Handoff handoff = handoffs.computeIfAbsent(dot, _ -> new Handoff());
         if (handoffs.size() > MAX_HANDOFFS) {
             handoffs.pollFirstEntry();
+        }
+        if (node.state().getGaps().containsPosition(handoff.requirementOrigin, handoff.requirementPosition)) {
+            handoff.requirementPosition = 0; // Its origin may have lost the requirement.
         }
         if (handoff.requirementPosition > 0) {
             if (handoff.requirementPosition <= frontier.getLimit(handoff.requirementOrigin)) {
@@ -135,7 +138,7 @@ public final class HandoffRequester implements DotCoverage {
 
     /** Forgets the dots whose caps have been lifted. */
     public void removeCoveredDots() {
-        handoffs.keySet().removeIf(node.state().getSettleFrontier()::coversByLimit);
+        handoffs.keySet().removeIf(dot -> node.state().coversDot(node.state().getSettleFrontier(), dot));
     }
 
     private void requestHandoff(Dot dot, Handoff handoff) {

@@ -56,7 +56,9 @@ public final class HandoffResponder {
 
     /** Forgets the dots whose caps have been lifted. */
     public void removeCoveredDots() {
-        requirements.keySet().removeIf(node.state().getSettleFrontier()::coversByLimit);
+        requirements
+                .keySet()
+                .removeIf(dot -> node.state().coversDot(node.state().getSettleFrontier(), dot));
     }
 
     private @Nullable OwnRequirement appendRequirement(Dot dot, boolean forced) {

@@ -135,9 +135,12 @@ public final class CatchUp {
         int bestId = -1;
         long bestLead = 0;
         long bestAbandonedAtMicros = Long.MAX_VALUE;
-        for (Member peer : needed.isEmpty() ? List.<Member>of() : replica.listPeers()) {
+        for (Member peer : needed.isEmpty() && !replica.hasGap() ? List.<Member>of() : replica.listPeers()) {
             ReplicaStatus status = peers.isResponsive(peer.nodeId()) ? peers.findStatus(peer.nodeId(), replica) : null;
             long lead = status == null ? 0 : measureLead(status, needed);
+            if (lead == 0 && status != null && GapMerge.hasUnmergedEntries(replica, peer.nodeId(), status)) {
+                lead = 1;
+            }
             // A peer that has returned too leads as far, but only in its own stream, and lacks the outage's rows.
             lead = tracker.getLiveNodes().contains(peer.nodeId()) ? lead : Math.ceilDiv(lead, 2);
             if (status != null && status.initialized() && !replica.isInitialized()) {

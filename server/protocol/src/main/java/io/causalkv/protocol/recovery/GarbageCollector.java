@@ -5,6 +5,7 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.host.VersionStore;
+import io.causalkv.protocol.message.GapTable;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.ReplicaPhase;
 import io.causalkv.protocol.message.ReplicaStatus;
@@ -39,7 +40,7 @@ public final class GarbageCollector {
                             status == null
                                     ? replica.getPurgeHorizon()
                                     : status.streams().stream()
-                                            .mapToLong(Watermarks::complete)
+                                            .mapToLong(Watermarks::getGaplessComplete)
                                             .min()
                                             .orElse(0));
                 }
@@ -98,6 +99,7 @@ public final class GarbageCollector {
     private VersionStore.PurgePolicy createPurgePolicy(long retainedPosition) {
         ClusterMap map = node.getMap();
         Context frontier = node.state().getSettleFrontier();
+        GapTable gaps = node.state().getGaps();
         Map<Integer, Long> horizons = node.state().getReplicas().stream()
                 .filter(Replica::isInitialized)
                 .collect(Collectors.toUnmodifiableMap(
@@ -106,7 +108,8 @@ public final class GarbageCollector {
             Shard shard = map.findShard(tombstone.key().getLocator());
             return shard != null
                     && tombstone.position() <= Math.min(horizons.getOrDefault(shard.id(), 0L), retainedPosition)
-                    && tombstone.residualDots().stream().allMatch(frontier::coversByLimit);
+                    && tombstone.residualDots().stream()
+                            .allMatch(dot -> frontier.coversByLimit(dot) && !gaps.containsDot(dot));
         };
     }
 }

@@ -49,11 +49,12 @@ final class OutgoingTransfer {
         lastHeardMicros = node.getMonotonicMicros();
         clearFirst =
                 request.watermarks().stream().anyMatch(watermarks -> watermarks.complete() < replica.getPurgeHorizon());
+        GapMerge merge = GapMerge.planTransfer(replica, request.watermarks());
         Map<Integer, Long> completeByOrigin = clearFirst
                 ? Map.of()
-                : request.watermarks().stream()
+                : merge.startWatermarks().stream()
                         .collect(Collectors.toMap(Watermarks::origin, Watermarks::complete, Math::min));
-        end = new TransferEnd(replica.listWatermarks(), replica.isInitialized(), replica.getPurgeHorizon());
+        end = new TransferEnd(merge.endWatermarks(), replica.isInitialized(), replica.getPurgeHorizon());
         List<HeldEntry> entries = replica.listEntries(origin -> completeByOrigin.getOrDefault(origin, 0L));
         entryBatches = new ArrayDeque<>(Batches.splitBySize(
                 entries, held -> held.entry().getByteCount(), node.config().transferChunkBytes()));

@@ -168,7 +168,10 @@ public final class StreamCollector {
     }
 
     private static boolean haveAllReached(Collection<ReplicaStatus> statuses, OriginStream stream) {
-        return testWatermarks(statuses, stream.getOrigin(), stream.getWatermarks()::equals);
+        return testWatermarks(
+                statuses,
+                stream.getOrigin(),
+                theirs -> theirs.received() == stream.getReceived() && theirs.complete() == stream.getComplete());
     }
 
     private static boolean haveAllPassed(Collection<ReplicaStatus> statuses, int origin, long position) {

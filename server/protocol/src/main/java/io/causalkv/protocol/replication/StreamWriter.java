@@ -55,6 +55,7 @@ public final class StreamWriter {
     public boolean isOpen() {
         return replica.isInitialized()
                 && !replica.isCollecting()
+                && !replica.isSuspended()
                 && replica.getSelf().role() == Member.Role.ACTIVE;
     }
 
@@ -108,6 +109,7 @@ public final class StreamWriter {
         if (!appendDue
                 || !replica.isInitialized()
                 || replica.isCollecting()
+                || replica.isSuspended()
                 || stream.getComplete() == Watermarks.SEALED) {
             return;
         }
@@ -125,7 +127,7 @@ public final class StreamWriter {
                 ? List.of(List.of())
                 : Batches.splitBySize(unloggedEntries, Entry::getByteCount, Batches.RECORD_BYTES);
         unloggedEntries.clear();
-        Watermarks from = stream.getWatermarks();
+        Watermarks from = stream.getWatermarks().withGaps(List.of());
         for (int index = 0; index < batches.size(); index++) {
             List<Entry> entries = batches.get(index);
             long received = index == batches.size() - 1

@@ -162,7 +162,8 @@ public final class GetService {
                 validUntil = Math.max(validUntil, version.timestamp());
             }
             Context united = isRepeat()
-                    ? result.toRepeatedContext(context, node.state().getFrontier())
+                    ? compactor.removeRedundantDots(
+                            result.toRepeatedContext(context, node.state().getFrontier()))
                     : result.toContext(compactor);
             var validity = new ReadValidity(selected == null ? context : context.addDot(selected.toDot()), validUntil);
             if (validity.holdsUnder(united, locator -> locator == request.key().getLocator())) {

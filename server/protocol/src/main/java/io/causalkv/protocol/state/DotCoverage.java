@@ -10,8 +10,10 @@ public interface DotCoverage {
     /** No reachable replica holds the dot, so it stays explicit. */
     long UNREACHABLE = -2;
 
-    /** Leaves each dot that needs a handoff pending. */
-    DotCoverage WITHOUT_HANDOFFS = (dot, frontier) -> frontier.coversByLimit(dot) ? dot.position() : PENDING;
+    /** Returns the coverage that leaves each dot pending that needs a handoff. */
+    static DotCoverage createWithoutHandoffs(DurableState state) {
+        return (dot, frontier) -> state.coversDot(frontier, dot) ? dot.position() : PENDING;
+    }
 
     /**
      * Returns a position at which the truncated {@code frontier} covers the committed {@code dot}, or a negative

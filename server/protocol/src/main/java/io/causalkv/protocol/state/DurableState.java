@@ -1,6 +1,7 @@
 package io.causalkv.protocol.state;
 
 import io.causalkv.core.context.Context;
+import io.causalkv.core.context.Dot;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.LocatorSet;
 import io.causalkv.core.map.Member;
@@ -8,6 +9,7 @@ import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.message.Entry;
+import io.causalkv.protocol.message.GapTable;
 import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
@@ -50,6 +52,7 @@ public final class DurableState {
     private @Nullable Replica[] replicasByShardId = {};
     private Context frontier = Context.EMPTY;
     private Context settleFrontier = Context.EMPTY;
+    private GapTable gaps = GapTable.EMPTY;
     /** The unsettled writes in the snapshot of the checkpoint in flight, or 0. */
     private long snapshotBytes;
     /** A bound on those that have settled since, which the snapshot keeps on the heap. */
@@ -95,7 +98,7 @@ public final class DurableState {
         return map.getLocators(id -> id == shardId);
     }
 
-    /** Returns the writes that every live replica is believed to hold. It only grows; safety does not depend on it. */
+    /** Returns the writes that every live replica is believed to hold. It only grows. */
     public Context getFrontier() {
         return frontier;
     }
@@ -112,6 +115,16 @@ public final class DurableState {
     /** Returns the causal past that this node has logged as a registrar of the session of {@code siteId}. */
     public Context getSitePast(int siteId) {
         return pastsBySiteId.getOrDefault(siteId, Context.EMPTY);
+    }
+
+    /** Returns the positions below the frontier's limits that it does not cover. */
+    public GapTable getGaps() {
+        return gaps;
+    }
+
+    /** Returns whether {@code limits}, which are part of this node's frontier, may replace {@code dot}. */
+    public boolean coversDot(Context limits, Dot dot) {
+        return limits.coversByLimit(dot) && !gaps.containsDot(dot);
     }
 
     public long getUnsettledBytes() {
@@ -158,6 +171,14 @@ public final class DurableState {
             case PeerMessage.MapUpdate update -> applyMap(update.map());
             case LogRecord.FrontierAdvanced advanced -> raiseFrontiers(advanced.frontier(), advanced.settleFrontier());
             case LogRecord.SitePastAdvanced advanced -> pastsBySiteId.put(advanced.siteId(), advanced.past());
+            case LogRecord.GapsAdvanced advanced ->
+                gaps = gaps.uniteWith(advanced.table().listOriginGaps());
+            case LogRecord.GapClosed closed -> {
+                Replica replica = findReplica(closed.shardId());
+                if (replica != null) {
+                    replica.closeGap(closed.origin(), closed.end());
+                }
+            }
             case LogRecord.RowsReceived received -> applyRows(received);
             case LogRecord.EntriesReceived received ->
                 receivedEntries
@@ -201,6 +222,9 @@ public final class DurableState {
         snapshotBytes = getUnsettledBytes();
         var records = new ArrayList<LogRecord>();
         records.add(new PeerMessage.MapUpdate(map));
+        if (!gaps.isEmpty()) {
+            records.add(new LogRecord.GapsAdvanced(gaps));
+        }
         records.add(new LogRecord.FrontierAdvanced(frontier, settleFrontier));
         pastsBySiteId.forEach((siteId, past) -> records.add(new LogRecord.SitePastAdvanced(siteId, past)));
         holds.listHolds().forEach(hold -> records.add(new LogRecord.HoldChanged(hold)));

@@ -2,8 +2,10 @@ package io.causalkv.protocol.state;
 
 import static io.causalkv.core.Invariants.checkInvariant;
 
+import io.causalkv.core.context.Dot;
 import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.HeldEntry;
+import io.causalkv.protocol.message.StreamGap;
 import io.causalkv.protocol.message.Watermarks;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * What one replica has of one origin's stream.
  *
  * <p>Invariant: for every write that the origin ever commits at or below {@code complete}, the replica holds that write
- * or a settled version of the same key that is no older.
+ * or a settled version of the same key that is no older. Writes inside an open {@link StreamGap} are the exception.
  */
 public final class OriginStream {
 
@@ -27,6 +29,7 @@ public final class OriginStream {
     private final List<UnsettledWrite> blockedWrites = new ArrayList<>();
 
     private final SettledKeys settledKeys = new SettledKeys();
+    private final StreamGaps gaps = new StreamGaps();
 
     private long received;
     private long complete;
@@ -50,7 +53,51 @@ public final class OriginStream {
     }
 
     public Watermarks getWatermarks() {
-        return new Watermarks(origin, received, complete);
+        return new Watermarks(origin, received, complete, gaps.getGaps());
+    }
+
+    public List<StreamGap> getGaps() {
+        return gaps.getGaps();
+    }
+
+    /** See {@link Watermarks#getGaplessComplete}. */
+    public long getGaplessComplete() {
+        return StreamGap.lowerToGapStart(complete, gaps.getGaps());
+    }
+
+    /** Returns whether the replica has received {@code dot}, or all writes that a shard dot stands for. */
+    boolean holdsDot(Dot dot) {
+        return dot.isShardDot()
+                ? dot.position() <= getGaplessComplete()
+                : dot.position() <= received && !gaps.mayLackPosition(dot.position());
+    }
+
+    /** Records the gaps of {@code watermarks} that the replica at {@code nodeId} is about to pass. */
+    void enterGaps(Watermarks watermarks, int nodeId) {
+        for (int index = 0; index < watermarks.gaps().size(); index++) {
+            StreamGap gap = watermarks.gaps().get(index);
+            if (complete < gap.end() && gap.end() <= watermarks.complete()) {
+                // The origin has dropped what it had received above the gap's held position.
+                gaps.mergeGap(nodeId == origin ? gap : gap.deriveForMember(nodeId, getWatermarks()));
+            }
+        }
+    }
+
+    /** Records that a transfer has brought what its source, which has {@code watermarks}, holds inside the open gaps. */
+    void mergeGaps(Watermarks watermarks) {
+        for (StreamGap gap : gaps.getGaps()) {
+            StreamGap sourceGap = watermarks.findGap(gap.end());
+            if (sourceGap != null) {
+                gaps.mergeGap(sourceGap);
+                if (!gap.sourceIds().containsAll(sourceGap.sourceIds())) {
+                    settledKeys.raiseUnlistedBound(gap.end());
+                }
+            }
+        }
+    }
+
+    void closeGap(long end) {
+        gaps.removeGap(end);
     }
 
     /** See {@link SettledBound}. */
@@ -74,13 +121,17 @@ public final class OriginStream {
         return index < writes.size() ? writes.get(index) : null;
     }
 
+    boolean isInGap(long position) {
+        return gaps.containsPosition(position);
+    }
+
     /** Returns the position up to which every committed write is settled. */
     long getSettledThrough() {
         long position = writes.size() == 0 ? complete : Math.min(complete, writes.getSortKey(0) - 1);
         for (UnsettledWrite write : blockedWrites) {
             position = Math.min(position, write.getPosition() - 1);
         }
-        return position;
+        return StreamGap.lowerToGapStart(position, gaps.getGaps());
     }
 
     /** Adds the unsettled writes above {@code position} to {@code output}. */
@@ -95,9 +146,12 @@ public final class OriginStream {
         }
     }
 
-    /** Adds a write unless the stream has it or has passed it. */
+    /** Adds a write unless the stream has it or has passed it. A write inside a gap may be acknowledged, so it commits. */
     void addWrite(Entry.Write entry, boolean committed) {
-        if (entry.position() <= complete) {
+        boolean isInGap = gaps.containsPosition(entry.position());
+        if (isInGap
+                ? blockedWrites.stream().anyMatch(write -> write.getPosition() == entry.position())
+                : entry.position() <= complete) {
             return;
         }
         int index = findFirstAbove(entry.position() - 1);
@@ -111,7 +165,7 @@ public final class OriginStream {
                 "origin=%d has two different writes at position=%d",
                 origin,
                 entry.position());
-        if (committed) {
+        if (committed || isInGap) {
             table.commitWrite(writes.get(index));
         }
     }

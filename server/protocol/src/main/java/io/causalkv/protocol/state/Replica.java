@@ -42,6 +42,7 @@ public final class Replica {
 
     private @Nullable Shard predecessorShard;
     private ReplicaPhase phase = ReplicaPhase.EMPTY;
+    private boolean suspended;
     private ShardLoss loss = ShardLoss.NONE;
     private long purgeHorizon;
     private long commonSettledPosition;
@@ -110,6 +111,24 @@ public final class Replica {
         return phase.isCollecting();
     }
 
+    /** Returns whether the replica's own stream waits, after a start of the node, for the peers' answers. Not logged. */
+    public boolean isSuspended() {
+        return suspended;
+    }
+
+    public void setSuspended(boolean isSuspended) {
+        suspended = isSuspended;
+    }
+
+    public boolean hasGap() {
+        for (int index = 0; index < streams.size(); index++) {
+            if (!streams.get(index).getGaps().isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public boolean isReplaced() {
         return phase == ReplicaPhase.REPLACED;
     }
@@ -141,11 +160,11 @@ public final class Replica {
         return Math.max(commonSettledPosition, purgeHorizon);
     }
 
-    /** Returns the lowest {@code complete} watermark. */
+    /** Returns the lowest {@code complete} watermark, or the lowest start of a gap. */
     public long getMinComplete() {
         long position = Watermarks.SEALED;
         for (OriginStream stream : streams) {
-            position = Math.min(position, stream.getComplete());
+            position = Math.min(position, stream.getGaplessComplete());
         }
         return position;
     }
@@ -165,7 +184,7 @@ public final class Replica {
     /** Returns whether the replica has received {@code dot}. Every member holds the whole stream of a former member. */
     public boolean holdsDot(Dot dot) {
         OriginStream stream = findStream(dot.origin());
-        return stream == null || dot.position() <= (dot.isShardDot() ? stream.getComplete() : stream.getReceived());
+        return stream == null || stream.holdsDot(dot);
     }
 
     public Set<HeldEntry> getUnmetRequirements() {
@@ -215,8 +234,13 @@ public final class Replica {
             addEntry(stream, entry, false);
         }
         List<Long> aborted = append.abortedPositions();
+        stream.enterGaps(append.to(), self.nodeId());
+        // An origin with an old disk can abort a write that it has acknowledged, so a follower keeps any inside a gap.
         stream.advanceWatermarks(
-                append.to(), position -> !aborted.isEmpty() && Collections.binarySearch(aborted, position) >= 0);
+                append.to(),
+                position -> !aborted.isEmpty()
+                        && Collections.binarySearch(aborted, position) >= 0
+                        && (stream.getOrigin() == self.nodeId() || !stream.isInGap(position)));
         meetRequirements();
     }
 
@@ -225,6 +249,13 @@ public final class Replica {
      * undecided write that the other has decided and does not list was aborted, or has arrived as a row.
      */
     void adoptStreams(List<Watermarks> watermarks, List<HeldEntry> entries) {
+        for (Watermarks adopted : watermarks) {
+            OriginStream stream = findStream(adopted.origin());
+            if (stream != null) {
+                stream.enterGaps(adopted, self.nodeId());
+                stream.mergeGaps(adopted);
+            }
+        }
         for (HeldEntry held : entries) {
             OriginStream stream = findStream(held.origin());
             if (stream != null) {
@@ -234,10 +265,18 @@ public final class Replica {
         for (Watermarks adopted : watermarks) {
             OriginStream stream = findStream(adopted.origin());
             if (stream != null) {
-                stream.advanceWatermarks(adopted, _ -> true);
+                stream.advanceWatermarks(adopted, position -> !stream.isInGap(position));
             }
         }
         meetRequirements();
+    }
+
+    void closeGap(int origin, long end) {
+        OriginStream stream = findStream(origin);
+        if (stream != null) {
+            stream.closeGap(end);
+            meetRequirements();
+        }
     }
 
     void raiseSettledBounds(List<SettledBound> bounds) {
@@ -257,6 +296,7 @@ public final class Replica {
     /** Takes the phase from a checkpoint, a predecessor or a {@link LogRecord.ReplicaMarked}. */
     void restorePhase(ReplicaPhase restored) {
         phase = restored;
+        suspended &= !isCollecting();
         if (!isInitialized()) {
             checkpointedPosition = 0;
             return;
@@ -323,6 +363,7 @@ public final class Replica {
         raiseSettledBounds(old.listSettledBounds());
         restorePhase(old.phase);
         loss = old.loss;
+        suspended = old.suspended;
         predecessorShard = old.shard;
         purgeHorizon = old.purgeHorizon;
         commonSettledPosition = old.commonSettledPosition;

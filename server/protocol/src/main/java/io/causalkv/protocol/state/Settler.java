@@ -86,8 +86,9 @@ public final class Settler {
         boolean covered = write.hasDependenciesWithin(frontier) || frontier.containsLimits(dependencies);
         long position = entry.position();
         List<Dot> residualDots = List.of();
-        // Without caps, a frontier that has passed the write covers its dependencies, whose positions are lower.
-        if (frontier.getCapCount() > 0) {
+        // Without caps or gaps, a frontier that has passed the write covers its dependencies, whose positions are
+        // lower.
+        if (frontier.getCapCount() > 0 || state.getGaps().hasOpenRange()) {
             long ownPosition = coverage.findCoveringPosition(write.toDot(), frontier);
             covered &= ownPosition >= 0;
             position = Math.max(position, ownPosition);

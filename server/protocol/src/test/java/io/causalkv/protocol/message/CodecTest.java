@@ -50,13 +50,18 @@ class CodecTest {
     private static final PurgeHold HOLD = PurgeHold.createActive("catalog", "alice", 100, 200, 3)
             .withFinishedPart(1)
             .withEnd(300);
+    private static final StreamGap GAP = new StreamGap(100, 150, 200, NodeSet.of(2), NodeSet.of(1, 3));
+    private static final GapTable GAPS =
+            GapTable.EMPTY.uniteWith(List.of(new GapTable.OriginGaps(1, 50, List.of(new GapTable.Range(100, 200)))));
     private static final PeerMessage.Append APPEND = new PeerMessage.Append(1, 2, FROM, TO, ENTRIES, List.of(810L));
 
     static List<PeerMessage> listMessages() {
         return List.of(
                 APPEND,
                 new PeerMessage.Acknowledge(1, 2, 3),
-                new PeerMessage.Status(1, 2, -3, 4, List.of(STATUS), List.of(HOLD)),
+                new PeerMessage.GapEnvelope(-5, GAPS, new PeerMessage.MapRequest()),
+                new PeerMessage.GapTableRequest(),
+                new PeerMessage.Status(1, 2, -3, 4, 5, List.of(STATUS), List.of(HOLD)),
                 new PeerMessage.TransferRequest(1, 2, -3, 4, true, List.of(FROM)),
                 new PeerMessage.TransferChunk(1, 2, -3, 4, true, SETTLED, HELD_ENTRIES, END),
                 new PeerMessage.TransferChunk(1, 2, -3, 4, false, null, List.of(), null),
@@ -82,6 +87,9 @@ class CodecTest {
                 new LogRecord.TransferFinished(1, 2, -3, END),
                 new LogRecord.ShardCleared(1, 2),
                 new LogRecord.ReplicaMarked(1, true, false),
+                new LogRecord.GapsAdvanced(GAPS),
+                new LogRecord.GapClosed(1, 2, 3),
+                new PeerMessage.Append(1, 2, FROM, TO.withGaps(List.of(GAP)), List.of(), List.of()),
                 new LogRecord.FirstStarted(),
                 new LogRecord.PhaseChanged(1, ReplicaPhase.NEW, ReplicaPhase.COLLECTING),
                 new LogRecord.LossChanged(1, LOSS),

@@ -22,7 +22,7 @@ class SettlerTest {
 
     private final VersionStore store = new StalledHost().toHost().store();
     private final DurableState state = new DurableState(0, StalledHost.MAP, ProtocolConfig.DEFAULT, store);
-    private final Settler settler = new Settler(state, DotCoverage.WITHOUT_HANDOFFS);
+    private final Settler settler = new Settler(state, DotCoverage.createWithoutHandoffs(state));
     private long position;
 
     @BeforeEach

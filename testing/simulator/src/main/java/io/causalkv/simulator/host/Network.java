@@ -51,9 +51,11 @@ public final class Network {
         /** Schedules {@code onArrival}, or returns false if the message is lost. */
         boolean transmitMessage(Object message, Runnable onArrival) {
             long departureMicros = environment.getNowMicros();
+            Object content = message instanceof PeerMessage wrapped ? wrapped.unwrapContent() : message;
             for (int index = 0; index < activeFaults.size(); index++) {
                 LinkFault fault = activeFaults.get(index);
-                if (fault.messageType().isInstance(message)
+                if ((fault.messageType().isInstance(message)
+                                || fault.messageType().isInstance(content))
                         && fault.affectsLink().test(sender, receiver)) {
                     if (environment.random().drawChance(fault.lossProbability())) {
                         return false;

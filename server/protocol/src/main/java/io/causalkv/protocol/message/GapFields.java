@@ -1,0 +1,47 @@
+package io.causalkv.protocol.message;
+
+import static io.causalkv.core.wire.ContextCodec.readNodeSet;
+import static io.causalkv.core.wire.ContextCodec.writeNodeSet;
+import static io.causalkv.core.wire.Fields.readList;
+import static io.causalkv.core.wire.Fields.writeList;
+
+import io.netty.buffer.ByteBuf;
+
+/** The encodings of {@link StreamGap} and {@link GapTable}. */
+final class GapFields {
+    private GapFields() {}
+
+    static void writeGap(ByteBuf output, StreamGap gap) {
+        output.writeLong(gap.start()).writeLong(gap.held()).writeLong(gap.end());
+        writeNodeSet(output, gap.unansweredIds());
+        writeNodeSet(output, gap.sourceIds());
+    }
+
+    static StreamGap readGap(ByteBuf input) {
+        return new StreamGap(
+                input.readLong(), input.readLong(), input.readLong(), readNodeSet(input), readNodeSet(input));
+    }
+
+    static void writeTable(ByteBuf output, GapTable table) {
+        writeList(output, table.listOriginGaps(), GapFields::writeOriginGaps);
+    }
+
+    static GapTable readTable(ByteBuf input) {
+        return GapTable.EMPTY.uniteWith(readList(input, GapFields::readOriginGaps));
+    }
+
+    private static void writeOriginGaps(ByteBuf output, GapTable.OriginGaps gaps) {
+        output.writeShort(gaps.origin()).writeLong(gaps.closedThrough());
+        writeList(
+                output,
+                gaps.openRanges(),
+                (buffer, range) -> buffer.writeLong(range.start()).writeLong(range.end()));
+    }
+
+    private static GapTable.OriginGaps readOriginGaps(ByteBuf input) {
+        return new GapTable.OriginGaps(
+                input.readUnsignedShort(),
+                input.readLong(),
+                readList(input, buffer -> new GapTable.Range(buffer.readLong(), buffer.readLong())));
+    }
+}

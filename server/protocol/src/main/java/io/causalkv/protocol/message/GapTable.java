@@ -1,0 +1,117 @@
+package io.causalkv.protocol.message;
+
+import io.causalkv.core.context.Dot;
+import io.causalkv.core.context.NodeSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link StreamGap gaps} of all streams in the cluster. The frontier does not cover a dot inside one. Immutable.
+ * Tables form a lattice under {@link #uniteWith}, so they can be merged in any order.
+ */
+public final class GapTable {
+    public static final GapTable EMPTY = new GapTable(new TreeMap<>());
+
+    /** The positions above {@code start} and below {@code end}. */
+    public record Range(long start, long end) {}
+
+    /**
+     * The gaps in the streams of one origin.
+     *
+     * @param closedThrough every gap that ends at or below this position has been closed
+     * @param openRanges the other gaps, in ascending order
+     */
+    public record OriginGaps(int origin, long closedThrough, List<Range> openRanges) {
+        private OriginGaps uniteWith(OriginGaps other) {
+            long unitedClosedThrough = Math.max(closedThrough, other.closedThrough);
+            return new OriginGaps(
+                    origin,
+                    unitedClosedThrough,
+                    Stream.concat(openRanges.stream(), other.openRanges.stream())
+                            .filter(range -> range.end > unitedClosedThrough)
+                            .distinct()
+                            .sorted(Comparator.comparingLong(Range::end).thenComparingLong(Range::start))
+                            .toList());
+        }
+    }
+
+    private final Map<Integer, OriginGaps> gapsByOrigin;
+    /** The origins that have an open range, so that most lookups test one bit. */
+    private final NodeSet openOrigins;
+
+    private GapTable(Map<Integer, OriginGaps> gapsByOrigin) {
+        this.gapsByOrigin = gapsByOrigin;
+        openOrigins = NodeSet.of(gapsByOrigin.values().stream()
+                .filter(gaps -> !gaps.openRanges.isEmpty())
+                .mapToInt(OriginGaps::origin)
+                .toArray());
+    }
+
+    public List<OriginGaps> listOriginGaps() {
+        return List.copyOf(gapsByOrigin.values());
+    }
+
+    public List<Range> getOpenRanges(int origin) {
+        return openOrigins.contains(origin) ? Objects.requireNonNull(gapsByOrigin.get(origin)).openRanges : List.of();
+    }
+
+    public boolean isEmpty() {
+        return gapsByOrigin.isEmpty();
+    }
+
+    public boolean hasOpenRange() {
+        return !openOrigins.isEmpty();
+    }
+
+    /** Returns whether {@code dot}, or any position that a shard dot stands for, lies inside an open gap. */
+    public boolean containsDot(Dot dot) {
+        return dot.isShardDot()
+                ? getOpenRanges(dot.origin()).stream().anyMatch(range -> range.start < dot.position())
+                : containsPosition(dot.origin(), dot.position());
+    }
+
+    public boolean containsPosition(int origin, long position) {
+        List<Range> ranges = getOpenRanges(origin);
+        for (int index = ranges.size() - 1; index >= 0 && position < ranges.get(index).end; index--) {
+            if (position > ranges.get(index).start) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the table that also has {@code additions}; this instance if they add nothing. */
+    public GapTable uniteWith(List<OriginGaps> additions) {
+        Map<Integer, OriginGaps> united = null;
+        for (OriginGaps added : additions) {
+            OriginGaps known = Objects.requireNonNullElse(united, gapsByOrigin)
+                    .getOrDefault(added.origin, new OriginGaps(added.origin, 0, List.of()));
+            OriginGaps merged = known.uniteWith(added);
+            if (!merged.equals(known)) {
+                united = united != null ? united : new TreeMap<>(gapsByOrigin);
+                united.put(added.origin, merged);
+            }
+        }
+        return united == null ? this : new GapTable(united);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof GapTable table && gapsByOrigin.equals(table.gapsByOrigin);
+    }
+
+    @Override
+    public int hashCode() {
+        return gapsByOrigin.hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return gapsByOrigin.values().toString();
+    }
+}

@@ -1,0 +1,48 @@
+package io.causalkv.protocol.message;
+
+import io.causalkv.core.context.NodeSet;
+import java.util.List;
+
+/**
+ * The positions {@code (start, end)} that an origin skipped when it resumed its stream without an answer from every
+ * member. If its disk was an old copy, a member that did not answer may hold acknowledged writes there. The watermarks
+ * therefore make no claim about these positions until all members have merged what they hold.
+ *
+ * @param start the origin's {@code complete} watermark at its restart
+ * @param held this replica has every committed entry up to this position, which is in {@code [start, end)}
+ * @param end the first position after the restart, which identifies the gap
+ * @param unansweredIds the members that had not answered the origin
+ * @param sourceIds the members whose entries inside the gap this replica has merged
+ */
+public record StreamGap(long start, long held, long end, NodeSet unansweredIds, NodeSet sourceIds) {
+    /** Returns the lowest of {@code position} and the starts of {@code gaps}. */
+    public static long lowerToGapStart(long position, List<StreamGap> gaps) {
+        long lowest = position;
+        for (int index = 0; index < gaps.size(); index++) {
+            lowest = Math.min(lowest, gaps.get(index).start);
+        }
+        return lowest;
+    }
+
+    public boolean containsPosition(long position) {
+        return start < position && position < end;
+    }
+
+    /** Returns the gap of a replica that has the entries of both operands. */
+    public StreamGap uniteWith(StreamGap other) {
+        return new StreamGap(
+                start, Math.max(held, other.held), end, unansweredIds, sourceIds.uniteWith(other.sourceIds));
+    }
+
+    /** Returns the gap as it is at {@code nodeId} when that node learns of it while it has {@code watermarks}. */
+    public StreamGap deriveForMember(int nodeId, Watermarks watermarks) {
+        if (watermarks.complete() > start) {
+            // The member knows decisions that the origin has lost, and may lack entries that the origin then committed.
+            return new StreamGap(start, start, end, unansweredIds, NodeSet.of(nodeId));
+        }
+        return watermarks.received() > held
+                ? uniteWith(new StreamGap(
+                        start, Math.min(watermarks.received(), end - 1), end, unansweredIds, NodeSet.of(nodeId)))
+                : this;
+    }
+}

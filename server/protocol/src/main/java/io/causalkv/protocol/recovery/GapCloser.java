@@ -1,0 +1,140 @@
+package io.causalkv.protocol.recovery;
+
+import io.causalkv.protocol.host.NodeEvent;
+import io.causalkv.protocol.message.GapTable;
+import io.causalkv.protocol.message.LogRecord;
+import io.causalkv.protocol.message.ReplicaStatus;
+import io.causalkv.protocol.message.StreamGap;
+import io.causalkv.protocol.message.Watermarks;
+import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.node.PeerMonitor;
+import io.causalkv.protocol.state.OriginStream;
+import io.causalkv.protocol.state.Replica;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+
+/**
+ * Publishes the {@link StreamGap gaps} of this node's replicas, and closes them once all members of the shard hold the
+ * same entries inside them. Transfers do the merging; see {@link GapMerge}.
+ */
+public final class GapCloser {
+    private final LocalNode node;
+    private final PeerMonitor peers;
+
+    public GapCloser(LocalNode node, PeerMonitor peers) {
+        this.node = node;
+        this.peers = peers;
+    }
+
+    /**
+     * Returns whether {@code replica} may follow the stream of {@code senderId}. A member that did not answer a restart
+     * may hold a lost write that a context covers by its limits. That context is also past this replica's watermark for
+     * the member, so the watermark advances only with or after the member's entries inside the gap.
+     */
+    public boolean acceptsAppend(Replica replica, int senderId) {
+        if (!replica.hasGap()
+                || replica.getStreams().stream()
+                        .flatMap(stream -> stream.getGaps().stream())
+                        .noneMatch(gap -> gap.unansweredIds().contains(senderId))) {
+            return true;
+        }
+        ReplicaStatus status = peers.findStatus(senderId, replica);
+        return status != null
+                && testGaps(replica, status, (_, _) -> true)
+                && !GapMerge.hasUnmergedEntries(replica, senderId, status);
+    }
+
+    /** Adds the replicas' gaps to the gap table. It must precede any report of watermarks that have passed them. */
+    public void publishGaps() {
+        for (Replica replica : node.state().getReplicas()) {
+            for (int index = 0; replica.hasGap() && index < replica.getStreams().size(); index++) {
+                OriginStream stream = replica.getStreams().get(index);
+                for (StreamGap gap : stream.getGaps()) {
+                    var range = new GapTable.Range(gap.start(), gap.end());
+                    if (!node.gaps()
+                            .getTable()
+                            .getOpenRanges(stream.getOrigin())
+                            .contains(range)) {
+                        node.gaps().addGaps(List.of(new GapTable.OriginGaps(stream.getOrigin(), 0, List.of(range))));
+                    }
+                }
+            }
+        }
+    }
+
+    public void closeGaps() {
+        for (Replica replica : node.state().getReplicas()) {
+            if (replica.hasGap() && haveAllMerged(replica)) {
+                for (OriginStream stream : replica.getStreams()) {
+                    stream.getGaps().forEach(gap -> closeGap(replica, stream.getOrigin(), gap));
+                }
+            }
+        }
+        closeOwnRanges();
+    }
+
+    private void closeGap(Replica replica, int origin, StreamGap gap) {
+        node.commits().stageRecord(new LogRecord.GapClosed(replica.getShard().id(), origin, gap.end()));
+        if (origin == node.id()) {
+            node.reportEvent(
+                    NodeEvent.Type.GAP_CLOSED, "shard=" + replica.getShard().id() + " sources=" + gap.sourceIds());
+        }
+    }
+
+    private boolean haveAllMerged(Replica replica) {
+        Map<Integer, ReplicaStatus> statuses = peers.findAllStatuses(replica);
+        return statuses != null
+                && statuses.values().stream()
+                        .allMatch(status -> testGaps(
+                                replica,
+                                status,
+                                (own, theirs) -> own.sourceIds().equals(theirs.sourceIds())));
+    }
+
+    /** Removes this node's closed gaps from the gap table. Only the origin knows the gaps of all its shards. */
+    private void closeOwnRanges() {
+        List<GapTable.Range> ranges = node.gaps().getTable().getOpenRanges(node.id());
+        if (ranges.isEmpty()) {
+            return;
+        }
+        long closedThrough = ranges.getLast().end();
+        for (Replica replica : node.state().getReplicas()) {
+            OriginStream own = replica.findStream(node.id());
+            if (own != null) {
+                closedThrough = Math.min(
+                        closedThrough,
+                        own.getGaps().isEmpty()
+                                ? own.getComplete()
+                                : own.getGaps().getFirst().end() - 1);
+            }
+        }
+        if (closedThrough >= ranges.getFirst().end() && !isDeadMember()) {
+            node.gaps().addGaps(List.of(new GapTable.OriginGaps(node.id(), closedThrough, List.of())));
+        }
+    }
+
+    private boolean isDeadMember() {
+        return node.getMap().getShards().stream()
+                .map(shard -> shard.findMember(node.id()))
+                .anyMatch(member -> member != null && !member.isParticipant());
+    }
+
+    /** Returns whether the peer has reached every gap of {@code replica}, and each that it has not closed passes. */
+    private static boolean testGaps(
+            Replica replica, ReplicaStatus status, BiPredicate<StreamGap, StreamGap> condition) {
+        for (OriginStream stream : replica.getStreams()) {
+            for (StreamGap gap : stream.getGaps()) {
+                Watermarks theirs = status.findStream(stream.getOrigin());
+                if (theirs == null || theirs.complete() < gap.end()) {
+                    return false;
+                }
+                StreamGap theirGap = theirs.findGap(gap.end());
+                if (theirGap != null && !condition.test(gap, theirGap)) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+}

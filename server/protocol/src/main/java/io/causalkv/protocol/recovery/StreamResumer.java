@@ -1,0 +1,114 @@
+package io.causalkv.protocol.recovery;
+
+import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.map.Member;
+import io.causalkv.core.map.Shard;
+import io.causalkv.protocol.host.NodeEvent;
+import io.causalkv.protocol.message.LogRecord;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.ReplicaStatus;
+import io.causalkv.protocol.message.StreamGap;
+import io.causalkv.protocol.message.Watermarks;
+import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.node.PeerMonitor;
+import io.causalkv.protocol.state.OriginStream;
+import io.causalkv.protocol.state.Replica;
+import io.causalkv.protocol.state.UnsettledWrite;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Resumes this node's streams after a start. The disk may be an old copy, and only the other members of a shard can
+ * prove that it is not. If one of them has not answered, the stream resumes with a {@link StreamGap}.
+ */
+public final class StreamResumer {
+    /** Bounds the size of a status when a node restarts repeatedly while a peer is down. */
+    private static final int MAX_GAP_COUNT = 256;
+
+    private final LocalNode node;
+    private final PeerMonitor peers;
+    private long startedAtMicros;
+
+    public StreamResumer(LocalNode node, PeerMonitor peers) {
+        this.node = node;
+        this.peers = peers;
+    }
+
+    /** Suspends the streams that the replayed log has left open. */
+    public void start() {
+        startedAtMicros = node.getMonotonicMicros();
+        node.state().getReplicas().forEach(replica -> replica.setSuspended(!replica.isCollecting()));
+    }
+
+    /** Must run after a commit, so that the records of its previous run have been applied. */
+    public void resumeStreams() {
+        for (Replica replica : node.state().getReplicas()) {
+            if (replica.isSuspended()) {
+                resumeStream(replica, Objects.requireNonNull(replica.findStream(node.id())));
+            }
+        }
+    }
+
+    private void resumeStream(Replica replica, OriginStream stream) {
+        var unansweredIds = new BitSet();
+        long acknowledgedPosition = stream.getComplete();
+        for (Member peer : replica.listPeers()) {
+            ReplicaStatus status = peers.findStatus(peer.nodeId(), replica);
+            Watermarks theirs = status == null ? null : status.findStream(node.id());
+            if (status == null || theirs == null) {
+                unansweredIds.set(peer.nodeId());
+            } else if (!stream.getWatermarks().includes(theirs)) {
+                int shardId = replica.getShard().id();
+                node.reportEvent(NodeEvent.Type.ROLLBACK_DETECTED, "shard=" + shardId + " witness=" + peer.nodeId());
+                node.commits().stageRecord(new LogRecord.ReplicaMarked(shardId, false, true));
+                return;
+            } else if (status.initialized() && peer.isSecondCopyFor(node.id(), node.getMap())) {
+                acknowledgedPosition = Math.max(acknowledgedPosition, theirs.received());
+            }
+        }
+        if (unansweredIds.isEmpty() || stream.getComplete() == Watermarks.SEALED) {
+            replica.setSuspended(false);
+        } else if (canOpenGap(replica, stream)) {
+            openGap(replica, stream, acknowledgedPosition, NodeSet.copyOf(unansweredIds));
+        }
+    }
+
+    private boolean canOpenGap(Replica replica, OriginStream stream) {
+        // A leaving member may already have sealed its stream, and no gap could contain that position.
+        return replica.getSelf().isActive()
+                && stream.getGaps().size() < MAX_GAP_COUNT
+                // The gap must end above the positions of the previous start, which can be ahead of the time.
+                && node.getMonotonicMicros() - startedAtMicros > node.config().maxClockAheadMicros()
+                // A frontier above the disk's watermark is evidence of an old disk, and may have replaced lost dots.
+                && peers.getHighestOwnLimit() <= stream.getComplete();
+    }
+
+    /** Commits the undecided writes up to {@code acknowledgedPosition}, drops the others, and skips to the present. */
+    private void openGap(Replica replica, OriginStream stream, long acknowledgedPosition, NodeSet unansweredIds) {
+        var droppedPositions = new ArrayList<Long>();
+        for (UnsettledWrite write = stream.findNextWrite(acknowledgedPosition);
+                write != null;
+                write = stream.findNextWrite(write.getPosition())) {
+            droppedPositions.add(write.getPosition());
+        }
+        long held = droppedPositions.isEmpty() ? stream.getReceived() : droppedPositions.getFirst() - 1;
+        long end = node.clock().assignPosition(stream.getReceived());
+        var gap = new StreamGap(stream.getComplete(), held, end, unansweredIds, NodeSet.of(node.id()));
+        Shard shard = replica.getShard();
+        var append = new PeerMessage.Append(
+                shard.id(),
+                shard.rangeEpoch(),
+                stream.getWatermarks(),
+                new Watermarks(node.id(), end, end, List.of(gap)),
+                List.of(),
+                droppedPositions);
+        node.commits().stageRecord(append);
+        node.commits().runAfterCommit(() -> {
+            replica.setSuspended(false);
+            replica.listPeers().forEach(peer -> node.sendMessage(peer.nodeId(), append));
+        });
+        node.reportEvent(NodeEvent.Type.GAP_OPENED, "shard=" + shard.id() + " unanswered=" + unansweredIds);
+    }
+}

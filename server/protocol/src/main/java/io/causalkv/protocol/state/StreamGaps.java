@@ -1,0 +1,36 @@
+package io.causalkv.protocol.state;
+
+import io.causalkv.protocol.message.StreamGap;
+import java.util.List;
+import java.util.TreeMap;
+
+/** The open {@link StreamGap gaps} of one stream at one replica. */
+final class StreamGaps {
+    /** Immutable, because watermarks share it. */
+    private List<StreamGap> gaps = List.of();
+
+    List<StreamGap> getGaps() {
+        return gaps;
+    }
+
+    boolean containsPosition(long position) {
+        return !gaps.isEmpty() && gaps.stream().anyMatch(gap -> gap.containsPosition(position));
+    }
+
+    /** Returns whether another member may hold a committed entry at {@code position} that this replica lacks. */
+    boolean mayLackPosition(long position) {
+        return !gaps.isEmpty() && gaps.stream().anyMatch(gap -> position > gap.held() && position < gap.end());
+    }
+
+    /** Adds {@code added}, or unites it with the gap that has the same end. */
+    void mergeGap(StreamGap added) {
+        var gapsByEnd = new TreeMap<Long, StreamGap>();
+        gaps.forEach(gap -> gapsByEnd.put(gap.end(), gap));
+        gapsByEnd.merge(added.end(), added, StreamGap::uniteWith);
+        gaps = List.copyOf(gapsByEnd.values());
+    }
+
+    void removeGap(long end) {
+        gaps = gaps.stream().filter(gap -> gap.end() != end).toList();
+    }
+}
