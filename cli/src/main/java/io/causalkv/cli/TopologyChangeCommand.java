@@ -68,7 +68,8 @@ abstract class TopologyChangeCommand implements Callable<Integer> {
             ChangeSummary plan,
             List<PolicyChange> policyChanges,
             List<KeyspaceCost> costs,
-            List<String> possibleLosses) {}
+            List<String> possibleLosses,
+            @Nullable GroupRollout groupRollout) {}
 
     /** Applies the command's arguments. {@code map} is the cluster's current map. */
     abstract void addEdits(ChangePlanner planner, ClusterMap map);
@@ -100,11 +101,16 @@ abstract class TopologyChangeCommand implements Callable<Integer> {
                     + PlanText.formatLosses(losses);
             List<String> remedies = listRemedies(target, risks, policyChanges);
             Outcome outcome = dryRun ? Outcome.PLANNED : Outcome.ACCEPTED;
+            GroupRollout rollout = null;
             if (!remedies.isEmpty()) {
                 outcome = Outcome.REFUSED;
             } else if (!dryRun) {
                 output.printProgress(planText.stripTrailing());
                 session.getClient().submitTarget(target);
+                if (GroupRollout.changesGroups(map, target.placement())) {
+                    rollout = GroupRollout.waitForRollout(session.getClient(), map);
+                    output.printProgress(rollout.describeRollout());
+                }
                 outcome = session.followChange(!noWait).complete() ? Outcome.COMPLETE : outcome;
             }
             String text = describeOutcome(outcome, target, remedies, planText);
@@ -115,7 +121,8 @@ abstract class TopologyChangeCommand implements Callable<Integer> {
                             plan,
                             policyChanges,
                             costs,
-                            losses),
+                            losses,
+                            rollout),
                     () -> text);
             return outcome == Outcome.REFUSED ? ExitStatus.FAILURE : ExitStatus.SUCCESS;
         }

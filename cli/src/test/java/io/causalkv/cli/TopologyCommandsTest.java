@@ -66,6 +66,9 @@ class TopologyCommandsTest {
             assertOlderFileNeedsAnOption(cluster, file, directory.resolve("live.yaml"));
 
             cluster.injectFaults(List.of(Fault.of(FaultAction.KILL, "node:a/0")));
+            assertThat(runSuccessfully(cluster, "topology", "set-group", "grid", "a", "b", "--no-wait")
+                            .errors())
+                    .contains("use the old groups until they have it: a/0\n");
             assertThat(runSuccessfully(cluster, "topology", "drain-site", "a").errors())
                     .contains("treated as dead: a/0");
 

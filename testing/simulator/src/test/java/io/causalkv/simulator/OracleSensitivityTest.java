@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Member;
+import io.causalkv.core.map.Shard;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.core.wire.Request.ReadMode;
@@ -133,6 +136,33 @@ class OracleSensitivityTest {
                 ScenarioKind.REPLICA_FLAPPING,
                 Violation.Kind.NOT_DURABLE,
                 rewriteReplies(reply -> isAbort(reply) ? new Reply.Done(reply.id(), Context.EMPTY) : reply));
+    }
+
+    @Test
+    void findsAWriteWithOneRemainingCopyIfALeavingMemberCountsAsASecondCopy() {
+        // Its acknowledgment arrives as that of an active member, so it commits the write.
+        assertSomeSeedFails(ScenarioKind.TOPOLOGY_CHANGE, Violation.Kind.NOT_DURABLE, new MessageFilter() {
+            @Override
+            public int filterSender(ClusterMap map, int senderId, int originId, PeerMessage message) {
+                if (!(message instanceof PeerMessage.Acknowledge acknowledge)
+                        || acknowledge.shardId() >= map.getShards().size()) {
+                    return senderId;
+                }
+                Shard shard = map.getShards().get(acknowledge.shardId());
+                Member sender = shard.findMember(senderId);
+                if (sender == null
+                        || sender.role() != Member.Role.LEAVING
+                        || shard.findMember(originId) == null
+                        || !map.getSiteOf(senderId).isIndependentOf(map.getSiteOf(originId))) {
+                    return senderId;
+                }
+                return shard.members().stream()
+                        .filter(member -> member.isSecondCopyFor(originId, map))
+                        .mapToInt(Member::nodeId)
+                        .findFirst()
+                        .orElse(senderId);
+            }
+        });
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.causalkv.simulator.host;
 
+import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.message.PeerMessage;
@@ -11,6 +12,11 @@ public interface MessageFilter {
 
     default @Nullable PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
         return message;
+    }
+
+    /** Returns the node from which {@code message} appears to come when it arrives. */
+    default int filterSender(ClusterMap receiverMap, int senderId, int receiverId, PeerMessage message) {
+        return senderId;
     }
 
     default @Nullable Request filterRequest(int nodeId, Request request) {

@@ -48,6 +48,7 @@ public final class SimulatedNode {
     private boolean firstStartRecorded;
 
     private boolean declaredDead;
+    private boolean backupHasStream;
     private boolean rollbackUndetected;
     private boolean recoveringDisk = true;
 
@@ -177,6 +178,7 @@ public final class SimulatedNode {
 
     public void takeBackup() {
         backup = disk.copyDisk();
+        backupHasStream = hasStream();
     }
 
     public boolean hasBackup() {
@@ -186,8 +188,8 @@ public final class SimulatedNode {
     /** Replaces the disk of the stopped node with its backup. */
     public void restoreBackup() {
         replaceDisk(Objects.requireNonNull(backup, "backup").copyDisk());
-        // A node with no replica has no stream, so its rollback is harmless and has no witness.
-        rollbackUndetected = cluster.getMap().getShards().stream().anyMatch(shard -> shard.findMember(getId()) != null);
+        // A rollback is detected by the node's own streams. Without one, the old disk is the same as an empty one.
+        rollbackUndetected = backupHasStream && hasStream();
     }
 
     /** Records that the operator has given the node up, so that its disk counts as lost even if the node returns. */
@@ -251,7 +253,8 @@ public final class SimulatedNode {
         runAction(protocol -> {
             if (firstStartRecorded && heardStartByPeerId.merge(sender.getId(), senderStart, Math::max) == senderStart) {
                 environment.traceMessage(() -> this + " <- " + sender + " " + message);
-                protocol.handleMessage(sender.getId(), message);
+                protocol.handleMessage(
+                        cluster.getFilter().filterSender(protocol.getMap(), sender.getId(), getId(), message), message);
             }
         });
     }
@@ -267,6 +270,12 @@ public final class SimulatedNode {
         if (event.type() == NodeEvent.Type.ROLLBACK_DETECTED) {
             rollbackUndetected = false;
         }
+    }
+
+    private boolean hasStream() {
+        return cluster.getMap().getShards().stream()
+                .map(shard -> shard.findMember(getId()))
+                .anyMatch(member -> member != null && member.hasStream());
     }
 
     private NodeProcess getProcess() {

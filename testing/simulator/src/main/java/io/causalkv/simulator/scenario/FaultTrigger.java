@@ -65,6 +65,8 @@ public final class FaultTrigger implements ClusterObserver {
         while (armedEvents.size() < triggerCount) {
             armedEvents.add(random.drawElement(events));
         }
+        // The only step that deletes a copy.
+        armedEvents.add(Event.DROP);
     }
 
     /** Triggers no further fault, and runs the simulation until the triggered ones have ended. */
@@ -133,9 +135,12 @@ public final class FaultTrigger implements ClusterObserver {
         List<Integer> memberIds = shard.members().stream().map(Member::nodeId).toList();
         List<Integer> otherIds =
                 memberIds.stream().filter(nodeId -> nodeId != subjectId).toList();
-        boolean failsSubject = random.nextBoolean();
-        var failedIds =
-                new ArrayList<>(random.drawSample(otherIds, random.nextInt(failsSubject ? 0 : 1, otherIds.size() + 1)));
+        // Two survivors are the fewest that acknowledge writes, so each of their copies is then essential.
+        boolean leavesPair = otherIds.size() > 1 && random.nextBoolean();
+        boolean failsSubject = !leavesPair && random.drawChance(0.7);
+        int failedOtherCount =
+                leavesPair ? otherIds.size() - 1 : random.nextInt(failsSubject ? 0 : 1, otherIds.size() + 1);
+        var failedIds = new ArrayList<>(random.drawSample(otherIds, failedOtherCount));
         if (failsSubject) {
             failedIds.add(subjectId);
         }
