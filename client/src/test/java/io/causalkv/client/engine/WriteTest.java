@@ -224,7 +224,8 @@ class WriteTest extends EngineFixture {
 
         cluster.runFor(30_000);
         assertThat(cluster.listReceivers(Request.Write.class)).contains(1);
-        engine.close();
+        cluster.nodes.get(1).mode = FakeCluster.Mode.STOPPED;
+        cluster.runFor(2 * CONFIG.timeoutMicros());
 
         assertThat(small.getFailure().isIndeterminate()).isTrue();
     }
