@@ -76,6 +76,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} will be full within a day."
+      - alert: CausalKvShardLost
+        expr: max by (shard) (causalkv_shard_lost) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} refuses reads, because no replica may have its newest writes."
       # Not increase(): these events follow a restart, so the first sample may already be nonzero.
       - alert: CausalKvPossibleDataLoss
         expr: causalkv_events_total{type=~"POSSIBLE_DATA_LOSS|DIVERGENCE_REPAIRED"} > 0

@@ -39,6 +39,7 @@ import picocli.CommandLine.ScopeType;
             ImportsCommand.class,
             ExportCommand.class,
             BackupCommand.class,
+            AcceptLossCommand.class,
             BenchCommand.class,
             BenchOperationsCommand.class,
             SimulateCommand.class,

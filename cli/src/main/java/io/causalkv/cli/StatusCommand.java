@@ -4,6 +4,7 @@ import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.monitoring.ClusterStatus;
 import io.causalkv.monitoring.ClusterStatus.GroupStatus;
 import io.causalkv.monitoring.ClusterStatus.ProblemNode;
+import io.causalkv.monitoring.ClusterStatus.ProblemShard;
 import io.causalkv.monitoring.ClusterStatus.SiteStatus;
 import io.causalkv.monitoring.NodeState;
 import io.causalkv.monitoring.NodeSummary.CatchUp;
@@ -22,7 +23,7 @@ final class StatusCommand implements Callable<Integer> {
     @Mixin
     private ConnectionOptions connection;
 
-    @Option(names = "--check", description = "Exit with status 1 unless every node is serving.")
+    @Option(names = "--check", description = "Exit with status 1 unless every node and every shard is serving.")
     private boolean check;
 
     @Mixin
@@ -48,7 +49,7 @@ final class StatusCommand implements Callable<Integer> {
                         .formatted(status.clusterId(), status.epoch(), status.observer()),
                 formatSites(status),
                 formatAvailability(status.availability()),
-                formatProblemNodes(status));
+                formatProblemShards(status) + formatProblemNodes(status));
     }
 
     private static String formatSites(ClusterStatus status) {
@@ -86,6 +87,24 @@ final class StatusCommand implements Callable<Integer> {
                         table.addRow(name, formatShare(shares.readable()), formatShare(shares.writable())));
         table.addRow("(all)", formatShare(availability.readable()), formatShare(availability.writable()));
         return table.toString();
+    }
+
+    private static String formatProblemShards(ClusterStatus status) {
+        if (status.problemShards().isEmpty()) {
+            return "";
+        }
+        var table = new TextTable("SHARD", "STATE", "REPLICAS");
+        for (ProblemShard shard : status.problemShards()) {
+            table.addRow(
+                    "shard " + shard.id(), shard.lost() ? "lost" : "unreadable", String.join(", ", shard.replicas()));
+        }
+        int omittedCount = status.problemShardCount() - status.problemShards().size();
+        return table + (omittedCount > 0 ? "and " + omittedCount + " more\n" : "")
+                + (status.problemShards().getFirst().lost()
+                        ? "Restart the replicas of a lost shard with their volumes. If those are gone, see"
+                                + " 'causalkv backup restore' and 'causalkv accept-loss'.\n"
+                        : "")
+                + "\n";
     }
 
     private static String formatProblemNodes(ClusterStatus status) {

@@ -15,9 +15,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clusterId in hexadecimal
  * @param observer the node that collected the status
- * @param availability the shares of keys that the serving nodes can read and write
+ * @param availability the shares of keys whose reads and writes some replica would serve
  * @param load its lag is the highest among serving nodes
  * @param problemNodes the first of the {@code problemNodeCount} nodes that are not serving or are catching up
+ * @param problemShards the first of the {@code problemShardCount} shards that are not readable, the lost ones first
  */
 public record ClusterStatus(
         String clusterId,
@@ -33,7 +34,9 @@ public record ClusterStatus(
         List<GroupStatus> failureGroups,
         List<SiteStatus> sites,
         int problemNodeCount,
-        List<ProblemNode> problemNodes) {
+        List<ProblemNode> problemNodes,
+        int problemShardCount,
+        List<ProblemShard> problemShards) {
     public static final String COMMAND = "cluster-status";
 
     /** Whether all, some or none of a set of nodes are serving. The cluster is DOWN if some key is not readable. */
@@ -48,6 +51,13 @@ public record ClusterStatus(
             return name().toLowerCase(Locale.ROOT);
         }
     }
+
+    /**
+     * A shard that is not readable.
+     *
+     * @param lost whether it waits for missing volumes, a restore or the acceptance of its loss
+     */
+    public record ProblemShard(int id, boolean lost, List<String> replicas) {}
 
     /** A named failure group. */
     public record GroupStatus(String name, Health health, List<String> sites) {}

@@ -86,15 +86,19 @@ final class HttpRoutes {
             case "/status.json" ->
                 collector.fetchClusterStatusJson().thenApply(json -> createResponse(OK, "application/json", json));
             case "/metrics" ->
-                node.fetchStatus()
-                        .thenCombineAsync(
-                                fetchDiagnostics(),
-                                (status, diagnostics) -> NodeMetrics.formatMetrics(node, status, diagnostics),
-                                executor)
-                        .thenApply(text -> createResponse(OK, "text/plain; version=0.0.4", text.getBytes(UTF_8)));
+                fetchMetrics().thenApply(text -> createResponse(OK, "text/plain; version=0.0.4", text.getBytes(UTF_8)));
             default ->
                 completedFuture(createText(NOT_FOUND, "the paths are /, /status.json, /metrics, /health and /ready"));
         };
+    }
+
+    private CompletableFuture<String> fetchMetrics() {
+        return node.queryProtocol(ProtocolNode::listShardConditions)
+                .thenCompose(shards -> node.fetchStatus()
+                        .thenCombineAsync(
+                                fetchDiagnostics(),
+                                (status, diagnostics) -> NodeMetrics.formatMetrics(node, status, diagnostics, shards),
+                                executor));
     }
 
     private CompletableFuture<NodeDiagnostics> fetchDiagnostics() {

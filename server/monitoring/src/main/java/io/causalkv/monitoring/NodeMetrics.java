@@ -2,6 +2,7 @@ package io.causalkv.monitoring;
 
 import io.causalkv.protocol.NodeDiagnostics;
 import io.causalkv.protocol.NodeDiagnostics.ReplicaDiagnostics;
+import io.causalkv.protocol.ShardCondition;
 import io.causalkv.server.NodeContext;
 import io.causalkv.server.admin.NodeStatus;
 import io.causalkv.storage.StorageMetric;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
@@ -19,7 +21,8 @@ final class NodeMetrics {
 
     private NodeMetrics() {}
 
-    static String formatMetrics(NodeContext node, NodeStatus status, NodeDiagnostics diagnostics) {
+    static String formatMetrics(
+            NodeContext node, NodeStatus status, NodeDiagnostics diagnostics, List<ShardCondition> shards) {
         var condition = new NodeCondition(diagnostics);
         var writer = new PrometheusWriter();
         status.metrics().forEach(writer::addSample);
@@ -44,6 +47,8 @@ final class NodeMetrics {
         writer.addSample("pending_reads", diagnostics.pendingReadCount());
         writer.addSample("replicas", diagnostics.replicas().size());
         writer.addSample("replicas_catching_up", condition.countReplicasBehind());
+        shards.forEach(
+                shard -> writer.addSample("shard_lost{shard=\"" + shard.shardId() + "\"}", shard.lost() ? 1 : 0));
         writer.addSample("unsettled_versions", diagnostics.getUnsettledCount());
         writer.addSample("unsettled_bytes", diagnostics.getUnsettledBytes());
         writer.addSample("unsettled_limit_bytes", node.getConfig().protocol().maxUnsettledBytes());

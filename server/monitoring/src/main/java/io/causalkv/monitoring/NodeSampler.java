@@ -2,9 +2,10 @@ package io.causalkv.monitoring;
 
 import io.causalkv.monitoring.NodeSummary.Load;
 import io.causalkv.protocol.NodeDiagnostics;
-import io.causalkv.protocol.ProtocolNode;
+import io.causalkv.protocol.ShardCondition;
 import io.causalkv.server.NodeContext;
 import io.causalkv.server.admin.NodeStatus;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -20,7 +21,12 @@ final class NodeSampler {
     private final Executor executor;
     private volatile @Nullable Sample previous;
 
-    private record Sample(long timeMillis, long requestCount, long refusalCount, NodeDiagnostics diagnostics) {}
+    private record Sample(
+            long timeMillis,
+            long requestCount,
+            long refusalCount,
+            NodeDiagnostics diagnostics,
+            List<ShardCondition> shards) {}
 
     NodeSampler(NodeContext node, Executor executor) {
         this.node = node;
@@ -43,19 +49,20 @@ final class NodeSampler {
     }
 
     private CompletableFuture<Sample> takeSample() {
-        return node.fetchStatus()
-                .thenCombineAsync(
-                        node.queryProtocol(ProtocolNode::getDiagnostics), NodeSampler::createSample, executor);
+        return node.fetchStatus().thenComposeAsync(this::createSample, executor);
     }
 
-    private static Sample createSample(NodeStatus status, NodeDiagnostics diagnostics) {
-        return new Sample(
+    private CompletableFuture<Sample> createSample(NodeStatus status) {
+        long requestCount = sumMetrics(status, "get_requests_total")
+                + sumMetrics(status, "scan_requests_total")
+                + sumMetrics(status, "write_requests_total");
+        long refusalCount = sumMetrics(status, "refusals_total");
+        return node.queryProtocol(protocol -> new Sample(
                 status.uptimeMillis(),
-                sumMetrics(status, "get_requests_total")
-                        + sumMetrics(status, "scan_requests_total")
-                        + sumMetrics(status, "write_requests_total"),
-                sumMetrics(status, "refusals_total"),
-                diagnostics);
+                requestCount,
+                refusalCount,
+                protocol.getDiagnostics(),
+                protocol.listShardConditions()));
     }
 
     private static long sumMetrics(NodeStatus status, String namePrefix) {
@@ -73,6 +80,7 @@ final class NodeSampler {
                 Math.round((later.requestCount - earlier.requestCount) / seconds),
                 Math.round((later.refusalCount - earlier.refusalCount) / seconds),
                 condition.getFrontierLagMicros() / 1000);
-        return new NodeSummary(later.diagnostics.nodeId(), condition.getState(), load, condition.findCatchUp());
+        return new NodeSummary(
+                later.diagnostics.nodeId(), condition.getState(), load, condition.findCatchUp(), later.shards);
     }
 }

@@ -1,10 +1,12 @@
 package io.causalkv.monitoring;
 
+import io.causalkv.protocol.ShardCondition;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What one node contributes to the {@link ClusterStatus}. Its size does not depend on that of the cluster. */
 public record NodeSummary(
-        int nodeId, NodeState state, Load load, @Nullable CatchUp catchUp) {
+        int nodeId, NodeState state, Load load, @Nullable CatchUp catchUp, List<ShardCondition> shards) {
     /** The progress of a node with replicas that are behind. Rows count while their transfer is running. */
     public record CatchUp(int currentShardCount, int shardCount, long copiedRowCount) {}
 

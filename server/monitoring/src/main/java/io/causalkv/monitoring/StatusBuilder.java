@@ -2,13 +2,16 @@ package io.causalkv.monitoring;
 
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
+import io.causalkv.core.map.Shard;
 import io.causalkv.core.map.Site;
 import io.causalkv.monitoring.ClusterStatus.GroupStatus;
 import io.causalkv.monitoring.ClusterStatus.Health;
 import io.causalkv.monitoring.ClusterStatus.ProblemNode;
+import io.causalkv.monitoring.ClusterStatus.ProblemShard;
 import io.causalkv.monitoring.ClusterStatus.SiteStatus;
 import io.causalkv.monitoring.NodeSummary.Load;
 import io.causalkv.protocol.NodeDiagnostics;
+import io.causalkv.protocol.ShardCondition;
 import io.causalkv.topology.placement.Availability;
 import io.causalkv.topology.placement.PlacementReport;
 import java.util.Comparator;
@@ -19,20 +22,24 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Combines the summaries of the nodes that answered with the observer's own view of the frontier. */
 final class StatusBuilder {
     private static final int MAX_PROBLEM_NODES = 24;
+    private static final int MAX_PROBLEM_SHARDS = 48;
 
     private final ClusterMap map;
     private final NodeDiagnostics observer;
+    private final ShardAvailability shards;
     private final Map<Integer, NodeSummary> summaries = new HashMap<>();
 
     StatusBuilder(ClusterMap map, NodeDiagnostics observer, List<NodeSummary> summaries) {
         this.map = map;
         this.observer = observer;
         summaries.forEach(summary -> this.summaries.put(summary.nodeId(), summary));
+        shards = new ShardAvailability(map, this::listShardConditions);
     }
 
     ClusterStatus createStatus() {
@@ -52,14 +59,15 @@ final class StatusBuilder {
                 .filter(node -> node.state() != NodeState.SERVING || node.catchUp() != null)
                 .sorted(Comparator.comparing(ProblemNode::state))
                 .toList();
-        Availability availability = Availability.computeAvailability(map, this::isServing);
+        Availability availability = shards.computeAvailability();
+        List<ProblemShard> problemShards = shards.listProblemShards();
         return new ClusterStatus(
                 "%08x".formatted(map.getClusterId()),
                 map.getEpoch(),
                 map.findNode(observer.nodeId()) == null
                         ? "a removed node"
                         : PlacementReport.formatNode(map, observer.nodeId()),
-                availability.readable() < 1 ? Health.DOWN : computeHealth(nodes),
+                computeClusterHealth(availability, problemShards),
                 createHeadline(availability),
                 createExplanation(groups, sites),
                 nodes.size(),
@@ -69,10 +77,15 @@ final class StatusBuilder {
                 groups,
                 sites,
                 problemNodes.size(),
-                problemNodes.stream().limit(MAX_PROBLEM_NODES).toList());
+                problemNodes.stream().limit(MAX_PROBLEM_NODES).toList(),
+                problemShards.size(),
+                problemShards.stream().limit(MAX_PROBLEM_SHARDS).toList());
     }
 
     private String createHeadline(Availability availability) {
+        if (shards.hasLostShard()) {
+            return "Some shards refuse reads, because their replicas have lost data";
+        }
         if (availability.readable() < 1) {
             return "Some keys have no serving replica";
         }
@@ -101,6 +114,13 @@ final class StatusBuilder {
         }
         if (!otherDownSites.isEmpty()) {
             text.append(" Sites down: %s.".formatted(String.join(", ", otherDownSites)));
+        }
+        if (shards.hasLostShard()) {
+            text.append(shards.listProblemShards().stream()
+                    .filter(ProblemShard::lost)
+                    .limit(MAX_PROBLEM_SHARDS)
+                    .map(shard -> Integer.toString(shard.id()))
+                    .collect(Collectors.joining(", ", " Lost shards: ", ".")));
         }
         if (!observer.available()) {
             text.append(" This node is not serving, so it may see less than others do.");
@@ -163,6 +183,37 @@ final class StatusBuilder {
         return observer.connected() && observer.liveNodes().contains(nodeId)
                 ? NodeState.SERVING
                 : NodeState.UNREACHABLE;
+    }
+
+    private Stream<ShardCondition> listShardConditions(int nodeId) {
+        NodeSummary summary = summaries.get(nodeId);
+        if (summary == null) {
+            return isServing(nodeId) ? estimateShardConditions(nodeId) : Stream.empty();
+        }
+        // Such a node judges itself by a frontier that the sessions at the observer have passed.
+        boolean isCutOff = observer.connected()
+                && (summary.state() == NodeState.ISOLATED || summary.state() == NodeState.STARTING);
+        return summary.shards().stream().filter(condition -> !isCutOff || condition.lost());
+    }
+
+    /** Stands in for the late summary of a node that takes part in the frontier. */
+    private Stream<ShardCondition> estimateShardConditions(int nodeId) {
+        return map.getShards().stream()
+                .flatMap(shard -> Stream.ofNullable(shard.findMember(nodeId))
+                        .map(self -> new ShardCondition(
+                                shard.id(), self.isServing(), self.isActive() && hasSecondCopy(shard, nodeId), false)));
+    }
+
+    private boolean hasSecondCopy(Shard shard, int originId) {
+        return shard.members().stream()
+                .anyMatch(peer -> isServing(peer.nodeId()) && peer.isSecondCopyFor(originId, map));
+    }
+
+    private Health computeClusterHealth(Availability availability, List<ProblemShard> problemShards) {
+        if (!problemShards.isEmpty()) {
+            return Health.DOWN;
+        }
+        return availability.writable() == 1 && computeHealth(map.getNodes()) == Health.UP ? Health.UP : Health.DEGRADED;
     }
 
     private boolean isServing(int nodeId) {

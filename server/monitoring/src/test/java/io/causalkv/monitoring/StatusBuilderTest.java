@@ -11,6 +11,7 @@ import io.causalkv.monitoring.ClusterStatus.Health;
 import io.causalkv.monitoring.NodeSummary.CatchUp;
 import io.causalkv.monitoring.NodeSummary.Load;
 import io.causalkv.protocol.NodeDiagnostics;
+import io.causalkv.protocol.ShardCondition;
 import io.causalkv.server.admin.Json;
 import io.causalkv.topology.AddressAllocator;
 import io.causalkv.topology.TopologyReader;
@@ -30,7 +31,7 @@ class StatusBuilderTest {
                 .toList();
 
         ClusterStatus status =
-                new StatusBuilder(map, createObserver(true, survivors), summarizeNodes(survivors)).createStatus();
+                new StatusBuilder(map, createObserver(true, survivors), summarizeNodes(map, survivors)).createStatus();
 
         assertThat(status.health()).isEqualTo(Health.DEGRADED);
         assertThat(status.failureGroups()).extracting(GroupStatus::health).containsExactly(Health.DOWN, Health.DOWN);
@@ -58,8 +59,8 @@ class StatusBuilderTest {
     void keepsTheLagOfARecoveringNodeOutOfTheClusterFigure() {
         List<Node> others = MAP.getNodes().subList(1, 12);
         var catchUp = new CatchUp(3, 9, 500);
-        var recovering = new NodeSummary(0, NodeState.CATCHING_UP, new Load(0, 0, 60_000), catchUp);
-        List<NodeSummary> summaries = Stream.concat(Stream.of(recovering), summarizeNodes(others).stream())
+        var recovering = new NodeSummary(0, NodeState.CATCHING_UP, new Load(0, 0, 60_000), catchUp, List.of());
+        List<NodeSummary> summaries = Stream.concat(Stream.of(recovering), summarizeNodes(MAP, others).stream())
                 .toList();
 
         ClusterStatus status = new StatusBuilder(MAP, createObserver(true, others), summaries).createStatus();
@@ -70,14 +71,66 @@ class StatusBuilderTest {
         assertThat(Json.decode(Json.encode(status), ClusterStatus.class)).isEqualTo(status);
     }
 
+    @Test
+    void reportsAShardThatItsServingNodesWouldRefuseToRead() {
+        ClusterStatus status = createStatusWith(new ShardCondition(0, false, true, false));
+
+        assertThat(status.health()).isEqualTo(Health.DOWN);
+        assertThat(status.availability().readable()).isStrictlyBetween(0.0, 1.0);
+        assertThat(status.availability().writable()).isEqualTo(1);
+        assertThat(status.problemShards())
+                .extracting(ClusterStatus.ProblemShard::id)
+                .containsExactly(0);
+    }
+
+    @Test
+    void reportsAShardThatItsServingNodesWouldRefuseToWrite() {
+        ClusterStatus status = createStatusWith(new ShardCondition(0, true, false, false));
+
+        assertThat(status.health()).isEqualTo(Health.DEGRADED);
+        assertThat(status.availability().readable()).isEqualTo(1);
+        assertThat(status.availability().writable()).isStrictlyBetween(0.0, 1.0);
+    }
+
     private static ClusterMap createMap(int nodesPerSite) {
         return Placement.createMap(TopologyReader.readDefault(), nodesPerSite, 1, AddressAllocator.NONE);
     }
 
-    private static List<NodeSummary> summarizeNodes(List<Node> nodes) {
+    private static List<NodeSummary> summarizeNodes(ClusterMap map, List<Node> nodes) {
+        NodeSet liveIds = NodeSet.of(nodes.stream().mapToInt(Node::id).toArray());
         return nodes.stream()
-                .map(node -> new NodeSummary(node.id(), NodeState.SERVING, new Load(100, 0, 300), null))
+                .map(node -> new NodeSummary(
+                        node.id(), NodeState.SERVING, new Load(100, 0, 300), null, listConditions(map, node, liveIds)))
                 .toList();
+    }
+
+    private static List<ShardCondition> listConditions(ClusterMap map, Node node, NodeSet liveIds) {
+        return map.getShards().stream()
+                .filter(shard -> shard.findMember(node.id()) != null)
+                .map(shard -> new ShardCondition(
+                        shard.id(),
+                        true,
+                        shard.members().stream()
+                                        .filter(member -> liveIds.contains(member.nodeId()))
+                                        .count()
+                                >= 2,
+                        false))
+                .toList();
+    }
+
+    /** Returns the status of a cluster of serving nodes, whose replicas of shard 0 all have {@code condition}. */
+    private static ClusterStatus createStatusWith(ShardCondition condition) {
+        List<NodeSummary> summaries = summarizeNodes(MAP, MAP.getNodes()).stream()
+                .map(summary -> new NodeSummary(
+                        summary.nodeId(),
+                        summary.state(),
+                        summary.load(),
+                        null,
+                        summary.shards().stream()
+                                .map(shard -> shard.shardId() == 0 ? condition : shard)
+                                .toList()))
+                .toList();
+        return new StatusBuilder(MAP, createObserver(true, MAP.getNodes()), summaries).createStatus();
     }
 
     private static NodeDiagnostics createObserver(boolean connected, List<Node> liveNodes) {

@@ -16,6 +16,7 @@ import io.causalkv.server.admin.DigestCommand;
 import io.causalkv.server.admin.DumpCommand;
 import io.causalkv.server.admin.Json;
 import io.causalkv.server.admin.LookupCommand;
+import io.causalkv.server.admin.LossCommand;
 import io.causalkv.server.admin.NodeStatus;
 import io.causalkv.server.admin.ShardDigest;
 import io.causalkv.server.admin.TokenKeysCommand;
@@ -273,6 +274,7 @@ public final class NodeServer implements NodeContext, AutoCloseable {
         registerAdminCommand(NodeStatus.COMMAND, _ -> fetchStatus().thenApplyAsync(Json::encode, BLOCKING_EXECUTOR));
         registerAdminCommand(DumpCommand.NAME, new DumpCommand(protocol, store, loop, BLOCKING_EXECUTOR));
         registerAdminCommand(TokenKeysCodec.COMMAND, new TokenKeysCommand(security));
+        registerAdminCommand(LossCommand.NAME, new LossCommand(protocol, BLOCKING_EXECUTOR));
         registerAdminCommand(LookupCommand.NAME, new LookupCommand(protocol, store));
         registerAdminCommand(
                 ShardDigest.COMMAND, new DigestCommand(self.id(), protocol, store, loop, BLOCKING_EXECUTOR));

@@ -156,7 +156,7 @@ public final class ProtocolNode {
     }
 
     public void start() {
-        declareFirstStart(() -> {});
+
         followReplicaChanges();
         maps.installMap(initialMap);
         verifier.start();
@@ -318,6 +318,19 @@ public final class ProtocolNode {
                 handoffRequester.getHandoffCount(),
                 parked.getCount() + readAdmission.getDiskReadCount(),
                 node.state().getReplicas().stream().map(this::describeReplica).toList());
+    }
+
+    public List<ShardCondition> listShardConditions() {
+        return node.state().getReplicas().stream()
+                .map(replica -> {
+                    boolean lost = replica.getLoss().isOpen();
+                    return new ShardCondition(
+                            replica.getShard().id(),
+                            !lost && readAdmission.canServeShard(replica),
+                            writes.canCoordinateWrites(replica),
+                            lost);
+                })
+                .toList();
     }
 
     /** Returns the entries that are not in the version store yet. */

@@ -6,6 +6,7 @@ import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.PeerMonitor;
 import io.causalkv.protocol.state.Replica;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -17,6 +18,8 @@ import java.util.stream.Stream;
 public final class ShardCreator {
     private final LocalNode node;
     private final PeerMonitor peers;
+    /** By shard id, the monotonic time at which all members were first seen to be NEW. */
+    private final Map<Integer, Long> allNewSinceMicros = new HashMap<>();
 
     public ShardCreator(LocalNode node, PeerMonitor peers) {
         this.node = node;
@@ -56,8 +59,13 @@ public final class ShardCreator {
             return false;
         }
         statuses.put(node.id(), replica.getStatus());
-        return !isCreationRefused(replica, statuses)
-                || replica.getLoss().recordedThrough() >= StreamCollector.computeOwnPositionBound(node);
+        if (isCreationRefused(replica, statuses)) {
+            return replica.getLoss().recordedThrough() >= StreamCollector.computeOwnPositionBound(node);
+        }
+        // A member that has just started needs a moment to hear from the peers of its other shards; see hasRunBefore.
+        long nowMicros = node.getMonotonicMicros();
+        return nowMicros - allNewSinceMicros.computeIfAbsent(replica.getShard().id(), _ -> nowMicros)
+                > node.getTimeoutMicros();
     }
 
     /** Detects a node whose host was rebuilt, and so has lost the record of its first start together with its data. */

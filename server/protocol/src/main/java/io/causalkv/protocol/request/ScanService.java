@@ -167,6 +167,7 @@ public final class ScanService {
 
         private @Nullable Refusal checkGuard(Replica replica) {
             Refusal refusal = admission.checkReplica(replica, request.range().start(), context, request.lastResort());
+            refusal = refusal != null ? refusal : LossCheck.checkVersion(replica, null);
             refusal = refusal != null ? refusal : admission.checkAbsence(replica);
             return refusal != null ? refusal : Guard.checkDots(node, replica, context, partition, PARTITION_MASK);
         }

@@ -1,0 +1,56 @@
+package io.causalkv.cli;
+
+import io.causalkv.server.admin.LostShards;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "accept-loss",
+        description = "Give up the writes that shards may have lost, and serve what is left. This cannot be undone.")
+final class AcceptLossCommand implements Callable<Integer> {
+    @ArgGroup(multiplicity = "1")
+    private ShardChoice choice;
+
+    @Mixin
+    private ConnectionOptions connection;
+
+    @Mixin
+    private OutputOptions output;
+
+    private static final class ShardChoice {
+        @Option(names = "--shard", split = ",", paramLabel = "ID", description = "Shards that 'status' lists as lost.")
+        private List<Integer> shardIds = new ArrayList<>();
+
+        @Option(names = "--all", description = "All shards that are lost now.")
+        private boolean all;
+    }
+
+    private record Report(List<Integer> acceptedShards) {}
+
+    @Override
+    public Integer call() throws IOException {
+        var lostShards = new LostShards(SeedSelector.fetchMap(connection), connection.createConnector());
+        List<Integer> lostIds = lostShards.listShardIds();
+        List<Integer> shardIds = choice.all ? lostIds : choice.shardIds;
+        for (int shardId : shardIds) {
+            if (!lostIds.contains(shardId)) {
+                throw new IllegalArgumentException(
+                        "no node reports shard %s as lost; the lost shards are %s".formatted(shardId, lostIds));
+            }
+        }
+        lostShards.acceptLoss(shardIds);
+        output.printResult(
+                new Report(shardIds),
+                () -> shardIds.isEmpty()
+                        ? "No shard is lost."
+                        : "Accepted the loss in shards %s. Their keys may now be older, or absent."
+                                .formatted(shardIds));
+        return ExitStatus.SUCCESS;
+    }
+}

@@ -1,0 +1,145 @@
+package io.causalkv.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.cluster.NodePorts;
+import io.causalkv.monitoring.MonitoringService;
+import io.causalkv.server.NodeServer;
+import io.causalkv.server.config.NodeConfig;
+import io.causalkv.server.config.NodeConfigFile;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cluster from {@code cluster configure}, all of whose nodes start without their data directories. */
+class MissingVolumesTest {
+    private static final List<String> SITES = List.of("site1", "site2", "site3");
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+    private final List<NodeServer> nodes = new ArrayList<>();
+    private int basePort;
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void configureCluster() throws IOException {
+        basePort = NodePorts.findFreeRange(SITES.size());
+        Path hosts = Files.write(
+                directory.resolve("hosts"),
+                SITES.stream().map(site -> site + " 127.0.0.1").toList());
+        CommandResult result = CommandResult.runCommand(
+                "cluster",
+                "configure",
+                "--hosts=" + hosts,
+                "--topology=" + TopologyOptions.getBundledWorkloadFile("three-sites.yaml"),
+                "--directory=" + directory.resolve("config"),
+                "--data-directory=" + directory.resolve("data"),
+                "--base-port=" + basePort,
+                "--listen-address=127.0.0.1",
+                "--storage-memory=32m",
+                "--insecure");
+        assertThat(result.exitStatus()).as("%s", result).isZero();
+    }
+
+    @AfterEach
+    void stopNodes() {
+        nodes.parallelStream().forEach(NodeServer::close);
+        nodes.clear();
+    }
+
+    @Test
+    void namesTheShardAndRefusesItUntilTheVolumesReturn() throws Exception {
+        startNodes();
+        waitUntilHealthy();
+        assertThat(runCommand("put", "carts/alice", "book").exitStatus()).isZero();
+        stopNodes();
+        Files.move(directory.resolve("data"), directory.resolve("volumes"));
+
+        startNodes();
+
+        waitUntilLost();
+        assertThat(runCommand("status", "--check").exitStatus()).isEqualTo(1);
+        assertThat(fetchMetrics()).contains("causalkv_shard_lost{shard=\"0\"} 1");
+        assertThat(runCommand("get", "carts/alice", "--timeout-ms=2000").errors())
+                .contains("RECOVERING", "have started without their data");
+        stopNodes();
+        Files.move(directory.resolve("data"), directory.resolve("unused"));
+        Files.move(directory.resolve("volumes"), directory.resolve("data"));
+        startNodes();
+        waitUntilHealthy();
+        assertThat(runCommand("get", "carts/alice").output()).contains("book");
+    }
+
+    @Test
+    void createsNoShardWithoutAnOperatorIfTheFirstStartCannotBeRecorded() throws Exception {
+        Path markers = directory.resolve("config").resolve(NodeConfig.MARKER_DIRECTORY_NAME);
+        Files.delete(markers);
+        Files.createFile(markers);
+
+        startNodes();
+
+        waitUntilLost();
+        assertThat(runCommand("accept-loss").exitStatus()).isEqualTo(2);
+        assertThat(runCommand("accept-loss", "--shard=77").errors()).contains("no node reports shard 77 as lost");
+        assertThat(runCommand("accept-loss", "--all").output()).contains("Accepted the loss in shards [0");
+        waitUntilHealthy();
+        assertThat(runCommand("put", "carts/alice", "book").exitStatus()).isZero();
+        assertThat(fetchMetrics()).contains("causalkv_shard_lost{shard=\"0\"} 0");
+    }
+
+    private void startNodes() throws IOException {
+        for (String site : SITES) {
+            NodeConfig config = NodeConfigFile.readConfig(directory.resolve("config/" + site + "-0.yaml"));
+            nodes.add(NodeServer.start(config, List.of(new MonitoringService())));
+        }
+    }
+
+    private void waitUntilHealthy() throws InterruptedException {
+        waitUntil(() -> runCommand("status", "--check").exitStatus() == 0);
+    }
+
+    private void waitUntilLost() throws InterruptedException {
+        waitUntil(() -> nodes.stream()
+                        .allMatch(node -> node.queryProtocol(protocol -> protocol.listShardConditions()
+                                        .getFirst()
+                                        .lost())
+                                .join())
+                && runCommand("status").output().contains("Lost shards: 0"));
+    }
+
+    private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        while (!condition.getAsBoolean()) {
+            assertThat(System.nanoTime() - deadlineNanos)
+                    .as("nanoseconds past the timeout")
+                    .isNegative();
+            Thread.sleep(200);
+        }
+    }
+
+    private String fetchMetrics() throws IOException {
+        try (InputStream input = URI.create("http://127.0.0.1:" + (basePort + 2) + "/metrics")
+                .toURL()
+                .openStream()) {
+            return new String(input.readAllBytes(), StandardCharsets.UTF_8);
+        }
+    }
+
+    private CommandResult runCommand(String... arguments) {
+        return CommandResult.runCommand(Stream.concat(Stream.of(arguments), Stream.of("--seed=127.0.0.1:" + basePort))
+                .toArray(String[]::new));
+    }
+}

@@ -1,0 +1,46 @@
+package io.causalkv.server.admin;
+
+import io.causalkv.core.wire.Fields;
+import io.causalkv.protocol.ProtocolNode;
+import io.causalkv.protocol.ShardCondition;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * The node's side of {@link LostShards}: declares the loss of those of the named shards that are lost at this node, and
+ * returns the {@link ShardCondition} of all its replicas. A declaration shows there once it is durable.
+ */
+public record LossCommand(ProtocolNode protocol, Executor blockingExecutor) implements AdminCommand {
+    public static final String NAME = "declare-loss";
+
+    /** The payload. See {@link ProtocolNode#declareLoss} for {@code accepted}. */
+    record Declaration(boolean accepted, List<Integer> shardIds) {
+        byte[] toBytes() {
+            ByteBuf output = Unpooled.buffer().writeBoolean(accepted);
+            Fields.writeList(output, shardIds, ByteBuf::writeInt);
+            return ByteBufUtil.getBytes(output);
+        }
+
+        static Declaration fromBytes(byte[] payload) {
+            return Fields.decodeFully(
+                    Unpooled.wrappedBuffer(payload),
+                    input -> new Declaration(input.readBoolean(), Fields.readList(input, ByteBuf::readInt)));
+        }
+    }
+
+    @Override
+    public CompletableFuture<byte[]> execute(byte[] payload) {
+        Declaration declaration = Declaration.fromBytes(payload);
+        List<ShardCondition> conditions = protocol.listShardConditions();
+        for (ShardCondition condition : conditions) {
+            if (condition.lost() && declaration.shardIds().contains(condition.shardId())) {
+                protocol.declareLoss(condition.shardId(), declaration.accepted());
+            }
+        }
+        return CompletableFuture.supplyAsync(() -> Json.encode(conditions), blockingExecutor);
+    }
+}
