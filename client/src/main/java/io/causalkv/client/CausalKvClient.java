@@ -5,6 +5,7 @@ import io.causalkv.client.model.CausalKvException;
 import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.VersionedValue;
 import io.causalkv.client.token.TokenCodec;
+import io.causalkv.core.Version;
 import io.netty.channel.EventLoopGroup;
 import java.util.HashMap;
 import java.util.List;
@@ -63,8 +64,10 @@ public final class CausalKvClient implements AutoCloseable {
      * Writes {@code items} concurrently at their own versions, outside any session, and returns the failures by index.
      * This serves the commands {@code import} and {@code backup restore}: nodes refuse a version that exceeds the maximum
      * age unless one of those has registered it.
+     *
+     * @param readsFirst whether to skip items that are already saved, at the cost of a read for each
      */
-    public CompletableFuture<Map<Integer, Failure>> importValuesAsync(List<VersionedValue> items) {
+    public CompletableFuture<Map<Integer, Failure>> importValuesAsync(List<VersionedValue> items, boolean readsFirst) {
         if (items.isEmpty()) {
             return CompletableFuture.completedFuture(Map.of());
         }
@@ -78,10 +81,15 @@ public final class CausalKvClient implements AutoCloseable {
             };
             for (int index = 0; index < items.size(); index++) {
                 int itemIndex = index;
-                engine.importValue(items.get(index), Callback.of(version -> finishItem.run(), failure -> {
+                Callback<Version> itemCallback = Callback.of(version -> finishItem.run(), failure -> {
                     failures.put(itemIndex, failure);
                     finishItem.run();
-                }));
+                });
+                if (readsFirst) {
+                    engine.importValueIfMissing(items.get(index), itemCallback);
+                } else {
+                    engine.importValue(items.get(index), itemCallback);
+                }
             }
         });
     }

@@ -147,6 +147,23 @@ public final class ClientEngine {
         }
     }
 
+    /** As {@link #importValue}, unless a read shows that the key already has that version or a newer one. */
+    public void importValueIfMissing(VersionedValue item, Callback<Version> callback) {
+        getValue(
+                new SessionState(),
+                item.key(),
+                Callback.of(
+                        result -> {
+                            Version storedVersion = result.version();
+                            if (storedVersion == null || item.version().isNewerThan(storedVersion)) {
+                                importValue(item, callback);
+                            } else {
+                                callback.handleSuccess(item.version());
+                            }
+                        },
+                        failure -> importValue(item, callback)));
+    }
+
     public void deleteValue(SessionState session, Key key, Callback<Version> callback) {
         if (checkSession(session, key, callback)) {
             new WriteOperation(dispatcher, session, key, null, callback).startOperation();

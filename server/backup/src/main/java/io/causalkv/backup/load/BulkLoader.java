@@ -49,6 +49,10 @@ public final class BulkLoader {
     private final ClusterHolds holds;
     private final PurgeHold hold;
     private final LoadState state;
+
+    /** Pending blocks below this index were in flight at an interruption, so most of their items are saved. */
+    private final int earlierSendLimit;
+
     private final SendWindow window = new SendWindow();
     private final BlockingQueue<Attempt> finishedAttempts = new LinkedBlockingQueue<>();
 
@@ -65,13 +69,14 @@ public final class BulkLoader {
         this.holds = holds;
         this.hold = hold;
         this.state = state;
+        earlierSendLimit = state.getSendLimit();
     }
 
     /** Returns when every item is saved and visible to new sessions, and the hold lists the part as finished. */
     public void loadPart(BlockSource source, int partIndex) throws IOException {
         try {
             checkHold();
-            state.beginWriting();
+            state.raiseSendLimit(0);
             runPasses(source);
             holds.waitUntilWritesAreVisible();
         } catch (InterruptedException e) {
@@ -107,6 +112,7 @@ public final class BulkLoader {
             while (window.isFull() || !finishedAttempts.isEmpty()) {
                 finishAttempt(finishedAttempts.take());
             }
+            state.raiseSendLimit(block.index());
             var task = new Task(block.index(), selectPendingItems(block), new HashSet<>());
             startAttempt(task, deferSuspendedShards(task), 0);
         }
@@ -162,12 +168,13 @@ public final class BulkLoader {
                 : new CompletableFuture<List<VersionedValue>>()
                         .completeOnTimeout(
                                 items, FIRST_RETRY_DELAY.toMillis() << (retryCount - 1), TimeUnit.MILLISECONDS);
+        boolean readsFirst = task.blockIndex < earlierSendLimit && !state.isVisited(task.blockIndex);
         var attempt = new Attempt(
                 task,
                 items,
                 retryCount,
                 window.acquirePermit(items),
-                dueItems.thenCompose(target.client()::importValuesAsync));
+                dueItems.thenCompose(due -> target.client().importValuesAsync(due, readsFirst)));
         var _ = attempt.failures.whenComplete((_, _) -> finishedAttempts.add(attempt));
     }
 

@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class LoadState {
     private static final Logger LOGGER = LoggerFactory.getLogger(LoadState.class);
     private static final int FORMAT_VERSION = 1;
+    private static final int SEND_LIMIT_STEP = 16;
 
     /**
      * The result of checking a prefix of the source.
@@ -51,7 +52,10 @@ public final class LoadState {
     private String holdName = "";
     private long holdTimestamp;
     private Check check = Check.createEmpty("");
-    private boolean writingBegun;
+
+    /** No block from this index on has been sent. */
+    private int sendLimit;
+
     private long savedItemCount;
 
     /** The blocks whose items are saved, except for those in {@code deferredBlocksByShard}. */
@@ -102,12 +106,19 @@ public final class LoadState {
 
     /** Returns whether the cluster may hold items of the source that {@link #getCheck()} describes. */
     public boolean hasWritingBegun() {
-        return writingBegun;
+        return sendLimit > 0;
     }
 
-    void beginWriting() {
-        writingBegun = true;
-        saveState();
+    int getSendLimit() {
+        return sendLimit;
+    }
+
+    /** Call before a block is sent. */
+    void raiseSendLimit(int blockIndex) {
+        if (blockIndex >= sendLimit) {
+            sendLimit = blockIndex + SEND_LIMIT_STEP;
+            saveState();
+        }
     }
 
     long getSavedItemCount() {
@@ -179,7 +190,7 @@ public final class LoadState {
         output.writeLong(holdTimestamp);
         Fields.writeString(output, check.sourceId);
         output.writeInt(check.blockCount).writeLong(check.itemCount).writeLong(check.checksum);
-        output.writeBoolean(writingBegun).writeLong(savedItemCount);
+        output.writeInt(sendLimit).writeLong(savedItemCount);
         writeBlocks(output, visitedBlocks);
         for (Map.Entry<Integer, RoaringBitmap> entry : deferredBlocksByShard.entrySet()) {
             writeBlocks(output.writeInt(entry.getKey()), entry.getValue());
@@ -195,7 +206,7 @@ public final class LoadState {
         holdName = Fields.readString(input);
         holdTimestamp = input.readLong();
         check = new Check(Fields.readString(input), input.readInt(), input.readLong(), input.readLong());
-        writingBegun = input.readBoolean();
+        sendLimit = input.readInt();
         savedItemCount = input.readLong();
         visitedBlocks.deserialize(new ByteBufInputStream(input));
         while (input.isReadable()) {
