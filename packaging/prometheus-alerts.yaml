@@ -76,6 +76,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} will be full within a day."
+      - alert: CausalKvControlPlaneDegraded
+        expr: max(causalkv_control_missing_voters) > 0 or (sum(causalkv_control_leader) == 0 and max(causalkv_map_epoch) > 0)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The control plane lacks a voter or a leader."
       - alert: CausalKvShardLost
         expr: max by (shard) (causalkv_shard_lost) > 0
         labels: {severity: critical}

@@ -23,7 +23,9 @@ final class StatusCommand implements Callable<Integer> {
     @Mixin
     private ConnectionOptions connection;
 
-    @Option(names = "--check", description = "Exit with status 1 unless every node and every shard is serving.")
+    @Option(
+            names = "--check",
+            description = "Exit with status 1 unless every node, shard and control voter is serving.")
     private boolean check;
 
     @Mixin

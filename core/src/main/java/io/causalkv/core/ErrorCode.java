@@ -43,6 +43,8 @@ public enum ErrorCode {
     INVALID_REQUEST(35, false),
     /** The key names a home that is not a site of the cluster. */
     UNKNOWN_HOME(36, false),
+    /** The write names a keyspace that is not listed, in a cluster that restricts the regions of another. */
+    UNKNOWN_KEYSPACE(50, false, INVALID_REQUEST),
     /** The token is truncated or corrupt, or its signature is wrong. */
     TOKEN_INVALID(37, false),
     /** The token or connection belongs to another cluster, or to this one before a restore. */

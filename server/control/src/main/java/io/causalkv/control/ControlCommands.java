@@ -8,6 +8,9 @@ final class ControlCommands {
     static final String REPORT = "control.node-report";
     /** Takes a {@link Start}. The node starts its Raft server unless it is running. */
     static final String START = "control.start";
+    /** As {@link #START}, for a node that is not a voter. It discards Raft state with which it cannot start. */
+    static final String JOIN = "control.join";
+
     /** The leader returns a {@link ControlStatus}. */
     static final String STATUS = "control.status";
     /** Takes a target. The leader returns once it is committed. */

@@ -7,6 +7,7 @@ import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.map.Node;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.server.NodeContext;
+import io.causalkv.storage.io.Disk;
 import io.causalkv.topology.change.Target;
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -32,6 +34,7 @@ final class ControlHost implements Closeable {
     private static final String GENERATION_PREFIX = "generation-";
     private static final long TICK_MILLIS = 200;
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+    private static final Duration MISSING_VOTER_TIMEOUT = Duration.ofSeconds(5);
     private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
     private final NodeContext node;
@@ -80,26 +83,35 @@ final class ControlHost implements Closeable {
                                 generation, role, settings.maxFeatureLevel(), heardNodes, diagnostics));
     }
 
+    /** Only the leader counts missing voters: those that do not answer it, and those that the group lacks. */
+    void exportMetrics(Map<String, Long> target) {
+        RaftMember member = raft;
+        long missingCount = 0;
+        boolean isLeader = member != null && member.isLeader();
+        if (member != null && isLeader) {
+            List<Integer> voterIds = member.getVoterIds();
+            int answeringCount = voterIds.size()
+                    - member.listSilentVoterIds(MISSING_VOTER_TIMEOUT).size();
+            missingCount = Math.max(
+                    0, Voters.selectVoters(node.getMap(), voterIds, _ -> true).size() - answeringCount);
+        }
+        target.put("control_leader", isLeader ? 1L : 0L);
+        target.put("control_missing_voters", missingCount);
+    }
+
     CompletableFuture<byte[]> startVoting(Start start) {
+        return runTask(() -> startMember(start));
+    }
+
+    /** The voters hold everything that was committed, so the state of a node outside the group is not needed. */
+    CompletableFuture<byte[]> joinGroup(Start start) {
         return runTask(() -> {
-            RaftMember member = raft;
-            // A founder that crashed before the first election has restarted with no voters.
-            boolean running = member != null
-                    && member.isRunning()
-                    && (start.founderIds().isEmpty() || !member.getVoterIds().isEmpty());
-            if (start.generation() < Math.max(generation, getMinGeneration())
-                    || (start.generation() == generation && running)) {
-                return;
-            }
-            stopVoting();
-            List<Node> founders =
-                    start.founderIds().stream().map(node.getMap()::getNode).toList();
-            generation = start.generation();
-            raft = new RaftMember(node, directory.resolve(GENERATION_PREFIX + generation), generation, founders);
-            LOGGER.info("event=control_started generation={}", generation);
-            if (!ticking) {
-                ticking = true;
-                var _ = executor.scheduleWithFixedDelay(this::handleTick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+            try {
+                startMember(start);
+            } catch (IOException | RuntimeException exception) {
+                LOGGER.warn("event=control_state_discarded cause=\"{}\"", exception.toString());
+                Disk.deleteRecursively(directory.resolve(GENERATION_PREFIX + start.generation()));
+                startMember(start);
             }
         });
     }
@@ -138,6 +150,28 @@ final class ControlHost implements Closeable {
         stopVoting();
     }
 
+    private void startMember(Start start) throws IOException {
+        RaftMember member = raft;
+        // A founder that crashed before the first election has restarted with no voters.
+        boolean running = member != null
+                && member.isRunning()
+                && (start.founderIds().isEmpty() || !member.getVoterIds().isEmpty());
+        if (start.generation() < Math.max(generation, getMinGeneration())
+                || (start.generation() == generation && running)) {
+            return;
+        }
+        stopVoting();
+        List<Node> founders =
+                start.founderIds().stream().map(node.getMap()::getNode).toList();
+        generation = start.generation();
+        raft = new RaftMember(node, directory.resolve(GENERATION_PREFIX + generation), generation, founders);
+        LOGGER.info("event=control_started generation={}", generation);
+        if (!ticking) {
+            ticking = true;
+            var _ = executor.scheduleWithFixedDelay(this::handleTick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
     private void handleTick() {
         try {
             RaftMember member = raft;
@@ -152,7 +186,7 @@ final class ControlHost implements Closeable {
                 stopVoting();
                 resumeVoting();
             } else if (leader == null && member != null && member.isLeader()) {
-                coordinator = new Coordinator(node, member, generation);
+                coordinator = new Coordinator(node, member, generation, settings);
                 nextRoundNanos = System.nanoTime();
             } else if (leader != null && System.nanoTime() - nextRoundNanos >= 0) {
                 nextRoundNanos = System.nanoTime() + leader.runRound().toNanos();

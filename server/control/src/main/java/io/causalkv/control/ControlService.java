@@ -25,6 +25,7 @@ public final class ControlService implements NodeService {
                 ControlCommands.REPORT, _ -> host.createReport().thenApply(ControlCodec.REPORT::encode));
         node.registerAdminCommand(
                 ControlCommands.START, payload -> host.startVoting(ControlCodec.START.decode(payload)));
+        node.registerAdminCommand(ControlCommands.JOIN, payload -> host.joinGroup(ControlCodec.START.decode(payload)));
         node.registerAdminCommand(ControlCommands.UPGRADE, _ -> host.raiseFeatureLevel());
         node.registerAdminCommand(ControlCommands.SUBMIT, host::submitTarget);
         node.registerAdminCommand(
@@ -32,6 +33,7 @@ public final class ControlService implements NodeService {
                 _ -> CompletableFuture.supplyAsync(
                         () -> ControlCodec.STATUS.encode(host.getCoordinator().getStatus()),
                         Thread::startVirtualThread));
+        node.registerMetrics(host::exportMetrics);
         host.resumeVoting();
         return host;
     }

@@ -1,7 +1,5 @@
 package io.causalkv.control;
 
-import io.causalkv.control.ControlCommands.Start;
-import io.causalkv.control.NodeReport.RaftRole;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.context.NodeSet;
@@ -22,7 +20,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,18 +44,20 @@ final class Coordinator implements AutoCloseable {
     private final int generation;
     private final long term;
     private final NodePoller poller;
+    private final VoterManager voters;
     private final ChangeStepper stepper = new ChangeStepper();
     private volatile List<Step.Reason> waitReasons = List.of();
     private volatile boolean ready;
     /** The nodes that ran at the last poll. One that the target calls dead hands over its replicas like any other. */
     private NodeSet runningNodes = NodeSet.EMPTY;
 
-    Coordinator(NodeContext node, RaftMember raft, int generation) {
+    Coordinator(NodeContext node, RaftMember raft, int generation, ControlSettings settings) {
         this.node = node;
         this.raft = raft;
         this.generation = generation;
         term = raft.getTerm();
         poller = new NodePoller(peer -> node.connectToNode(peer, REQUEST_TIMEOUT));
+        voters = new VoterManager(raft, poller, generation, settings.deadVoterTimeout());
     }
 
     boolean isTermCurrent() {
@@ -86,9 +85,8 @@ final class Coordinator implements AutoCloseable {
             return MIN_ROUND_INTERVAL;
         }
         runningNodes = NodeReport.findRunningNodes(reports);
-        removeWipedVoters(reports);
         runStep(state, reports);
-        updateVoters(state, reports);
+        voters.updateVoters(state, reports);
         if (getStatus().complete()) {
             poller.close();
             return IDLE_ROUND_INTERVAL;
@@ -102,7 +100,8 @@ final class Coordinator implements AutoCloseable {
                 .sorted(Comparator.comparing(
                         nodeId -> nodeId != node.getConfig().nodeId()))
                 .toList();
-        boolean complete = ChangeStepper.isComplete(state.map(), state.target()) && areVotersFinal(state);
+        boolean complete = ChangeStepper.isComplete(state.map(), state.target())
+                && voters.areVotersFinal(state.target().placement());
         return new ControlStatus(state.map(), state.target(), voterIds, complete, waitReasons);
     }
 
@@ -214,70 +213,17 @@ final class Coordinator implements AutoCloseable {
         waitReasons = step instanceof Step.Wait(List<Step.Reason> reasons) ? reasons : List.of();
     }
 
-    /**
-     * Removes the voters that have lost their Raft state, so that {@link #updateVoters} adds them as new ones. Ratis
-     * would let such a voter vote with part of the log, and would send it none until the next entry is appended.
-     */
-    private void removeWipedVoters(Map<Integer, NodeReport> reports) throws IOException {
-        List<Integer> wipedIds = raft.getVoterIds().stream()
-                .filter(nodeId ->
-                        reports.containsKey(nodeId) && reports.get(nodeId).generation() < generation)
-                .toList();
-        if (!wipedIds.isEmpty()) {
-            raft.removeVoters(wipedIds);
-            LOGGER.info("event=voters_changed voters={} wiped={}", raft.getVoterIds(), wipedIds);
-        }
-    }
-
-    /** Starts the voters' Raft servers, adds the missing voters, and removes those that the target rules out. */
-    private void updateVoters(ControlState state, Map<Integer, NodeReport> reports) throws IOException {
-        ClusterMap placement = state.target().placement();
-        List<Node> voters = Voters.selectVoters(placement, raft.getVoterIds(), reports::containsKey);
-        byte[] start = ControlCodec.START.encode(new Start(generation, List.of()));
-        for (Node voter : voters) {
-            NodeReport report = reports.get(voter.id());
-            if (report != null && (report.role() == RaftRole.STOPPED || report.generation() < generation)) {
-                poller.runCommand(voter, ControlCommands.START, start).join();
-            }
-        }
-        // Ratis refuses a change in which new voters form a majority, so they join one at a time.
-        List<Integer> currentIds = raft.getVoterIds();
-        Optional<Node> missing = voters.stream()
-                .filter(voter -> !currentIds.contains(voter.id()))
-                .findFirst();
-        if (missing.isPresent()) {
-            raft.addVoter(missing.get());
-        } else if (!areVotersFinal(state)
-                && voters.size() == selectFinalVoterIds(state).size()) {
-            List<Integer> finalIds = voters.stream().map(Node::id).toList();
-            raft.removeVoters(currentIds.stream()
-                    .filter(nodeId -> !finalIds.contains(nodeId))
-                    .toList());
-        } else {
-            return;
-        }
-        LOGGER.info("event=voters_changed voters={}", raft.getVoterIds());
-    }
-
-    private boolean areVotersFinal(ControlState state) {
-        return raft.hasCommittedVoters(selectFinalVoterIds(state));
-    }
-
-    private List<Integer> selectFinalVoterIds(ControlState state) {
-        return Voters.selectVoters(state.target().placement(), raft.getVoterIds(), _ -> true).stream()
-                .map(Node::id)
-                .toList();
-    }
-
     /** Returns the live nodes that are or will be members of unfinished shards, and those that are or may be voters. */
     private List<Node> listInvolvedNodes(ControlState state) {
         ClusterMap placement = state.target().placement();
         Stream<Integer> memberIds = ChangeStepper.listPendingShards(state.map(), state.target()).stream()
                 .flatMap(shard -> Stream.of(shard, placement.getShards().get(shard.id())))
                 .flatMap(shard -> shard.members().stream().map(Member::nodeId));
-        Stream<Integer> voterIds = areVotersFinal(state)
-                ? raft.getVoterIds().stream()
-                : placement.getNodes().stream().map(Node::id);
+        Stream<Integer> voterIds = Stream.concat(
+                raft.getVoterIds().stream(),
+                voters.needsCandidates(placement)
+                        ? placement.getNodes().stream().map(Node::id)
+                        : Stream.empty());
         NodeSet deadNodes = state.target().deadNodes().subtract(runningNodes);
         return Stream.concat(memberIds, voterIds)
                 .distinct()

@@ -9,6 +9,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -57,6 +58,7 @@ final class RaftMember implements Closeable {
     RaftMember(NodeContext node, Path directory, int generation, List<Node> founders) throws IOException {
         // A failure of the control plane, such as a port that is in use, must not stop the node.
         ExitUtils.disableSystemExit();
+        TornLogTail.truncateTornEntry(Files.createDirectories(directory));
         ClusterMap map = node.getMap();
         Node self = map.getNode(node.getConfig().nodeId());
         stateMachine = new ControlStateMachine(node::installMap);
@@ -70,7 +72,7 @@ final class RaftMember implements Closeable {
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setStateMachine(stateMachine)
                 .setProperties(RaftSettings.createProperties(
-                        Files.createDirectories(directory), node.getConfig().listenAddress(), self.controlPort()))
+                        directory, node.getConfig().listenAddress(), self.controlPort()))
                 .setParameters(parameters)
                 .build();
         try {
@@ -117,6 +119,15 @@ final class RaftMember implements Closeable {
         return division.getRaftConf().getCurrentPeers().stream()
                 .map(RaftMember::toNodeId)
                 .sorted()
+                .toList();
+    }
+
+    /** Returns the voters that have not answered this leader for {@code timeout}; none if it does not lead. */
+    List<Integer> listSilentVoterIds(Duration timeout) {
+        return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+                .filter(follower -> follower.getLastRpcElapsedTimeMs() > timeout.toMillis())
+                .map(follower -> Integer.parseInt(follower.getId().getId().toStringUtf8()))
+                .filter(getVoterIds()::contains)
                 .toList();
     }
 

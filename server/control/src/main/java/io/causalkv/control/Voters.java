@@ -37,6 +37,22 @@ final class Voters {
                 .toList();
     }
 
+    /** As {@link #selectVoters}, but keeps one of {@code deadIds} only if the group would be smaller without it. */
+    static List<Node> replaceDeadVoters(
+            ClusterMap map, List<Integer> currentIds, List<Integer> deadIds, IntPredicate isEligible) {
+        IntPredicate isCandidate = isEligible.and(nodeId -> !deadIds.contains(nodeId));
+        List<Integer> keptIds = currentIds;
+        for (int deadId : deadIds) {
+            List<Integer> otherIds =
+                    keptIds.stream().filter(nodeId -> nodeId != deadId).toList();
+            if (selectVoters(map, otherIds, isCandidate).size()
+                    >= selectVoters(map, keptIds, isCandidate).size()) {
+                keptIds = otherIds;
+            }
+        }
+        return selectVoters(map, keptIds, isCandidate);
+    }
+
     private static long computeRankInRegion(ClusterMap map, Site site) {
         return map.getSites().subList(0, site.id()).stream()
                 .filter(other -> other.region().equals(site.region()))

@@ -222,7 +222,7 @@ class ControlPlaneTest {
         }
     }
 
-    private static boolean containsText(Path directory, String text) throws IOException {
+    static boolean containsText(Path directory, String text) throws IOException {
         try (Stream<Path> paths = Files.walk(directory)) {
             for (Path file : paths.filter(Files::isRegularFile).toList()) {
                 // Closing any descriptor of Ratis's lock file would release this process's lock.

@@ -53,6 +53,6 @@ class FeatureLevelTest {
     }
 
     private static ControlSettings createSettings() {
-        return new ControlSettings(NEXT_LEVEL);
+        return new ControlSettings(NEXT_LEVEL, ControlSettings.DEFAULT.deadVoterTimeout());
     }
 }

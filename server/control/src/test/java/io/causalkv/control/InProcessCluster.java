@@ -48,6 +48,7 @@ final class InProcessCluster implements AutoCloseable {
     private static final AtomicInteger NEXT_CLUSTER_ID = new AtomicInteger();
 
     private final Path directory;
+    private final ControlSettings defaultSettings;
     private final SecurityConfig security;
     private final ClientCredentials credentials;
     private final Map<Integer, NodeServer> servers = new ConcurrentHashMap<>();
@@ -62,6 +63,13 @@ final class InProcessCluster implements AutoCloseable {
 
     /** The node with the id of {@code fixedNode} gets its address. */
     InProcessCluster(Path directory, @Nullable SecurityStore secrets, @Nullable Node fixedNode) throws IOException {
+        this(directory, secrets, fixedNode, ControlSettings.DEFAULT);
+    }
+
+    InProcessCluster(
+            Path directory, @Nullable SecurityStore secrets, @Nullable Node fixedNode, ControlSettings defaultSettings)
+            throws IOException {
+        this.defaultSettings = defaultSettings;
         this.directory = directory;
         security = new SecurityConfig(
                 secrets == null ? null : secrets.getNodeFiles().directory(), false);
@@ -138,6 +146,12 @@ final class InProcessCluster implements AutoCloseable {
         return waitUntilComplete();
     }
 
+    long sumMetric(String name) {
+        return servers.values().stream()
+                .mapToLong(server -> server.fetchStatus().join().metrics().getOrDefault(name, 0L))
+                .sum();
+    }
+
     void waitUntilEpoch(int epoch) {
         await().atMost(TIMEOUT)
                 .until(() -> servers.values().stream()
@@ -151,7 +165,7 @@ final class InProcessCluster implements AutoCloseable {
     }
 
     void startNode(int nodeId) throws IOException {
-        startNode(nodeId, ControlSettings.DEFAULT);
+        startNode(nodeId, defaultSettings);
     }
 
     void startNode(int nodeId, ControlSettings settings) throws IOException {

@@ -42,6 +42,18 @@ class VotersTest {
                 .containsExactlyInAnyOrder("ap1/0", "na1/0", "sa1/0", "eu1/1", "sa2/0");
     }
 
+    @Test
+    void replacesADeadVoterOnlyIfThereIsACandidate() {
+        List<Integer> deadIds = founderIds.subList(0, 2);
+        int candidateId = deadIds.getLast() + 1;
+
+        assertThat(Voters.replaceDeadVoters(map, founderIds, deadIds, nodeId -> nodeId == candidateId))
+                .extracting(Node::id)
+                .hasSize(5)
+                .contains(deadIds.getFirst(), candidateId)
+                .doesNotContain(deadIds.getLast());
+    }
+
     private static List<String> selectNames(ClusterMap map, List<Integer> currentIds, IntPredicate isEligible) {
         return Voters.selectVoters(map, currentIds, isEligible).stream()
                 .map(node -> PlacementReport.formatNode(map, node.id()))

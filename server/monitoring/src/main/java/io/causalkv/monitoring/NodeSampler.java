@@ -1,5 +1,6 @@
 package io.causalkv.monitoring;
 
+import io.causalkv.monitoring.NodeSummary.Control;
 import io.causalkv.monitoring.NodeSummary.Load;
 import io.causalkv.protocol.NodeDiagnostics;
 import io.causalkv.protocol.ShardCondition;
@@ -26,7 +27,8 @@ final class NodeSampler {
             long requestCount,
             long refusalCount,
             NodeDiagnostics diagnostics,
-            List<ShardCondition> shards) {}
+            List<ShardCondition> shards,
+            @Nullable Control control) {}
 
     NodeSampler(NodeContext node, Executor executor) {
         this.node = node;
@@ -57,12 +59,16 @@ final class NodeSampler {
                 + sumMetrics(status, "scan_requests_total")
                 + sumMetrics(status, "write_requests_total");
         long refusalCount = sumMetrics(status, "refusals_total");
+        Control control = status.metrics().containsKey("control_leader")
+                ? new Control(sumMetrics(status, "control_leader") > 0, sumMetrics(status, "control_missing_voters"))
+                : null;
         return node.queryProtocol(protocol -> new Sample(
                 status.uptimeMillis(),
                 requestCount,
                 refusalCount,
                 protocol.getDiagnostics(),
-                protocol.listShardConditions()));
+                protocol.listShardConditions(),
+                control));
     }
 
     private static long sumMetrics(NodeStatus status, String namePrefix) {
@@ -81,6 +87,11 @@ final class NodeSampler {
                 Math.round((later.refusalCount - earlier.refusalCount) / seconds),
                 condition.getFrontierLagMicros() / 1000);
         return new NodeSummary(
-                later.diagnostics.nodeId(), condition.getState(), load, condition.findCatchUp(), later.shards);
+                later.diagnostics.nodeId(),
+                condition.getState(),
+                load,
+                condition.findCatchUp(),
+                later.shards,
+                later.control);
     }
 }

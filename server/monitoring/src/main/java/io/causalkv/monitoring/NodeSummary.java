@@ -6,7 +6,15 @@ import org.jspecify.annotations.Nullable;
 
 /** What one node contributes to the {@link ClusterStatus}. Its size does not depend on that of the cluster. */
 public record NodeSummary(
-        int nodeId, NodeState state, Load load, @Nullable CatchUp catchUp, List<ShardCondition> shards) {
+        int nodeId,
+        NodeState state,
+        Load load,
+        @Nullable CatchUp catchUp,
+        List<ShardCondition> shards,
+        @Nullable Control control) {
+    /** The node's view of the control plane; null if it runs none. Only the leader counts missing voters. */
+    public record Control(boolean leader, long missingVoterCount) {}
+
     /** The progress of a node with replicas that are behind. Rows count while their transfer is running. */
     public record CatchUp(int currentShardCount, int shardCount, long copiedRowCount) {}
 

@@ -9,6 +9,7 @@ import io.causalkv.monitoring.ClusterStatus.Health;
 import io.causalkv.monitoring.ClusterStatus.ProblemNode;
 import io.causalkv.monitoring.ClusterStatus.ProblemShard;
 import io.causalkv.monitoring.ClusterStatus.SiteStatus;
+import io.causalkv.monitoring.NodeSummary.Control;
 import io.causalkv.monitoring.NodeSummary.Load;
 import io.causalkv.protocol.NodeDiagnostics;
 import io.causalkv.protocol.ShardCondition;
@@ -122,10 +123,27 @@ final class StatusBuilder {
                     .map(shard -> Integer.toString(shard.id()))
                     .collect(Collectors.joining(", ", " Lost shards: ", ".")));
         }
+        text.append(describeControlProblem());
         if (!observer.available()) {
             text.append(" This node is not serving, so it may see less than others do.");
         }
         return text.toString();
+    }
+
+    /** Returns the empty string if the control plane is complete, or has not been needed yet. */
+    private String describeControlProblem() {
+        List<Control> views = summaries.values().stream()
+                .map(NodeSummary::control)
+                .filter(Objects::nonNull)
+                .toList();
+        if (map.getEpoch() > 0
+                && views.size() == map.getNodes().size()
+                && views.stream().noneMatch(Control::leader)) {
+            return " The control plane has no leader, so the topology cannot change.";
+        }
+        long missingCount =
+                views.stream().mapToLong(Control::missingVoterCount).max().orElse(0);
+        return missingCount == 0 ? "" : " The control plane lacks " + missingCount + " of its voters.";
     }
 
     private SiteStatus describeSite(Site site) {
@@ -213,7 +231,11 @@ final class StatusBuilder {
         if (!problemShards.isEmpty()) {
             return Health.DOWN;
         }
-        return availability.writable() == 1 && computeHealth(map.getNodes()) == Health.UP ? Health.UP : Health.DEGRADED;
+        return availability.writable() == 1
+                        && describeControlProblem().isEmpty()
+                        && computeHealth(map.getNodes()) == Health.UP
+                ? Health.UP
+                : Health.DEGRADED;
     }
 
     private boolean isServing(int nodeId) {

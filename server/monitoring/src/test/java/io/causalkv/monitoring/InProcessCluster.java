@@ -2,6 +2,7 @@ package io.causalkv.monitoring;
 
 import static org.assertj.core.api.Assertions.fail;
 
+import io.causalkv.control.ControlService;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.wire.ClusterMapCodec;
@@ -48,7 +49,7 @@ final class InProcessCluster implements AutoCloseable {
             NodeConfig config = NodeConfig.createDefault(node.id(), directory.resolve("node" + node.id()), mapFile)
                     .withStorage(StorageConfig.ofMemoryBytes(16L << 20))
                     .withSecurity(security);
-            servers.put(node.id(), NodeServer.start(config, List.of(new MonitoringService())));
+            servers.put(node.id(), NodeServer.start(config, List.of(new MonitoringService(), new ControlService())));
         }
         for (NodeServer server : servers.values()) {
             waitUntil("the node is available", () -> server.fetchStatus().join().available());

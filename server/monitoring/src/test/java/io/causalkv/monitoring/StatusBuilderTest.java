@@ -9,6 +9,7 @@ import io.causalkv.core.map.Node;
 import io.causalkv.monitoring.ClusterStatus.GroupStatus;
 import io.causalkv.monitoring.ClusterStatus.Health;
 import io.causalkv.monitoring.NodeSummary.CatchUp;
+import io.causalkv.monitoring.NodeSummary.Control;
 import io.causalkv.monitoring.NodeSummary.Load;
 import io.causalkv.protocol.NodeDiagnostics;
 import io.causalkv.protocol.ShardCondition;
@@ -59,7 +60,7 @@ class StatusBuilderTest {
     void keepsTheLagOfARecoveringNodeOutOfTheClusterFigure() {
         List<Node> others = MAP.getNodes().subList(1, 12);
         var catchUp = new CatchUp(3, 9, 500);
-        var recovering = new NodeSummary(0, NodeState.CATCHING_UP, new Load(0, 0, 60_000), catchUp, List.of());
+        var recovering = new NodeSummary(0, NodeState.CATCHING_UP, new Load(0, 0, 60_000), catchUp, List.of(), null);
         List<NodeSummary> summaries = Stream.concat(Stream.of(recovering), summarizeNodes(MAP, others).stream())
                 .toList();
 
@@ -92,6 +93,31 @@ class StatusBuilderTest {
         assertThat(status.availability().writable()).isStrictlyBetween(0.0, 1.0);
     }
 
+    @Test
+    void reportsMissingVotersAndAMissingLeaderAfterTheFirstChange() {
+        ClusterMap changedMap = MAP.createSuccessor(MAP.getShards());
+
+        assertThat(computeHealth(MAP, new Control(false, 0))).isEqualTo(Health.UP);
+        assertThat(computeHealth(changedMap, new Control(true, 0))).isEqualTo(Health.UP);
+        assertThat(computeHealth(changedMap, new Control(true, 1))).isEqualTo(Health.DEGRADED);
+        assertThat(computeHealth(changedMap, new Control(false, 0))).isEqualTo(Health.DEGRADED);
+    }
+
+    private static Health computeHealth(ClusterMap map, Control controlOfNode0) {
+        List<NodeSummary> summaries = summarizeNodes(map, map.getNodes()).stream()
+                .map(summary -> new NodeSummary(
+                        summary.nodeId(),
+                        summary.state(),
+                        summary.load(),
+                        null,
+                        summary.shards(),
+                        summary.nodeId() == 0 ? controlOfNode0 : new Control(false, 0)))
+                .toList();
+        return new StatusBuilder(map, createObserver(true, map.getNodes()), summaries)
+                .createStatus()
+                .health();
+    }
+
     private static ClusterMap createMap(int nodesPerSite) {
         return Placement.createMap(TopologyReader.readDefault(), nodesPerSite, 1, AddressAllocator.NONE);
     }
@@ -100,7 +126,12 @@ class StatusBuilderTest {
         NodeSet liveIds = NodeSet.of(nodes.stream().mapToInt(Node::id).toArray());
         return nodes.stream()
                 .map(node -> new NodeSummary(
-                        node.id(), NodeState.SERVING, new Load(100, 0, 300), null, listConditions(map, node, liveIds)))
+                        node.id(),
+                        NodeState.SERVING,
+                        new Load(100, 0, 300),
+                        null,
+                        listConditions(map, node, liveIds),
+                        null))
                 .toList();
     }
 
@@ -128,7 +159,8 @@ class StatusBuilderTest {
                         null,
                         summary.shards().stream()
                                 .map(shard -> shard.shardId() == 0 ? condition : shard)
-                                .toList()))
+                                .toList(),
+                        null))
                 .toList();
         return new StatusBuilder(MAP, createObserver(true, MAP.getNodes()), summaries).createStatus();
     }

@@ -16,6 +16,7 @@ import io.causalkv.server.config.NodeConfig;
 import io.causalkv.server.security.NodeSecurity;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -65,6 +66,9 @@ public interface NodeContext {
     CompletableFuture<NodeSet> fetchHeardNodes();
 
     CompletableFuture<NodeStatus> fetchStatus();
+
+    /** {@code exporter} adds its values to the metrics of each status. It does not run on the event loop. */
+    void registerMetrics(Consumer<Map<String, Long>> exporter);
 
     void registerAdminCommand(String name, AdminCommand command);
 }

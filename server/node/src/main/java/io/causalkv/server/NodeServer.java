@@ -34,8 +34,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -89,7 +91,13 @@ public final class NodeServer implements NodeContext, AutoCloseable {
         });
         self = loop.callAndWait(() -> Objects.requireNonNullElse(
                 runtime.getProtocol().getMap().findNode(config.nodeId()), initialMap.getNode(config.nodeId())));
-        statusReader = new StatusReader(self, runtime, loop, storage, security, BLOCKING_EXECUTOR);
+        statusReader = new StatusReader(
+                self,
+                runtime,
+                loop,
+                storage,
+                new CopyOnWriteArrayList<>(List.of(security::exportMetrics)),
+                BLOCKING_EXECUTOR);
     }
 
     /**
@@ -203,6 +211,11 @@ public final class NodeServer implements NodeContext, AutoCloseable {
     @Override
     public CompletableFuture<NodeStatus> fetchStatus() {
         return statusReader.fetchStatus();
+    }
+
+    @Override
+    public void registerMetrics(Consumer<Map<String, Long>> exporter) {
+        statusReader.metricExporters().add(exporter);
     }
 
     @Override

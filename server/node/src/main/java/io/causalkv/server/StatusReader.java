@@ -8,13 +8,14 @@ import io.causalkv.server.admin.Json;
 import io.causalkv.server.admin.NodeStatus;
 import io.causalkv.server.metrics.ProcessMetrics;
 import io.causalkv.server.net.NodeLoop;
-import io.causalkv.server.security.NodeSecurity;
 import io.causalkv.storage.NodeStorage;
 import io.causalkv.storage.StorageMetric;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /** Collects a {@link NodeStatus}: a snapshot on the loop, and everything slow off it. */
 record StatusReader(
@@ -22,7 +23,7 @@ record StatusReader(
         NodeRuntime runtime,
         NodeLoop loop,
         NodeStorage storage,
-        NodeSecurity security,
+        List<Consumer<Map<String, Long>>> metricExporters,
         Executor blockingExecutor) {
     private record Snapshot(
             Reply.NodeState state, NodeDiagnostics diagnostics, Map<String, Long> metrics, long nanos) {}
@@ -46,7 +47,7 @@ record StatusReader(
             snapshot.metrics.put(name, storage.getMetric(metric));
         }
         ProcessMetrics.exportValues(snapshot.metrics);
-        security.exportMetrics(snapshot.metrics);
+        metricExporters.forEach(exporter -> exporter.accept(snapshot.metrics));
         return new NodeStatus(
                 self.id(),
                 runtime.getMap().getSites().get(self.siteId()).name(),
