@@ -18,10 +18,27 @@ public sealed interface Reply {
      * @param timeMicros the cluster's time, or 0 if the node has not established it
      * @param available false while the node is starting, isolated, left out of the frontier or shutting down
      * @param liveNodes the nodes that take part in the frontier; meaningful only if {@code available}
+     * @param siteIndependent whether the connection is still of use after a rebind, as it is without WAN emulation
      */
     record NodeState(
-            long id, int nodeId, int clusterId, int epoch, long timeMicros, boolean available, NodeSet liveNodes)
-            implements Reply {}
+            long id,
+            int nodeId,
+            int clusterId,
+            int epoch,
+            long timeMicros,
+            boolean available,
+            NodeSet liveNodes,
+            boolean siteIndependent)
+            implements Reply {
+        public NodeState(
+                long id, int nodeId, int clusterId, int epoch, long timeMicros, boolean available, NodeSet liveNodes) {
+            this(id, nodeId, clusterId, epoch, timeMicros, available, liveNodes, false);
+        }
+
+        public NodeState markSiteIndependent() {
+            return new NodeState(id, nodeId, clusterId, epoch, timeMicros, available, liveNodes, true);
+        }
+    }
 
     record CurrentMap(long id, ClusterMap map) implements Reply {}
 
@@ -78,5 +95,10 @@ public sealed interface Reply {
 
     record AdminResult(long id, byte[] payload) implements Reply {}
 
-    record Failure(long id, ErrorCode code, String message) implements Reply {}
+    /** A refusal. It is {@code imminent} if the node expects its cause to pass within a WAN delay. */
+    record Failure(long id, ErrorCode code, String message, boolean imminent) implements Reply {
+        public Failure(long id, ErrorCode code, String message) {
+            this(id, code, message, false);
+        }
+    }
 }

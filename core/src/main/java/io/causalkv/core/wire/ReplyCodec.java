@@ -64,6 +64,7 @@ public final class ReplyCodec {
         } else if (reply instanceof Reply.Failure failure) {
             ErrorCode code = wireVersion == WireVersion.V1 ? failure.code().getVersion1Code() : failure.code();
             writeString(writeHeader(output, FAILURE, reply).writeByte(code.getNumber()), failure.message());
+            writeTrailingFlag(output, failure.imminent(), wireVersion);
         } else if (reply instanceof Reply.NodeState state) {
             writeHeader(output, NODE_STATE, reply)
                     .writeInt(state.nodeId())
@@ -72,6 +73,7 @@ public final class ReplyCodec {
                     .writeLong(state.timeMicros())
                     .writeBoolean(state.available());
             writeNodeSet(output, state.liveNodes());
+            writeTrailingFlag(output, state.siteIndependent(), wireVersion);
         } else if (reply instanceof Reply.CurrentMap current) {
             writeHeader(output, CURRENT_MAP, reply);
             if (wireVersion == WireVersion.V1) {
@@ -109,7 +111,8 @@ public final class ReplyCodec {
                         input.readInt(),
                         input.readLong(),
                         input.readBoolean(),
-                        readNodeSet(input));
+                        readNodeSet(input),
+                        readTrailingFlag(input));
             case CURRENT_MAP -> new Reply.CurrentMap(id, ClusterMapCodec.readMap(input));
             case ADMIN_RESULT -> new Reply.AdminResult(id, readBytes(input));
             default -> throw createMalformed("unknown reply type " + type);
@@ -118,7 +121,18 @@ public final class ReplyCodec {
 
     /** A method of its own, so that the first failure does not deoptimize the caller. */
     private static Reply readFailure(ByteBuf input, long id) {
-        return new Reply.Failure(id, ErrorCode.fromNumber(input.readUnsignedByte()), readString(input));
+        return new Reply.Failure(
+                id, ErrorCode.fromNumber(input.readUnsignedByte()), readString(input), readTrailingFlag(input));
+    }
+
+    private static void writeTrailingFlag(ByteBuf output, boolean flag, WireVersion wireVersion) {
+        if (flag && wireVersion != WireVersion.V1) {
+            output.writeBoolean(true);
+        }
+    }
+
+    private static boolean readTrailingFlag(ByteBuf input) {
+        return input.isReadable() && input.readBoolean();
     }
 
     private static ByteBuf writeHeader(ByteBuf output, int type, Reply reply) {
