@@ -128,9 +128,15 @@ public final class WriteService {
                                         "no replica in a second failure group acknowledged the write in time")));
     }
 
-    private static @Nullable Refusal checkRequest(Request.Write request) {
+    private @Nullable Refusal checkRequest(Request.Write request) {
         if (!request.key().isWellFormed()) {
             return Refusal.of(ErrorCode.INVALID_REQUEST, "the key's locator does not match its fields");
+        }
+        if (!node.getMap().hasWritableKeyspace(request.key())) {
+            return Refusal.of(
+                    ErrorCode.UNKNOWN_KEYSPACE,
+                    "keyspace '" + request.key().getKeyspace()
+                            + "' is not listed, and this cluster restricts keyspaces to regions; correct the name, or create it with 'topology set-keyspace'");
         }
         if (request.version().timestamp() <= request.context().getMaxPosition()) {
             return Refusal.of(
