@@ -42,6 +42,9 @@ public sealed interface Reply {
 
     record CurrentMap(long id, ClusterMap map) implements Reply {}
 
+    /** The hashes of all chunks of the node's {@link ChunkedMap}, in order, and the chunks that the client lacks. */
+    record MapChunks(long id, List<Long> chunkHashes, List<byte[]> missingChunks) implements Reply {}
+
     /**
      * The result of a get.
      *

@@ -35,6 +35,7 @@ public final class ReplyCodec {
     private static final int DONE = 5;
     private static final int ADMIN_RESULT = 6;
     private static final int FAILURE = 7;
+    private static final int MAP_CHUNKS = 8;
     private static final int SNAPSHOT_PAGE = 10;
 
     private ReplyCodec() {}
@@ -74,6 +75,9 @@ public final class ReplyCodec {
                     .writeBoolean(state.available());
             writeNodeSet(output, state.liveNodes());
             writeTrailingFlag(output, state.siteIndependent(), wireVersion);
+        } else if (reply instanceof Reply.MapChunks chunks) {
+            writeList(writeHeader(output, MAP_CHUNKS, reply), chunks.chunkHashes(), ByteBuf::writeLong);
+            writeList(output, chunks.missingChunks(), Fields::writeBytes);
         } else if (reply instanceof Reply.CurrentMap current) {
             writeHeader(output, CURRENT_MAP, reply);
             if (wireVersion == WireVersion.V1) {
@@ -113,6 +117,8 @@ public final class ReplyCodec {
                         input.readBoolean(),
                         readNodeSet(input),
                         readTrailingFlag(input));
+            case MAP_CHUNKS ->
+                new Reply.MapChunks(id, readList(input, ByteBuf::readLong), readList(input, Fields::readBytes));
             case CURRENT_MAP -> new Reply.CurrentMap(id, ClusterMapCodec.readMap(input));
             case ADMIN_RESULT -> new Reply.AdminResult(id, readBytes(input));
             default -> throw createMalformed("unknown reply type " + type);

@@ -4,6 +4,7 @@ import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A message from a client to a node. The reply has the same {@code id}; replies may arrive in any order. */
@@ -44,8 +45,12 @@ public sealed interface Request {
     /** Answered by {@link Reply.NodeState}. */
     record Ping(long id) implements Request {}
 
-    /** Answered by {@link Reply.CurrentMap}. */
-    record FetchMap(long id) implements Request {}
+    /** Answered by {@link Reply.CurrentMap} if {@code knownChunkHashes} is empty, and else by {@link Reply.MapChunks}. */
+    record FetchMap(long id, List<Long> knownChunkHashes) implements Request {
+        public FetchMap(long id) {
+            this(id, List.of());
+        }
+    }
 
     /**
      * Answered by {@link Reply.Value}.

@@ -23,6 +23,7 @@ import io.causalkv.core.Limits;
 import io.causalkv.core.context.Context;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ public final class RequestCodec {
     private static final int WRITE = 6;
     private static final int COMPACT = 7;
     private static final int ADMIN = 8;
+    private static final int FETCH_MAP_CHUNKS = 9;
     private static final int LAST_RESORT_FLAG = 1;
     private static final int STABLE_FLAG = 2;
     private static final List<Request.ReadMode> READ_MODES = List.of(Request.ReadMode.values());
@@ -78,6 +80,10 @@ public final class RequestCodec {
         } else if (request instanceof Request.Admin admin) {
             writeString(writeHeader(output, ADMIN, request), admin.command());
             writeBytes(output, admin.payload());
+        } else if (request instanceof Request.FetchMap fetch
+                && !fetch.knownChunkHashes().isEmpty()) {
+            Fields.writeList(
+                    writeHeader(output, FETCH_MAP_CHUNKS, request), fetch.knownChunkHashes(), ByteBuf::writeLong);
         } else {
             writeHeader(output, request instanceof Request.Ping ? PING : FETCH_MAP, request);
         }
@@ -95,6 +101,7 @@ public final class RequestCodec {
             case COMPACT -> new Request.Compact(id, readClientContext(input));
             case HELLO -> readHello(input, id);
             case PING -> new Request.Ping(id);
+            case FETCH_MAP_CHUNKS -> new Request.FetchMap(id, readChunkHashes(input));
             case FETCH_MAP -> new Request.FetchMap(id);
             case ADMIN -> new Request.Admin(id, readString(input), readBytes(input));
             default -> throw createMalformed("unknown request type " + type);
@@ -128,6 +135,13 @@ public final class RequestCodec {
             input.skipBytes(input.readableBytes());
         }
         return hello;
+    }
+
+    private static List<Long> readChunkHashes(ByteBuf input) {
+        return LongStream.generate(input::readLong)
+                .limit(readVarInt(input, ChunkedMap.MAX_CHUNK_COUNT))
+                .boxed()
+                .toList();
     }
 
     private static ByteBuf writeHeader(ByteBuf output, int type, Request request) {
