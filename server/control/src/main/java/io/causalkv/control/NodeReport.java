@@ -69,7 +69,7 @@ record NodeReport(
     private static ReplicaProgress toProgress(NodeDiagnostics.ReplicaDiagnostics replica) {
         ReplicaStatus status = replica.status();
         return new ReplicaProgress(
-                status.initialized(),
+                status.isWholeCopy(),
                 status.collecting(),
                 status.getMaxReceived(),
                 replica.awaitsCheckpoint(),

@@ -60,7 +60,7 @@ record NodeCondition(NodeDiagnostics diagnostics) {
     }
 
     private boolean isBehind(ReplicaDiagnostics replica) {
-        return !replica.status().initialized()
+        return !replica.status().isWholeCopy()
                 || replica.status().collecting()
                 || replica.transferSourceId() >= 0
                 || replica.status().streams().stream().anyMatch(stream -> isBehind(stream, diagnostics.frontier()));

@@ -257,7 +257,7 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
     private void recordEvent(NodeEvent event) {
         eventCounts.merge(event.type(), 1L, Long::sum);
         Level level = switch (event.type()) {
-            case COPIES_MISSING, POSSIBLE_DATA_LOSS, DIVERGENCE_REPAIRED -> Level.ERROR;
+            case RANGES_DAMAGED, RANGES_LOST, COPIES_MISSING, POSSIBLE_DATA_LOSS, DIVERGENCE_REPAIRED -> Level.ERROR;
             case LOSS_ACCEPTED, LEFT_FRONTIER, ISOLATED, ROLLBACK_DETECTED -> Level.WARN;
             default -> Level.INFO;
         };

@@ -1,10 +1,7 @@
 package io.causalkv.server;
 
 import io.causalkv.server.config.NodeConfig;
-import io.causalkv.storage.CorruptStorageException;
-import io.causalkv.storage.NodeStorage;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -12,7 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a node until it is asked to stop or it fails. A node with damaged data restarts empty, and one that has outgrown
+ * Runs a node until it is asked to stop or it fails. A node that has outgrown
  * universal compaction restarts with leveled compaction.
  */
 final class NodeSupervisor {
@@ -38,17 +35,7 @@ final class NodeSupervisor {
      * @throws IOException if the node cannot start, or has failed and no longer answers or acknowledges anything
      */
     void runNode() throws IOException {
-        try {
-            runUntilStopped();
-        } catch (CorruptStorageException e) {
-            // Only once per process: damage that recurs means a bad disk, which an operator must replace.
-            Path quarantine = NodeStorage.quarantineDirectory(config.getStorageDirectory());
-            LOGGER.error("event=storage_quarantined directory={} cause=\"{}\"", quarantine, e.getMessage());
-            runUntilStopped();
-        }
-    }
 
-    private void runUntilStopped() throws IOException {
         runOnce(config);
         if (!stopRequest.isDone()) {
             LOGGER.warn("event=restarting_with_leveled_compaction cause=\"no space for a second copy of the store\"");
@@ -68,7 +55,6 @@ final class NodeSupervisor {
             Throwable failure = server.getFailure().join();
             LOGGER.error("event=node_failed", failure);
             throw switch (failure) {
-                case CorruptStorageException corruption -> corruption;
                 case IOException e -> new IOException("the node stopped after a storage failure: " + e.getMessage(), e);
                 default -> new IOException("the node stopped after an internal error: " + failure, failure);
             };

@@ -84,7 +84,7 @@ class NodeLifecycleTest {
     }
 
     @Test
-    void quarantinesCorruptStorageAndRecoversFromPeers() throws Exception {
+    void recoversFromADamagedManifest() throws Exception {
         try (var cluster = TestCluster.startCluster(directory, UnaryOperator.identity())) {
             writeKeys(cluster);
             cluster.stopNode(2);
@@ -105,7 +105,6 @@ class NodeLifecycleTest {
             supervisor.requestStop();
 
             assertThat(node.get()).isTrue();
-            assertThat(storageDirectory.resolve("quarantine")).isNotEmptyDirectory();
         }
     }
 

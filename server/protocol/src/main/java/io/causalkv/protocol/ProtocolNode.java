@@ -28,6 +28,7 @@ import io.causalkv.protocol.recovery.DiskVerifier;
 import io.causalkv.protocol.recovery.GapCloser;
 import io.causalkv.protocol.recovery.GarbageCollector;
 import io.causalkv.protocol.recovery.LossMonitor;
+import io.causalkv.protocol.recovery.RangeRepair;
 import io.causalkv.protocol.recovery.ShardCreator;
 import io.causalkv.protocol.recovery.StreamCollector;
 import io.causalkv.protocol.recovery.StreamResumer;
@@ -47,6 +48,7 @@ import io.causalkv.protocol.state.Settler;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +72,7 @@ public final class ProtocolNode {
     private final DiskVerifier verifier;
     private final StreamResumer resumer;
     private final GapCloser gapCloser;
+    private final RangeRepair repair;
     private final CatchUp catchUp;
     private final TransferSource transferSource;
     private final LossMonitor losses;
@@ -111,11 +114,12 @@ public final class ProtocolNode {
         verifier = new DiskVerifier(node, peers);
         resumer = new StreamResumer(node, peers);
         gapCloser = new GapCloser(node, peers);
-        catchUp = new CatchUp(node, peers, streams, frontier);
+        repair = new RangeRepair(node, peers);
+        catchUp = new CatchUp(node, peers, streams, frontier, repair);
         transferSource = new TransferSource(node);
         losses = new LossMonitor(node, peers);
         creator = new ShardCreator(node, peers);
-        collector = new StreamCollector(node, peers, losses);
+        collector = new StreamCollector(node, peers, losses, repair);
         garbageCollector = new GarbageCollector(node, peers);
         holds = new PurgeHolds(node, peers);
         antiEntropy = new AntiEntropy(node);
@@ -156,6 +160,8 @@ public final class ProtocolNode {
     }
 
     public void start() {
+        node.state().finishReplay();
+        repair.start();
 
         followReplicaChanges();
         maps.installMap(initialMap);
@@ -323,10 +329,11 @@ public final class ProtocolNode {
     public List<ShardCondition> listShardConditions() {
         return node.state().getReplicas().stream()
                 .map(replica -> {
-                    boolean lost = replica.getLoss().isOpen();
+                    boolean lost = replica.getLoss().isOpen()
+                            || !repair.getLostRanges(replica.getShard().id()).isEmpty();
                     return new ShardCondition(
                             replica.getShard().id(),
-                            !lost && readAdmission.canServeShard(replica),
+                            !lost && replica.hasAllRows() && readAdmission.canServeShard(replica),
                             writes.canCoordinateWrites(replica),
                             lost);
                 })
@@ -336,7 +343,8 @@ public final class ProtocolNode {
     /** Returns the entries that are not in the version store yet. */
     public List<HeldEntry> listUnsettled() {
         return node.state().getReplicas().stream()
-                .flatMap(replica -> replica.listEntries(_ -> 0).stream())
+                .flatMap(replica ->
+                        Stream.concat(replica.listEntries(_ -> 0).stream(), replica.listRetainedWrites().stream()))
                 .toList();
     }
 
@@ -394,6 +402,7 @@ public final class ProtocolNode {
             case PeerMessage.Acknowledge acknowledge ->
                 streams.handleAcknowledgment(replica, senderId, acknowledge.received());
             case PeerMessage.TransferRequest request -> transferSource.handleRequest(replica, senderId, request);
+            case PeerMessage.RangeRequest request -> transferSource.handleRequest(replica, senderId, request);
             case PeerMessage.DigestRequest request -> antiEntropy.handleRequest(replica, senderId, request);
             case PeerMessage.DigestReply reply -> antiEntropy.handleReply(replica, reply);
             case PeerMessage.TransferChunk chunk -> catchUp.handleChunk(senderId, chunk);
@@ -449,6 +458,7 @@ public final class ProtocolNode {
             resumer.resumeStreams();
         }
         catchUp.handleTick();
+        repair.handleTick();
         transferSource.closeObsoleteTransfers();
         handoffRequester.sendRequests(this::sendOrDeliver);
         if (tickCount % STATUS_INTERVAL_TICKS == 1 && node.clock().isEstablished()) {
@@ -508,6 +518,8 @@ public final class ProtocolNode {
                 replica.getPurgeHorizon(),
                 Checkpointer.awaitsCheckpoint(replica),
                 catchUp.getSourceId(shardId),
-                catchUp.getRowCount(shardId));
+                catchUp.getRowCount(shardId),
+                replica.getMissingRows().ranges().getRangeCount(),
+                repair.getLostRanges(shardId).getRangeCount());
     }
 }

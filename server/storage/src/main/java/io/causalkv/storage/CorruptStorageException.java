@@ -2,10 +2,7 @@ package io.causalkv.storage;
 
 import java.io.IOException;
 
-/**
- * Reports that data which was once durable is damaged or missing. The node must not use the directory again: it calls
- * {@link NodeStorage#quarantineDirectory} and recovers from its peers.
- */
+/** Reports that data which was once durable is damaged or missing. A node stops only if it cannot recover by itself. */
 public final class CorruptStorageException extends IOException {
     private static final long serialVersionUID = 1;
 

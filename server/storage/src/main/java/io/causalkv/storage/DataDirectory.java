@@ -2,6 +2,7 @@ package io.causalkv.storage;
 
 import io.causalkv.storage.engine.Engine;
 import io.causalkv.storage.io.Disk;
+import io.causalkv.storage.io.OwnerOnlyFiles;
 import io.causalkv.storage.log.SegmentedLog;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** The layout of a data directory, and the lock that gives one process the use of it. */
 final class DataDirectory implements AutoCloseable {
@@ -27,12 +29,14 @@ final class DataDirectory implements AutoCloseable {
     /** Locks {@code root}, which it creates if necessary. */
     DataDirectory(Path root) throws IOException {
         this.root = root;
+        OwnerOnlyFiles.restrictNewFiles();
         createDirectories(root.toAbsolutePath());
         this.lockFile = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
             if (lockFile.tryLock() == null) {
                 throw new IOException(root + " is in use by another process");
             }
+            OwnerOnlyFiles.restrictExistingFiles(root);
         } catch (IOException e) {
             lockFile.close();
             throw e;
@@ -54,7 +58,7 @@ final class DataDirectory implements AutoCloseable {
     void prepareContents(long clusterId, int nodeId, StorageConfig config, Disk disk) throws IOException {
         String expected = "format_version=%s\ncluster_id=%s\nnode_id=%s\n".formatted(FORMAT_VERSION, clusterId, nodeId);
         Path pendingIdentity = Disk.getTemporaryPath(getIdentityPath());
-        if (Files.exists(getIdentityPath())) {
+        if (Files.exists(getIdentityPath()) || Files.exists(getIdentityCopyPath())) {
             checkIdentity(expected);
             return;
         }
@@ -62,7 +66,7 @@ final class DataDirectory implements AutoCloseable {
             if (Files.exists(path)) {
                 // The pending identity file marks a creation that was interrupted, and so holds no data.
                 if (!Files.exists(pendingIdentity)) {
-                    throw new CorruptStorageException(getIdentityPath() + " is missing");
+                    throw createIdentityFailure(expected);
                 }
                 Disk.deleteRecursively(path);
             }
@@ -78,24 +82,22 @@ final class DataDirectory implements AutoCloseable {
         Engine.createEngine(getStorePath(), config, disk);
         Disk.syncDirectory(root);
         Disk.renameFile(pendingIdentity, getIdentityPath());
+        checkIdentity(expected);
     }
 
-    /** Moves the contents into a new subdirectory of {@code quarantine}, and returns it. */
-    Path quarantineContents() throws IOException {
-        Path parent = root.resolve("quarantine");
-        int index = 1;
-        while (Files.exists(parent.resolve(Integer.toString(index)))) {
-            index++;
+    /**
+     * Replaces a log that cannot be replayed with an empty one, and returns the new path of the old one. The store stays,
+     * so the node recovers as from an empty disk, but keeps its rows.
+     */
+    Path replaceLog(StorageConfig config) throws IOException {
+        Path parent = root.resolve(Disk.REMAINS_DIRECTORY);
+        createDirectories(parent.toAbsolutePath());
+        Path target = Files.createTempDirectory(parent, "log-");
+        if (Files.exists(getLogPath())) {
+            Disk.renameFile(getLogPath(), target);
         }
-        Path target = parent.resolve(Integer.toString(index));
-        createDirectories(target.toAbsolutePath());
-        // With the identity file gone first, whatever an interruption leaves behind is reported as damaged again.
-        for (Path path : List.of(getIdentityPath(), getLogPath(), getStorePath())) {
-            if (Files.exists(path)) {
-                Disk.renameFile(path, target.resolve(path.getFileName()));
-                Disk.syncDirectory(root);
-            }
-        }
+        SegmentedLog.createLog(getLogPath(), config);
+        Disk.syncDirectory(root);
         return target;
     }
 
@@ -120,11 +122,17 @@ final class DataDirectory implements AutoCloseable {
         return root.resolve("identity");
     }
 
+    private Path getIdentityCopyPath() {
+        return root.resolve("identity.copy");
+    }
+
+    /** Checks the first intact one of the identity file and its copy, and restores the other. */
     private void checkIdentity(String expected) throws IOException {
-        String text = Files.readString(getIdentityPath(), StandardCharsets.ISO_8859_1);
-        String actual = text.substring(0, Math.max(0, text.lastIndexOf(CHECKSUM_FIELD)));
-        if (!text.equals(appendChecksum(actual))) {
-            throw new CorruptStorageException(getIdentityPath() + " has a wrong checksum");
+        String original = readIdentity(getIdentityPath());
+        String copy = readIdentity(getIdentityCopyPath());
+        String actual = original != null ? original : copy;
+        if (actual == null) {
+            throw createIdentityFailure(expected);
         }
         if (!actual.equals(expected)) {
             throw new IOException("%s has %s, but this node has %s"
@@ -133,6 +141,26 @@ final class DataDirectory implements AutoCloseable {
                             actual.strip().replace('\n', ' '),
                             expected.strip().replace('\n', ' ')));
         }
+        if (original == null) {
+            Disk.copyFile(getIdentityCopyPath(), getIdentityPath());
+        } else if (!original.equals(copy)) {
+            Disk.copyFile(getIdentityPath(), getIdentityCopyPath());
+        }
+    }
+
+    /** Returns the fields of {@code file}, or null if it is missing or damaged. */
+    private static @Nullable String readIdentity(Path file) throws IOException {
+        String text = Files.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
+        String fields = text.substring(0, Math.max(0, text.lastIndexOf(CHECKSUM_FIELD)));
+        return text.equals(appendChecksum(fields)) ? fields : null;
+    }
+
+    private CorruptStorageException createIdentityFailure(String expected) {
+        return new CorruptStorageException(
+                "%s and its copy are missing or damaged. If the directory is this node's, write these lines to it: %s"
+                        .formatted(
+                                getIdentityPath(),
+                                appendChecksum(expected).strip().replace('\n', ' ')));
     }
 
     private static String appendChecksum(String fields) {

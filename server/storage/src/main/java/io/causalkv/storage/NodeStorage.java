@@ -5,6 +5,7 @@ import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.storage.engine.Engine;
 import io.causalkv.storage.io.Disk;
+import io.causalkv.storage.io.Metrics;
 import io.causalkv.storage.io.StorageRuntime;
 import io.causalkv.storage.log.SegmentedLog;
 import io.causalkv.storage.store.CachedStore;
@@ -56,6 +57,7 @@ public final class NodeStorage implements AutoCloseable {
         runtime.getMetrics().setValue(StorageMetric.LEVELED_COMPACTION, leveled ? 1 : 0);
         this.engine = new Engine(
                 directory.getStorePath(),
+                prepareLog(directory, config, runtime.getMetrics()),
                 config.withLeveledCompaction(leveled),
                 runtime.getDisk(),
                 runtime.getMetrics());
@@ -64,6 +66,7 @@ public final class NodeStorage implements AutoCloseable {
         runtime.schedulePeriodicTask("disk-monitor", MONITOR_INTERVAL, () -> {
             runtime.getDisk().measureFreeSpace();
             engine.updateMetrics();
+            engine.checkCompaction();
             engine.closeDeletedTables();
             engine.paceCompaction();
         });
@@ -80,9 +83,8 @@ public final class NodeStorage implements AutoCloseable {
      * Opens or creates {@code directory}. Blocks.
      *
      * @param loop runs all callbacks, and is the only thread that may use the log and the store
-     * @param failureHandler receives, once and on any thread, an error after which the node must stop; a {@link
-     *     CorruptStorageException} calls for {@link #quarantineDirectory}
-     * @throws CorruptStorageException if durable data is damaged
+     * @param failureHandler receives, once and on any thread, an error after which the node must stop
+     * @throws CorruptStorageException if the directory has data, but no intact identity file
      * @throws IOException if another process uses the directory, or it belongs to another cluster, node or format
      */
     public static NodeStorage open(
@@ -118,13 +120,14 @@ public final class NodeStorage implements AutoCloseable {
         }
     }
 
-    /**
-     * Moves the contents of a closed {@code directory} to a new subdirectory of its {@code quarantine}, and returns
-     * that.
-     */
-    public static Path quarantineDirectory(Path directory) throws IOException {
-        try (var dataDirectory = new DataDirectory(directory)) {
-            return dataDirectory.quarantineContents();
+    /** Makes the log replayable, and returns the number of writes of the store that its checkpoint depends on. */
+    private static long prepareLog(DataDirectory directory, StorageConfig config, Metrics metrics) throws IOException {
+        try {
+            return SegmentedLog.prepareCheckpoint(directory.getLogPath(), metrics);
+        } catch (CorruptStorageException e) {
+            metrics.addValue(StorageMetric.DAMAGED_FILES, 1);
+            LOGGER.error("event=log_replaced old_log={} cause=\"{}\"", directory.replaceLog(config), e.getMessage());
+            return 0;
         }
     }
 

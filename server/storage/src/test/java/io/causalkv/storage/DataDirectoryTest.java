@@ -7,18 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causalkv.core.Key;
-import io.causalkv.core.KeyRange;
-import io.causalkv.core.map.LocatorSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Identity, locking, damage to the store, and quarantine. */
+/** Identity, locking and file modes. */
 final class DataDirectoryTest {
     private static final Key KEY = Key.of("items", "key");
 
@@ -29,7 +27,6 @@ final class DataDirectoryTest {
     void refusesDirectoryInUse() throws IOException {
         try (var _ = new TestNode(directory)) {
             assertThatThrownBy(() -> new TestNode(directory)).hasMessageContaining("is in use");
-            assertThatThrownBy(() -> NodeStorage.quarantineDirectory(directory)).hasMessageContaining("is in use");
         }
     }
 
@@ -57,67 +54,64 @@ final class DataDirectoryTest {
     }
 
     @Test
-    void startsEmptyAfterQuarantine() throws IOException {
-        for (int round = 1; round <= 2; round++) {
-            writeCheckpointedRow();
-            FileDamage.flipBit(directory.resolve("identity"), 15);
-            assertThatThrownBy(() -> new TestNode(directory)).isInstanceOf(CorruptStorageException.class);
-
-            Path quarantine = NodeStorage.quarantineDirectory(directory);
-            assertThat(quarantine).isEqualTo(directory.resolve("quarantine/" + round));
-            assertThat(quarantine.resolve("log/checkpoint")).exists();
+    void restoresDamagedIdentityFromItsCopy() throws IOException {
+        writeCheckpointedRow();
+        for (String name : List.of("identity", "identity.copy", "identity")) {
+            FileDamage.flipBit(directory.resolve(name), 15);
             try (var node = new TestNode(directory)) {
-                assertThat(node.readRow(KEY)).isNull();
+                assertThat(node.readRow(KEY)).isNotNull();
             }
         }
     }
 
     @Test
-    void reportsDamagedTableOnEveryReadPath() throws IOException {
+    void refusesDataWithNoIdentityAndSaysHowToRestoreIt() throws IOException {
         writeCheckpointedRow();
-        FileDamage.flipBit(findStoreFile(".sst"), 100);
-        List<Consumer<TestNode>> reads = List.of(
-                node -> node.readRow(KEY),
-                node -> node.scanRows(new KeyRange(KEY, null), 10),
-                node -> node.readCursor(LocatorSet.ALL, -1));
-        for (Consumer<TestNode> read : reads) {
-            try (var node = new TestNode(directory)) {
-                assertThatThrownBy(() -> read.accept(node)).cause().isInstanceOf(CorruptStorageException.class);
-            }
+        String identity = Files.readString(directory.resolve("identity"));
+        Files.delete(directory.resolve("identity"));
+        Files.delete(directory.resolve("identity.copy"));
+
+        assertThatThrownBy(() -> new TestNode(directory))
+                .hasMessageContainingAll(identity.lines().toArray(String[]::new));
+
+        Files.writeString(directory.resolve("identity"), identity);
+        try (var node = new TestNode(directory)) {
+            assertThat(node.readRow(KEY)).isNotNull();
         }
     }
 
     @Test
-    void reportsTruncatedAndMissingTable() throws IOException {
+    void keepsTheStoreWhenTheWholeLogIsLost() throws IOException {
         writeCheckpointedRow();
-        Path table = findStoreFile(".sst");
-        FileDamage.truncateFile(table, Files.size(table) / 2);
-        assertThatThrownBy(() -> new TestNode(directory)).isInstanceOf(CorruptStorageException.class);
-        Files.delete(table);
-        assertThatThrownBy(() -> new TestNode(directory)).isInstanceOf(CorruptStorageException.class);
+        Files.delete(directory.resolve("log/checkpoint"));
+        Files.delete(directory.resolve("log/checkpoint.copy"));
+
+        try (var node = new TestNode(directory)) {
+            assertThat(node.readRow(KEY)).isNotNull();
+        }
+        assertThat(directory.resolve("damaged")).isDirectoryRecursivelyContaining("glob:**.log");
     }
 
-    /** RocksDB accepts a manifest with a torn tail, and would silently forget the last flush. */
     @Test
-    void reportsStoreOlderThanCheckpoint() throws IOException {
+    void keepsNewAndExistingFilesFromOtherUsers() throws IOException {
         writeCheckpointedRow();
-        Path manifest = findStoreFile("MANIFEST-");
-        FileDamage.truncateFile(manifest, Files.size(manifest) - 10);
-        assertThatThrownBy(() -> new TestNode(directory)).isInstanceOf(CorruptStorageException.class);
+        for (int round = 0; round < 2; round++) {
+            try (Stream<Path> paths = Files.walk(directory)) {
+                for (Path path : paths.toList()) {
+                    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                            .as("%s", path)
+                            .endsWith("------");
+                    Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwxr-xr-x"));
+                }
+            }
+            new TestNode(directory).close();
+        }
     }
 
     private void writeCheckpointedRow() throws IOException {
         try (var node = new TestNode(directory)) {
             node.store.mergeRow(createRow(KEY, 1, "v".repeat(40_000)));
             node.commitCheckpoint(List.of());
-        }
-    }
-
-    private Path findStoreFile(String namePart) throws IOException {
-        try (Stream<Path> files = Files.list(directory.resolve("store"))) {
-            return files.filter(file -> file.getFileName().toString().contains(namePart))
-                    .max(Path::compareTo)
-                    .orElseThrow();
         }
     }
 }

@@ -1,7 +1,6 @@
 package io.causalkv.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
@@ -54,7 +53,7 @@ final class LogRecoveryTest {
             }
         }
         try (Stream<Path> files = Files.list(directory.resolve("log"))) {
-            assertThat(files.count()).isLessThan(11);
+            assertThat(files.count()).isLessThan(12);
         }
     }
 
@@ -100,45 +99,61 @@ final class LogRecoveryTest {
     }
 
     @ParameterizedTest(name = "segment={0} block={1}")
-    @CsvSource({"0, 0", "0, 1", "0, 7", "1, 0", "1, 1", "1, 2"})
-    void reportsFlippedBitBeforeTail(int segmentIndex, int blockIndex) throws IOException {
+    @CsvSource({"0, 0, 0, 0", "0, 1, 0, 1", "0, 7, 6, 7", "1, 0, 0, 0", "1, 1, 7, 8", "1, 2, 8, 9"})
+    void replaysTheFramesAroundADamagedOne(int segmentIndex, int blockIndex, int lostStart, int lostEnd)
+            throws IOException {
         writeTenBatches();
         for (int offset : new int[] {0, 4, 7, 8, 16, 23, 25}) {
             FileDamage.flipBit(getSegment(segmentIndex), (long) blockIndex * BLOCK_BYTES + offset);
-            assertReportedAsCorrupt();
+            assertReplaysAllBut(lostStart, lostEnd, 10);
             FileDamage.flipBit(getSegment(segmentIndex), (long) blockIndex * BLOCK_BYTES + offset);
         }
     }
 
     @ParameterizedTest(name = "segment={0} size={1}")
-    @CsvSource({"0, 0", "0, 8192", "1, 100", "1, 12288"})
-    void reportsTruncatedSegment(int segmentIndex, int byteCount) throws IOException {
+    @CsvSource({"0, -1, 0, 7", "0, 0, 0, 7", "0, 8192, 1, 7", "1, -1, 7, 10", "1, 100, 7, 10", "1, 12288, 9, 10"})
+    void continuesAfterTruncatedOrMissingSegment(int segmentIndex, int byteCount, int lostStart, int lostEnd)
+            throws IOException {
         writeTenBatches();
-        FileDamage.truncateFile(getSegment(segmentIndex), byteCount);
-        assertReportedAsCorrupt();
+        if (byteCount < 0) {
+            Files.delete(getSegment(segmentIndex));
+        } else {
+            FileDamage.truncateFile(getSegment(segmentIndex), byteCount);
+        }
+        try (var node = new TestNode(directory)) {
+            assertThat(node.log.needsCheckpoint()).isTrue();
+            appendBatches(node, 10, 30);
+        }
+        assertReplaysAllBut(lostStart, lostEnd, 30);
+
+        try (var node = new TestNode(directory)) {
+            node.commitCheckpoint(List.of());
+            appendBatches(node, 0, 60);
+        }
+        assertReplaysAllBut(0, 0, 60);
     }
 
     @ParameterizedTest
-    @CsvSource({"log/0000000000000000.log", "log/0000000000000001.log", "log/checkpoint", "identity", "store/CURRENT"})
-    void reportsMissingFile(String name) throws IOException {
+    @CsvSource({"log/checkpoint", "log/checkpoint.copy", "identity", "identity.copy", "store/CURRENT"})
+    void restoresMissingFile(String name) throws IOException {
         writeTenBatches();
         Files.delete(directory.resolve(name));
-        assertReportedAsCorrupt();
+        assertReplaysAllBut(0, 0, 10);
+        assertThat(directory.resolve(name)).exists();
     }
 
     @Test
-    void reportsDamagedCheckpoint() throws IOException {
+    void restoresDamagedCheckpointFromItsCopy() throws IOException {
         try (var node = new TestNode(directory)) {
             node.commitCheckpoint(createRecords(0, 5));
         }
         Path file = directory.resolve("log/checkpoint");
         for (int offset : new int[] {30, BLOCK_BYTES + 30, 2 * BLOCK_BYTES}) {
             FileDamage.flipBit(file, offset);
-            assertReportedAsCorrupt();
-            FileDamage.flipBit(file, offset);
+            assertReplaysAllBut(0, 0, 5);
         }
         FileDamage.truncateFile(file, 2 * BLOCK_BYTES);
-        assertReportedAsCorrupt();
+        assertReplaysAllBut(0, 0, 5);
     }
 
     static List<LogRecord> createRecords(long startNumber, long endNumber) {
@@ -161,7 +176,14 @@ final class LogRecoveryTest {
         return directory.resolve("log/%016d.log".formatted(index));
     }
 
-    private void assertReportedAsCorrupt() {
-        assertThatThrownBy(() -> new TestNode(directory).close()).isInstanceOf(CorruptStorageException.class);
+    private void assertReplaysAllBut(int lostStart, int lostEnd, int recordCount) throws IOException {
+        var expected = new ArrayList<>(createRecords(0, lostStart));
+        if (lostEnd > lostStart) {
+            expected.add(new LogRecord.RecordsLost());
+        }
+        expected.addAll(createRecords(lostEnd, recordCount));
+        try (var node = new TestNode(directory)) {
+            assertThat(node.replayedRecords).isEqualTo(expected);
+        }
     }
 }

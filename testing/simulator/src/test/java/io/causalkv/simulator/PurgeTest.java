@@ -64,7 +64,7 @@ class PurgeTest {
 
         assertThat(cluster.getNode(0).findRow(KEY)).extracting(Row::version).isEqualTo(version);
         waitUntilPurged();
-        assertThat(cluster.getCount("event.shard_cleared")).isZero();
+        assertThat(cluster.getCount("event.ranges_restored")).isZero();
     }
 
     @Test
@@ -108,9 +108,10 @@ class PurgeTest {
                 chunk.rangeEpoch(),
                 chunk.transferId(),
                 chunk.sequence(),
-                chunk.clearFirst(),
+                chunk.offer(),
                 new SettledRows(settled.frontier(), settled.bounds(), rows),
                 chunk.entries(),
+                chunk.omitted(),
                 chunk.end());
     }
 }

@@ -121,7 +121,7 @@ class RecoveryTest {
                 ScriptedCluster.startCluster(ScriptedCluster.MAP, ScriptedCluster.createConfig(30 * SECOND, 1, 2));
         KEYS.forEach(cluster.openSession(1)::putValue);
         cluster.awaitConvergence();
-        long earlierTransferCount = cluster.getCount("event.catch_up_started");
+        List<TransferChunk> chunks = recordChunks(cluster, _ -> true);
         Workload workload = cluster.startWorkload(KEYS.subList(0, 3), 1);
         cluster.injectFault(
                 LinkAction.delayMessages(Scope.ofNodes(1, 2), Direction.BOTH, 105 * MILLISECOND), 25 * SECOND, 0);
@@ -133,9 +133,9 @@ class RecoveryTest {
             cluster.cutLinks(2 * SECOND, 0, 1, 2);
         }
         cluster.runUntil(
-                () -> cluster.getDiagnostics(0).replicas().getFirst().status().initialized(), 20 * SECOND);
+                () -> cluster.getDiagnostics(0).replicas().getFirst().status().isWholeCopy(), 20 * SECOND);
 
-        assertThat(cluster.getCount("event.catch_up_started")).isEqualTo(earlierTransferCount + 1);
+        assertThat(countTransfersOf(chunks, KEYS.subList(3, KEYS.size()))).isEqualTo(1);
         cluster.runUntil(cluster.getNode(0)::hasRebuiltReplicas, 20 * SECOND);
         workload.stopUsers();
         cluster.runFor(25 * SECOND);
@@ -179,15 +179,25 @@ class RecoveryTest {
     void resumesATransferAfterTheLossOfOneChunk(int sequence) {
         var cluster = startClusterWithOneRowPerChunk();
         var dropped = new AtomicBoolean();
-        List<TransferChunk> chunks =
-                recordChunks(cluster, chunk -> chunk.sequence() != sequence || dropped.getAndSet(true));
+        List<TransferChunk> chunks = recordChunks(
+                cluster,
+                chunk -> chunk.sequence() != sequence || chunk.getRows().isEmpty() || dropped.getAndSet(true));
         cluster.injectFault(NodeAction.WIPE, MILLISECOND, 0);
         cluster.runFor(MILLISECOND);
 
         cluster.runUntil(() -> cluster.getNode(0).getRows().size() == KEYS.size(), 4 * SECOND);
 
         assertThat(dropped).isTrue();
-        assertThat(chunks.stream().map(TransferChunk::transferId).distinct()).hasSize(1);
+        assertThat(countTransfersOf(chunks, KEYS)).isEqualTo(1);
+    }
+
+    /** A rebuild has one transfer for the watermarks, which this does not count, and should have one for the rows. */
+    private static long countTransfersOf(List<TransferChunk> chunks, List<Key> keys) {
+        return chunks.stream()
+                .filter(chunk -> chunk.getRows().stream().anyMatch(row -> keys.contains(row.key())))
+                .map(TransferChunk::transferId)
+                .distinct()
+                .count();
     }
 
     private static ScriptedCluster startClusterWithOneRowPerChunk() {

@@ -121,7 +121,7 @@ class RegressionTest {
                 cluster.getDiagnostics(2).replicas().getFirst().transferSourceId());
 
         cluster.runUntil(
-                () -> cluster.getDiagnostics(2).replicas().getFirst().status().initialized(), 5 * SECOND);
+                () -> cluster.getDiagnostics(2).replicas().getFirst().status().isWholeCopy(), 5 * SECOND);
     }
 
     @Test
@@ -151,7 +151,7 @@ class RegressionTest {
         cluster.injectFault(NodeAction.KILL, MILLISECOND, 0);
 
         cluster.runUntil(
-                () -> cluster.getDiagnostics(2).replicas().getFirst().status().initialized(), 10 * SECOND);
+                () -> cluster.getDiagnostics(2).replicas().getFirst().status().isWholeCopy(), 10 * SECOND);
         assertThat(cluster.getNode(2).getRows()).hasSameSizeAs(ScriptedCluster.getKeys(0));
     }
 

@@ -39,6 +39,7 @@ public final class BackupSource {
     private final List<Replica> replicas;
     private final LocatorSet locators;
     private final long earliestCutPosition;
+    private final long missingRowChangeCount;
     private final Queue<Entry.Write> unsettledWrites = new ArrayDeque<>();
 
     private VersionStore.@Nullable RowCursor cursor;
@@ -56,6 +57,7 @@ public final class BackupSource {
         replicas = node.state().getReplicas().stream()
                 .filter(replica -> shardIds.contains(replica.getShard().id()) && replica.isInitialized())
                 .toList();
+        missingRowChangeCount = countMissingRowChanges();
         locators = node.getMap().getLocators(Set.copyOf(shardIds)::contains);
         // The position of a write that is already acknowledged may be this far ahead of the clock.
         earliestCutPosition = node.clock().getTimeMicros() + node.config().maxClockAheadMicros();
@@ -68,6 +70,7 @@ public final class BackupSource {
         checkState(!closed, "the backup is closed, or its lease has expired");
         checkState(node.getMap().getEpoch() == epoch, "the cluster map has changed");
         checkState(replicas.stream().noneMatch(Replica::isReplaced), "it has begun to rebuild a replica");
+        refuseDamage();
         for (Replica replica : replicas) {
             checkState(
                     !replica.getLoss().isOpen(),
@@ -165,6 +168,17 @@ public final class BackupSource {
         settleLimit = Long.MAX_VALUE;
         unsettledWrites.clear();
         closeCursor();
+    }
+
+    /** Even a repaired range counts, because an earlier pass may have skipped its rows. */
+    private void refuseDamage() {
+        checkState(
+                replicas.stream().allMatch(Replica::hasAllRows) && countMissingRowChanges() == missingRowChangeCount,
+                "a replica has damaged or missing key ranges");
+    }
+
+    private long countMissingRowChanges() {
+        return replicas.stream().mapToLong(Replica::getMissingRowChangeCount).sum();
     }
 
     private List<Row> takeUnsettledWrites() {

@@ -6,6 +6,7 @@ import java.util.List;
 /**
  * The node's log. At start the host replays the snapshot of the last committed checkpoint, and then every record
  * appended after that checkpoint began. Of a batch that was in flight at a crash, any prefix may be replayed.
+ * If records are damaged, the host replays a {@link LogRecord.RecordsLost} in their place.
  */
 public interface DurableLog {
     /**

@@ -17,7 +17,12 @@ public record NodeEvent(Type type, String detail) {
         BECAME_AGGREGATOR,
         CLOCK_CORRECTED,
         ROLLBACK_DETECTED,
-        SHARD_CLEARED,
+        /** The store has dropped damaged blocks, whose ranges the node refuses until a peer has supplied them. */
+        RANGES_DAMAGED,
+        /** A replica has all of its rows, after damage or a rebuild. */
+        RANGES_RESTORED,
+        /** Every replica of a shard lacks the same ranges. */
+        RANGES_LOST,
         CATCH_UP_STARTED,
         CATCH_UP_FINISHED,
         STREAM_RESUMED,

@@ -2,6 +2,7 @@ package io.causalkv.protocol.host;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
+import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.LocatorSet;
 import io.causalkv.protocol.message.Row;
 import java.util.List;
@@ -53,11 +54,23 @@ public interface VersionStore {
      */
     RowCursor openCursor(LocatorSet locators, long sincePosition);
 
+    /** Opens a cursor that yields every row of {@code locators}, or a newer one of its key, once and in key order. */
+    RowCursor openSortedCursor(LocatorSet locators);
+
     /** Declares that no cursor is likely to start below {@code position}. The value may decrease. */
     void trimChangeIndex(long position);
 
     /** Removes all rows of {@code locators}. Later merges are unaffected. */
     void clearRows(LocatorSet locators);
+
+    /** Removes the rows of {@code keys} whose timestamp is at most {@code maxTimestamp}. Later merges are unaffected. */
+    void removeRows(List<Key> keys, long maxTimestamp);
+
+    /**
+     * Sets the receiver of reports of lost rows. It runs before the callback of any read that lacks such a row, and
+     * within this call for a loss that an earlier start has not recorded.
+     */
+    void setDamageListener(DamageListener listener);
 
     /**
      * Permits the removal, at any later time, of the tombstones that {@code policy} accepts. Replaces the previous
@@ -90,7 +103,18 @@ public interface VersionStore {
      */
     record RowPage(List<Row> rows, @Nullable Key nextKey) {}
 
-    /** An iteration over rows, in no specified order. */
+    /** Receives the reports of a store that has dropped damaged blocks. */
+    interface DamageListener {
+        /**
+         * Any key of {@code ranges} may have lost its row, and may have an older or a removed one in its place.
+         *
+         * @param maxPosition no lost row has a higher position
+         * @param onRecorded to be run once the log has the loss
+         */
+        void handleDamage(LocatorRanges ranges, long maxPosition, Runnable onRecorded);
+    }
+
+    /** An iteration over rows. */
     interface RowCursor {
         /** Reads about {@code maxBytes} of rows, and none only at the end. At most one read is in flight. */
         void readRows(int maxBytes, Consumer<List<Row>> callback);

@@ -1,6 +1,8 @@
 package io.causalkv.protocol.message;
 
+import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.map.LocatorRanges;
 import java.util.List;
 
 /** A change of a node's durable state. It takes effect only once it is durable, and again at replay. */
@@ -13,6 +15,10 @@ public sealed interface LogRecord
                 LogRecord.EntriesReceived,
                 LogRecord.TransferFinished,
                 LogRecord.ShardCleared,
+                LogRecord.StoreDamaged,
+                LogRecord.RowsOmitted,
+                LogRecord.RangesRestored,
+                LogRecord.RecordsLost,
                 LogRecord.ReplicaMarked,
                 LogRecord.FirstStarted,
                 LogRecord.PhaseChanged,
@@ -49,7 +55,25 @@ public sealed interface LogRecord
     /** Adopts a peer's watermarks and the entries that were logged under {@code transferId}. */
     record TransferFinished(int shardId, int rangeEpoch, long transferId, TransferEnd end) implements LogRecord {}
 
-    /** Discards a replica's rows, entries and watermarks. */
+    /** The store has lost rows of {@code ranges}, none with a position above {@code maxPosition}. */
+    record StoreDamaged(LocatorRanges ranges, long maxPosition) implements LogRecord {}
+
+    /** Adds to a replica's missing rows those that a catch-up has left out, or those that it had at a checkpoint. */
+    record RowsOmitted(int shardId, int rangeEpoch, MissingRows omitted) implements LogRecord {}
+
+    /**
+     * The replica has all rows of {@code restored} again, unless its bounds have changed.
+     *
+     * @param purgeHorizon that of the source
+     * @param deletedKeys keys whose rows up to {@code purgeHorizon} a purged tombstone has deleted
+     */
+    record RangesRestored(int shardId, int rangeEpoch, MissingRows restored, long purgeHorizon, List<Key> deletedKeys)
+            implements LogRecord {}
+
+    /** Stands, in a replay, for any number of damaged records. */
+    record RecordsLost() implements LogRecord {}
+
+    /** Discards a replica's rows, entries and watermarks. Only the logs of earlier releases have it. */
     record ShardCleared(int shardId, int rangeEpoch) implements LogRecord {}
 
     /** Precedes the first map of a node that has never run before, and makes its founding replicas NEW. */

@@ -18,7 +18,9 @@ import static io.causalkv.protocol.message.ReplicaStateFields.readPhase;
 import static io.causalkv.protocol.message.ReplicaStateFields.writeLoss;
 import static io.causalkv.protocol.message.ReplicaStateFields.writePhase;
 
+import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.wire.ClusterMapCodec;
+import io.causalkv.core.wire.Fields;
 import io.netty.buffer.ByteBuf;
 
 /** The self-delimiting encoding of a {@link LogRecord}: a type byte and the fields. The log's header versions it. */
@@ -34,6 +36,10 @@ public final class LogRecordCodec {
     private static final int HORIZON_ADVANCED = 9;
     private static final int REPLICA_RESTORED = 10;
     private static final int HOLD_CHANGED = 20;
+    private static final int STORE_DAMAGED = 30;
+    private static final int ROWS_OMITTED = 31;
+    private static final int RANGES_RESTORED = 32;
+    private static final int RECORDS_LOST = 33;
     private static final int FIRST_STARTED = 40;
     private static final int PHASE_CHANGED = 41;
     private static final int LOSS_CHANGED = 42;
@@ -78,6 +84,23 @@ public final class LogRecordCodec {
                 output.writeByte(TRANSFER_FINISHED).writeInt(finished.shardId()).writeInt(finished.rangeEpoch());
                 writeTransferEnd(output.writeLong(finished.transferId()), finished.end());
             }
+            case LogRecord.StoreDamaged damaged -> {
+                LocatorRanges.writeRanges(output.writeByte(STORE_DAMAGED), damaged.ranges());
+                output.writeLong(damaged.maxPosition());
+            }
+            case LogRecord.RowsOmitted rows ->
+                MissingRows.writeMissingRows(
+                        output.writeByte(ROWS_OMITTED).writeInt(rows.shardId()).writeInt(rows.rangeEpoch()),
+                        rows.omitted());
+            case LogRecord.RangesRestored ranges -> {
+                MissingRows.writeMissingRows(
+                        output.writeByte(RANGES_RESTORED)
+                                .writeInt(ranges.shardId())
+                                .writeInt(ranges.rangeEpoch()),
+                        ranges.restored());
+                writeList(output.writeLong(ranges.purgeHorizon()), ranges.deletedKeys(), Fields::writeKey);
+            }
+            case LogRecord.RecordsLost _ -> output.writeByte(RECORDS_LOST);
             case LogRecord.ShardCleared cleared ->
                 output.writeByte(SHARD_CLEARED).writeInt(cleared.shardId()).writeInt(cleared.rangeEpoch());
             case LogRecord.ReplicaMarked marked ->
@@ -119,6 +142,17 @@ public final class LogRecordCodec {
             case TRANSFER_FINISHED ->
                 new LogRecord.TransferFinished(
                         input.readInt(), input.readInt(), input.readLong(), readTransferEnd(input));
+            case STORE_DAMAGED -> new LogRecord.StoreDamaged(LocatorRanges.readRanges(input), input.readLong());
+            case ROWS_OMITTED ->
+                new LogRecord.RowsOmitted(input.readInt(), input.readInt(), MissingRows.readMissingRows(input));
+            case RANGES_RESTORED ->
+                new LogRecord.RangesRestored(
+                        input.readInt(),
+                        input.readInt(),
+                        MissingRows.readMissingRows(input),
+                        input.readLong(),
+                        readList(input, Fields::readKey));
+            case RECORDS_LOST -> new LogRecord.RecordsLost();
             case SHARD_CLEARED -> new LogRecord.ShardCleared(input.readInt(), input.readInt());
             case REPLICA_MARKED ->
                 new LogRecord.ReplicaMarked(input.readInt(), input.readBoolean(), input.readBoolean());

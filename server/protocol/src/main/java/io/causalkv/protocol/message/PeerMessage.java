@@ -105,9 +105,30 @@ public sealed interface PeerMessage {
             implements ShardMessage {}
 
     /**
-     * One part of a transfer.
+     * Asks a replica for the rows that the requester lacks.
      *
-     * @param clearFirst set on chunk 0 if the sender has purged tombstones that the receiver never saw
+     * @param transferId a random number that the chunks repeat
+     * @param epoch the requester's map epoch, which the addressee must share
+     * @param includesLacked whether the addressee should also send what is left of the ranges that it lacks itself
+     */
+    record RangeRequest(ReplicaStatus status, long transferId, int epoch, MissingRows missing, boolean includesLacked)
+            implements ShardMessage {
+        @Override
+        public int shardId() {
+            return status.shardId();
+        }
+
+        @Override
+        public int rangeEpoch() {
+            return status.rangeEpoch();
+        }
+    }
+
+    /**
+     * One part of the answer to a {@link TransferRequest} or a {@link RangeRequest}.
+     *
+     * @param offer present on the first chunk that answers a range request
+     * @param omitted on the last chunk of a catch-up: the rows that {@code end} covers and that were not sent
      * @param settled present on every chunk of a transfer that includes settled versions
      * @param end present on the last chunk: the sender's state when the transfer began
      */
@@ -116,11 +137,16 @@ public sealed interface PeerMessage {
             int rangeEpoch,
             long transferId,
             int sequence,
-            boolean clearFirst,
+            @Nullable RangeOffer offer,
             @Nullable SettledRows settled,
             List<HeldEntry> entries,
+            MissingRows omitted,
             @Nullable TransferEnd end)
-            implements ShardMessage {}
+            implements ShardMessage {
+        public List<Row> getRows() {
+            return settled == null ? List.of() : settled.rows();
+        }
+    }
 
     /**
      * Confirms the chunks below {@code nextSequence}. From the source of the transfer, it is a receipt for the request,

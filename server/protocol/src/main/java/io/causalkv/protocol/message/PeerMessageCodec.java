@@ -40,6 +40,7 @@ public final class PeerMessageCodec {
     private static final int FRONTIER_VIEW = 13;
     private static final int DIGEST_REQUEST = 14;
     private static final int DIGEST_REPLY = 15;
+    private static final int RANGE_REQUEST = 30;
     private static final int SITE_SESSION = 60;
 
     private static final int GAP_ENVELOPE = 70;
@@ -70,13 +71,20 @@ public final class PeerMessageCodec {
                         .writeBoolean(request.initialized());
                 writeList(output, request.watermarks(), ReplicaFields::writeWatermarks);
             }
+            case PeerMessage.RangeRequest request -> {
+                ReplicaFields.writeReplicaStatus(output.writeByte(RANGE_REQUEST), request.status());
+                MissingRows.writeMissingRows(
+                        output.writeLong(request.transferId()).writeInt(request.epoch()), request.missing());
+                output.writeBoolean(request.includesLacked());
+            }
             case PeerMessage.TransferChunk chunk -> {
                 writeHeader(output, TRANSFER_CHUNK, chunk)
                         .writeLong(chunk.transferId())
-                        .writeInt(chunk.sequence())
-                        .writeBoolean(chunk.clearFirst());
+                        .writeInt(chunk.sequence());
+                writeNullable(output, chunk.offer(), RangeOffer::writeOffer);
                 writeNullable(output, chunk.settled(), ReplicaFields::writeSettledRows);
                 writeList(output, chunk.entries(), ReplicaFields::writeHeldEntry);
+                MissingRows.writeMissingRows(output, chunk.omitted());
                 writeNullable(output, chunk.end(), ReplicaFields::writeTransferEnd);
             }
             case PeerMessage.TransferAcknowledge acknowledge ->
@@ -161,15 +169,23 @@ public final class PeerMessageCodec {
                         input.readInt(),
                         input.readBoolean(),
                         readList(input, ReplicaFields::readWatermarks));
+            case RANGE_REQUEST ->
+                new PeerMessage.RangeRequest(
+                        ReplicaFields.readReplicaStatus(input),
+                        input.readLong(),
+                        input.readInt(),
+                        MissingRows.readMissingRows(input),
+                        input.readBoolean());
             case TRANSFER_CHUNK ->
                 new PeerMessage.TransferChunk(
                         input.readInt(),
                         input.readInt(),
                         input.readLong(),
                         input.readInt(),
-                        input.readBoolean(),
+                        readNullable(input, RangeOffer::readOffer),
                         readNullable(input, ReplicaFields::readSettledRows),
                         readList(input, ReplicaFields::readHeldEntry),
+                        MissingRows.readMissingRows(input),
                         readNullable(input, ReplicaFields::readTransferEnd));
             case TRANSFER_ACKNOWLEDGE ->
                 new PeerMessage.TransferAcknowledge(

@@ -95,7 +95,7 @@ final class ReplicaFields {
 
     static void writeTransferEnd(ByteBuf output, TransferEnd end) {
         writeList(output, end.watermarks(), ReplicaFields::writeWatermarks);
-        ReplicaStateFields.writeCopyState(output, end.initialized(), end.loss());
+        ReplicaStateFields.writeCopyState(output, end.initialized(), end.loss(), true);
         output.writeLong(end.purgeHorizon());
     }
 
@@ -107,7 +107,7 @@ final class ReplicaFields {
 
     static void writeReplicaStatus(ByteBuf output, ReplicaStatus status) {
         output.writeInt(status.shardId()).writeInt(status.rangeEpoch());
-        ReplicaStateFields.writeCopyState(output, status.initialized(), status.loss());
+        ReplicaStateFields.writeCopyState(output, status.initialized(), status.loss(), status.hasAllRows());
         ReplicaStateFields.writePhase(output, status.phase());
         output.writeLong(status.checkpointedPosition());
         writeList(output, status.streams(), ReplicaFields::writeWatermarks);
@@ -123,6 +123,7 @@ final class ReplicaFields {
                 rangeEpoch,
                 ReplicaStateFields.readPhaseAfter(input, copy),
                 copy.loss(),
+                copy.hasAllRows(),
                 input.readLong(),
                 readList(input, ReplicaFields::readWatermarks),
                 input.readLong());

@@ -21,9 +21,10 @@ final class ReplicaStateFields {
 
     private static final int INITIALIZED_BIT = 1;
     private static final int LOSS_BIT = 2;
+    private static final int MISSING_ROWS_BIT = 4;
 
-    /** Two fields that share a byte. Without a loss, that byte is the boolean {@code initialized} of format 1. */
-    record CopyState(boolean initialized, ShardLoss loss) {}
+    /** Fields that share a byte. With no loss and all rows, that byte is the boolean {@code initialized} of format 1. */
+    record CopyState(boolean initialized, ShardLoss loss, boolean hasAllRows) {}
 
     private ReplicaStateFields() {}
 
@@ -50,9 +51,10 @@ final class ReplicaStateFields {
         return new ShardLoss(readVarLong(input), readVarLong(input), readVarLong(input), readVarLong(input));
     }
 
-    static void writeCopyState(ByteBuf output, boolean initialized, ShardLoss loss) {
+    static void writeCopyState(ByteBuf output, boolean initialized, ShardLoss loss, boolean hasAllRows) {
         boolean hasLoss = !loss.equals(ShardLoss.NONE);
-        output.writeByte((initialized ? INITIALIZED_BIT : 0) | (hasLoss ? LOSS_BIT : 0));
+        output.writeByte(
+                (initialized ? INITIALIZED_BIT : 0) | (hasLoss ? LOSS_BIT : 0) | (hasAllRows ? 0 : MISSING_ROWS_BIT));
         if (hasLoss) {
             writeLoss(output, loss);
         }
@@ -60,7 +62,10 @@ final class ReplicaStateFields {
 
     static CopyState readCopyState(ByteBuf input) {
         int bits = input.readUnsignedByte();
-        return new CopyState((bits & INITIALIZED_BIT) != 0, (bits & LOSS_BIT) != 0 ? readLoss(input) : ShardLoss.NONE);
+        return new CopyState(
+                (bits & INITIALIZED_BIT) != 0,
+                (bits & LOSS_BIT) != 0 ? readLoss(input) : ShardLoss.NONE,
+                (bits & MISSING_ROWS_BIT) == 0);
     }
 
     /** Reads the phase that follows {@code copy}. Format 1 has only the flag {@code collecting} there. */

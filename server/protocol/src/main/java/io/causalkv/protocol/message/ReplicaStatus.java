@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The durable state of one replica, as its peers and the control plane see it.
  *
+ * @param hasAllRows false while the replica has {@link MissingRows}
  * @param checkpointedPosition every committed entry at or below it is settled and durable in the version store
  * @param purgeHorizon no replica of the shard purges a tombstone above it
  */
@@ -14,6 +15,7 @@ public record ReplicaStatus(
         int rangeEpoch,
         ReplicaPhase phase,
         ShardLoss loss,
+        boolean hasAllRows,
         long checkpointedPosition,
         List<Watermarks> streams,
         long purgeHorizon) {
@@ -34,6 +36,11 @@ public record ReplicaStatus(
                 .filter(received -> received != Watermarks.SEALED)
                 .max()
                 .orElse(0);
+    }
+
+    /** Returns whether the replica has a whole, intact copy of the shard, up to its watermarks. */
+    public boolean isWholeCopy() {
+        return initialized() && hasAllRows;
     }
 
     public @Nullable Watermarks findStream(int origin) {

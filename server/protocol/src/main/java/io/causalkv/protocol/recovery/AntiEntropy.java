@@ -80,6 +80,7 @@ public final class AntiEntropy {
 
     public void handleRequest(Replica replica, int senderId, PeerMessage.DigestRequest request) {
         if (!replica.isInitialized()
+                || !replica.hasAllRows()
                 || responseCount >= MAX_CONCURRENT_RESPONSES
                 || request.digests().size() != RowSample.BUCKET_COUNT) {
             return;
@@ -117,6 +118,9 @@ public final class AntiEntropy {
         };
         RowSample.readSample(node, replica, request.range(), collectRow, _ -> {
             responseCount--;
+            if (!replica.hasAllRows()) {
+                return; // The read has met damage, which may have exposed deleted rows.
+            }
             var settled = new SettledRows(node.state().getSettleFrontier(), List.of(), rows);
             node.sendMessage(
                     peerId,
@@ -133,7 +137,7 @@ public final class AntiEntropy {
                 own == null ? !theirs.isTombstone() : theirs.version().isNewerThan(own.version());
         // Under a newer horizon, the row may be absent because of a delete that the peer had not settled yet.
         boolean isRecent = replica.getPurgeHorizon() <= reply.maxTimestamp();
-        if (isMissing && isRecent && replica.isInitialized() && !replica.isReplaced()) {
+        if (isMissing && isRecent && replica.isInitialized() && replica.hasAllRows() && !replica.isReplaced()) {
             var settled = new SettledRows(reply.settled().frontier(), List.of(), List.of(theirs));
             node.commits().stageRecord(new LogRecord.RowsReceived(reply.shardId(), reply.rangeEpoch(), settled, true));
             node.reportEvent(

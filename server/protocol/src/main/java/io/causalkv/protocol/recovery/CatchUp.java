@@ -15,11 +15,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Requests a transfer for each replica that lacks what a peer has and is not getting it from the origin. This is the
- * relay around a broken link or a dead origin, the catch-up after an outage, and the copy to an empty disk. Shards
+ * relay around a broken link or a dead origin, the catch-up after an outage, and the start of the copy to an empty disk, which {@link RangeRepair} completes. Shards
  * catch up in parallel, each from one peer at a time.
  */
 public final class CatchUp {
@@ -27,51 +29,45 @@ public final class CatchUp {
     private final PeerMonitor peers;
     private final Streams streams;
     private final FrontierTracker tracker;
+    private final RangeRepair repair;
     private final Map<Integer, IncomingTransfer> transfersByShardId = new TreeMap<>();
     /**
      * The peers that have sent no chunk since a transfer from them was abandoned. Requests may not be reaching them.
      */
     private final Map<Integer, Long> abandonedAtMicrosByPeerId = new HashMap<>();
 
-    public CatchUp(LocalNode node, PeerMonitor peers, Streams streams, FrontierTracker tracker) {
+    public CatchUp(LocalNode node, PeerMonitor peers, Streams streams, FrontierTracker tracker, RangeRepair repair) {
         this.node = node;
         this.peers = peers;
         this.streams = streams;
         this.tracker = tracker;
+        this.repair = repair;
     }
 
     /** Returns the peer from which the shard is being transferred, or -1. */
     public int getSourceId(int shardId) {
-        IncomingTransfer transfer = transfersByShardId.get(shardId);
+        IncomingTransfer transfer = transfersByShardId.getOrDefault(shardId, repair.findTransfer(shardId));
         return transfer == null ? -1 : transfer.getSourceId();
     }
 
-    /** Returns the number of rows that the shard's current transfer has received. */
+    /** Returns the number of rows that the shard's current transfer and repair have received. */
     public long getRowCount(int shardId) {
         IncomingTransfer transfer = transfersByShardId.get(shardId);
-        return transfer == null ? 0 : transfer.getRowCount();
+        return repair.getRowCount(shardId) + (transfer == null ? 0 : transfer.getRowCount());
     }
 
     /** Handles a source's receipt for a request, and ignores any other acknowledgment. */
     public void handleReceipt(PeerMessage.TransferAcknowledge receipt) {
-        IncomingTransfer transfer = transfersByShardId.get(receipt.shardId());
-        if (transfer != null) {
-            transfer.handleReceipt(receipt.transferId());
-        }
+        streamTransfers().forEach(transfer -> transfer.handleReceipt(receipt.transferId()));
     }
 
     public void handleChunk(int senderId, PeerMessage.TransferChunk chunk) {
         abandonedAtMicrosByPeerId.remove(senderId);
-        IncomingTransfer transfer = transfersByShardId.get(chunk.shardId());
-        if (transfer != null && transfer.getSourceId() == senderId) {
-            transfer.handleChunk(chunk);
-        }
-        // Transfers from one peer share a connection, so on a slow link the others are queued rather than lost.
-        if (chunk.settled() != null && !chunk.settled().rows().isEmpty()) {
-            transfersByShardId.values().stream()
-                    .filter(other -> other.getSourceId() == senderId)
-                    .forEach(IncomingTransfer::recordProgress);
-        }
+        streamTransfers().forEach(transfer -> transfer.handleChunk(senderId, chunk));
+    }
+
+    private Stream<IncomingTransfer> streamTransfers() {
+        return Stream.concat(transfersByShardId.values().stream(), repair.streamTransfers());
     }
 
     public void handleTick() {
@@ -89,7 +85,8 @@ public final class CatchUp {
             transfersByShardId.remove(shardId);
             int sourceId = hasMemoryForTransfer() ? selectSource(replica) : -1;
             if (sourceId >= 0) {
-                transfersByShardId.put(shardId, new IncomingTransfer(node, replica, sourceId));
+                ReplicaStatus source = Objects.requireNonNull(peers.findStatus(sourceId, replica));
+                transfersByShardId.put(shardId, new IncomingCatchUp(node, replica, sourceId, source));
             }
         }
     }
@@ -138,7 +135,10 @@ public final class CatchUp {
         for (Member peer : needed.isEmpty() && !replica.hasGap() ? List.<Member>of() : replica.listPeers()) {
             ReplicaStatus status = peers.isResponsive(peer.nodeId()) ? peers.findStatus(peer.nodeId(), replica) : null;
             long lead = status == null ? 0 : measureLead(status, needed);
-            if (lead == 0 && status != null && GapMerge.hasUnmergedEntries(replica, peer.nodeId(), status)) {
+            if (lead == 0
+                    && status != null
+                    && status.hasAllRows()
+                    && GapMerge.hasUnmergedEntries(replica, peer.nodeId(), status)) {
                 lead = 1;
             }
             // A peer that has returned too leads as far, but only in its own stream, and lacks the outage's rows.
@@ -147,6 +147,12 @@ public final class CatchUp {
                 lead = Long.MAX_VALUE - node.getRoundTripMicros(peer.nodeId());
             }
             long abandonedAtMicros = abandonedAtMicrosByPeerId.getOrDefault(peer.nodeId(), -1L);
+            if (status != null && !status.hasAllRows()) {
+                // This replica may inherit the missing ranges, so only a peer that has just failed ranks lower.
+                abandonedAtMicros =
+                        Math.max(abandonedAtMicros, Math.max(0, node.getMonotonicMicros() - node.getTimeoutMicros()));
+                lead = isRebuilding(status) && mayHaveBetterSource(replica, needed) ? 0 : lead;
+            }
             if (lead > 0
                     && (abandonedAtMicros < bestAbandonedAtMicros
                             || (abandonedAtMicros == bestAbandonedAtMicros && lead > bestLead))) {
@@ -156,6 +162,18 @@ public final class CatchUp {
             }
         }
         return bestId;
+    }
+
+    /** A rebuilding peer lacks most ranges, so a catch-up from it would give up this replica's claim to be complete. */
+    private boolean mayHaveBetterSource(Replica replica, List<Watermarks> needed) {
+        return replica.listPeers().stream()
+                .map(peer -> peers.findStatus(peer.nodeId(), replica))
+                .anyMatch(status -> status == null
+                        || (status.initialized() && !isRebuilding(status) && measureLead(status, needed) > 0));
+    }
+
+    private static boolean isRebuilding(ReplicaStatus status) {
+        return status.collecting() && !status.hasAllRows();
     }
 
     private List<Watermarks> listInterruptedStreams(Replica replica) {

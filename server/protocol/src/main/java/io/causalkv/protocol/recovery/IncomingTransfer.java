@@ -1,55 +1,54 @@
 package io.causalkv.protocol.recovery;
 
+import static io.causalkv.core.Invariants.checkInvariant;
+
 import io.causalkv.core.map.Shard;
-import io.causalkv.protocol.host.NodeEvent;
-import io.causalkv.protocol.message.HeldEntry;
-import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
-import io.causalkv.protocol.message.SettledRows;
-import io.causalkv.protocol.message.TransferEnd;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.state.Replica;
-import java.util.ArrayList;
-import java.util.List;
 
-/**
- * Receives an {@link OutgoingTransfer}. Rows are logged as they arrive; the entries and watermarks take effect together
- * at the end, so an interrupted transfer claims nothing.
- */
-final class IncomingTransfer {
-    private final LocalNode node;
-    private final Shard shard;
+/** The receiving end of an {@link OutgoingTransfer}: takes chunks in order, and confirms each once it is durable. */
+abstract class IncomingTransfer {
+    /** For how many failure timeouts the chunks of other transfers may explain the silence of this one. */
+    private static final int MAX_QUEUED_TIMEOUTS = 20;
+
+    /** The same without a receipt, when the request itself may be lost. */
+    private static final int MAX_UNACCEPTED_TIMEOUTS = 3;
+
+    final LocalNode node;
+    final Shard shard;
+    final long transferId;
+
     private final int sourceId;
-    private final PeerMessage.TransferRequest request;
-    private final List<List<HeldEntry>> entryBatches = new ArrayList<>();
-
     private int receivedCount;
     private int durableCount;
     private int confirmedCount;
     private boolean accepted;
-    private boolean hasRows;
+
     private long rowCount;
     private boolean endReceived;
     private boolean resendRequested;
     private boolean finished;
     private long lastProgressMicros;
     private long lastRetryMicros;
+    private long lastChunkMicros;
     private long irreplaceableAtMicros;
 
     IncomingTransfer(LocalNode node, Replica replica, int sourceId) {
         this.node = node;
         this.sourceId = sourceId;
         shard = replica.getShard();
-        request = new PeerMessage.TransferRequest(
-                shard.id(),
-                shard.rangeEpoch(),
-                node.host().random().nextLong() | 1,
-                node.getMap().getEpoch(),
-                replica.isInitialized(),
-                replica.listWatermarks());
+        transferId = node.host().random().nextLong() | 1;
         irreplaceableAtMicros = node.getMonotonicMicros();
-        recordProgress();
-        node.sendMessage(sourceId, request);
+        lastProgressMicros = irreplaceableAtMicros;
+        lastChunkMicros = irreplaceableAtMicros;
+    }
+
+    /** Stages the records of the next chunk, now or later, and then calls {@link #confirmAfterCommit}. */
+    abstract void acceptChunk(PeerMessage.TransferChunk chunk);
+
+    boolean isFinished() {
+        return finished;
     }
 
     int getSourceId() {
@@ -65,8 +64,8 @@ final class IncomingTransfer {
         return accepted;
     }
 
-    void handleReceipt(long transferId) {
-        accepted |= transferId == request.transferId();
+    void handleReceipt(long receiptId) {
+        accepted |= receiptId == transferId;
     }
 
     boolean hasStarted() {
@@ -74,7 +73,7 @@ final class IncomingTransfer {
     }
 
     /**
-     * Returns whether a chunk awaits the log. It may clear the shard, so no new request may be based on the replica.
+     * Returns whether a chunk awaits the log. It may change the watermarks, so no new request may be based on the replica.
      */
     boolean hasStagedChunk() {
         return durableCount < receivedCount;
@@ -101,8 +100,17 @@ final class IncomingTransfer {
         lastProgressMicros = node.getMonotonicMicros();
     }
 
-    void handleChunk(PeerMessage.TransferChunk chunk) {
-        if (chunk.transferId() != request.transferId()
+    /** Handles a chunk of any transfer. */
+    void handleChunk(int senderId, PeerMessage.TransferChunk chunk) {
+        // Transfers from one peer share a connection, so on a slow link this one is queued rather than lost.
+        if (senderId == sourceId
+                && !chunk.getRows().isEmpty()
+                && node.getMonotonicMicros() - lastChunkMicros
+                        < (accepted ? MAX_QUEUED_TIMEOUTS : MAX_UNACCEPTED_TIMEOUTS) * node.getTimeoutMicros()) {
+            recordProgress();
+        }
+        if (senderId != sourceId
+                || chunk.transferId() != transferId
                 || chunk.sequence() < receivedCount
                 || endReceived
                 || isObsolete()) {
@@ -117,31 +125,22 @@ final class IncomingTransfer {
             return;
         }
         recordProgress();
+        lastChunkMicros = lastProgressMicros;
         receivedCount++;
-        if (chunk.clearFirst()) {
-            node.commits().stageRecord(new LogRecord.ShardCleared(shard.id(), shard.rangeEpoch()));
-            node.reportEvent(NodeEvent.Type.SHARD_CLEARED, "shard=" + shard.id());
-        }
-        entryBatches.add(chunk.entries());
-        SettledRows settled = chunk.settled();
-        if (settled != null) {
-            if (!hasRows) {
-                node.reportEvent(NodeEvent.Type.CATCH_UP_STARTED, "shard=" + shard.id() + " source=" + sourceId);
-            }
-            hasRows = true;
-            rowCount += settled.rows().size();
-            node.commits().stageRecord(new LogRecord.RowsReceived(shard.id(), shard.rangeEpoch(), settled, false));
-        }
-        TransferEnd end = chunk.end();
-        if (end != null) {
-            stageEnd(end);
-        }
+        rowCount += chunk.getRows().size();
+        endReceived = chunk.end() != null;
+        acceptChunk(chunk);
+    }
+
+    void confirmAfterCommit(PeerMessage.TransferChunk chunk) {
         node.commits().runAfterCommit(() -> {
+            checkInvariant(
+                    chunk.sequence() == durableCount,
+                    "chunk sequence=%d was logged at durableCount=%d",
+                    chunk.sequence(),
+                    durableCount);
             durableCount++;
-            finished = end != null;
-            if (finished && hasRows) {
-                node.reportEvent(NodeEvent.Type.CATCH_UP_FINISHED, "shard=" + shard.id() + " rows=" + rowCount);
-            }
+            finished = chunk.end() != null;
             confirmChunks();
         });
     }
@@ -161,17 +160,6 @@ final class IncomingTransfer {
         }
     }
 
-    private void stageEnd(TransferEnd end) {
-        endReceived = true;
-        for (List<HeldEntry> entries : entryBatches) {
-            if (!entries.isEmpty()) {
-                node.commits().stageRecord(new LogRecord.EntriesReceived(request.transferId(), entries));
-            }
-        }
-        node.commits()
-                .stageRecord(new LogRecord.TransferFinished(shard.id(), shard.rangeEpoch(), request.transferId(), end));
-    }
-
     private void confirmChunks() {
         if (confirmedCount < durableCount && (finished || !node.host().store().isFull())) {
             confirmedCount = durableCount;
@@ -180,7 +168,6 @@ final class IncomingTransfer {
     }
 
     private PeerMessage createAcknowledgment(boolean resend) {
-        return new PeerMessage.TransferAcknowledge(
-                shard.id(), shard.rangeEpoch(), request.transferId(), confirmedCount, resend);
+        return new PeerMessage.TransferAcknowledge(shard.id(), shard.rangeEpoch(), transferId, confirmedCount, resend);
     }
 }

@@ -1,71 +1,73 @@
 package io.causalkv.protocol.recovery;
 
+import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.message.HeldEntry;
+import io.causalkv.protocol.message.MissingRows;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.RangeOffer;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.protocol.message.SettledRows;
 import io.causalkv.protocol.message.TransferEnd;
-import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.protocol.node.LocalNode;
-import io.causalkv.protocol.state.Batches;
 import io.causalkv.protocol.state.Replica;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a peer what it lacks of one shard: the unsettled entries above its watermarks, the rows that have replaced
- * such entries, and finally this replica's watermarks from the start of the transfer. Chunks are kept until they are
- * confirmed, so a transfer resumes after a broken connection.
+ * Sends a peer a sequence of chunks of one shard, within a window. Chunks are kept until they are confirmed, so a
+ * transfer continues after a broken connection.
  */
-final class OutgoingTransfer {
-    private static final long ALL_ROWS = -1;
+abstract class OutgoingTransfer {
     private static final int INITIAL_WINDOW_CHUNKS = 3;
 
-    private final LocalNode node;
-    private final Replica replica;
+    /** The fields of a {@link PeerMessage.TransferChunk} that depend on the kind of transfer. */
+    record Contents(
+            List<Row> rows,
+            @Nullable RangeOffer offer,
+            MissingRows omitted,
+            @Nullable TransferEnd end) {}
+
+    final LocalNode node;
+    final Replica replica;
+
+    /** Each is sent as a chunk before the rows. */
+    final ArrayDeque<List<HeldEntry>> entryBatches = new ArrayDeque<>();
+
     private final int peerId;
     private final long transferId;
-    private final boolean clearFirst;
-    private final TransferEnd end;
-    private final ArrayDeque<List<HeldEntry>> entryBatches;
-    private final VersionStore.@Nullable RowCursor cursor;
     private final ArrayDeque<PeerMessage.TransferChunk> unconfirmedChunks = new ArrayDeque<>();
-
+    private VersionStore.@Nullable RowCursor cursor;
     private int nextSequence;
     private int confirmedCount;
     private boolean readInFlight;
     private boolean endSent;
     private long lastHeardMicros;
 
-    OutgoingTransfer(LocalNode node, Replica replica, int peerId, PeerMessage.TransferRequest request) {
+    OutgoingTransfer(LocalNode node, Replica replica, int peerId, long transferId) {
         this.node = node;
         this.replica = replica;
         this.peerId = peerId;
-        transferId = request.transferId();
+        this.transferId = transferId;
         lastHeardMicros = node.getMonotonicMicros();
-        clearFirst =
-                request.watermarks().stream().anyMatch(watermarks -> watermarks.complete() < replica.getPurgeHorizon());
-        GapMerge merge = GapMerge.planTransfer(replica, request.watermarks());
-        Map<Integer, Long> completeByOrigin = clearFirst
-                ? Map.of()
-                : merge.startWatermarks().stream()
-                        .collect(Collectors.toMap(Watermarks::origin, Watermarks::complete, Math::min));
-        end = new TransferEnd(merge.endWatermarks(), replica.isInitialized(), replica.getPurgeHorizon());
-        List<HeldEntry> entries = replica.listEntries(origin -> completeByOrigin.getOrDefault(origin, 0L));
-        entryBatches = new ArrayDeque<>(Batches.splitBySize(
-                entries, held -> held.entry().getByteCount(), node.config().transferChunkBytes()));
-        cursor = clearFirst || !request.initialized()
-                ? node.host().store().openCursor(node.state().getLocators(replica), ALL_ROWS)
-                : MissedRows.openCursor(node, replica, completeByOrigin);
-        if (cursor != null) {
+    }
+
+    /** Returns the rows to send, or null if there are none. */
+    abstract VersionStore.@Nullable RowCursor openCursor();
+
+    /** The chunk with an {@code end} is the last, which may come before {@code isLast} says that the rows have ended. */
+    abstract Contents createContents(int sequence, List<Row> rows, boolean isLast);
+
+    /** A transfer with rows, or with {@code needsReceipt}, confirms the request, so that the peer waits longer for it. */
+    void start(boolean needsReceipt) {
+        cursor = openCursor();
+        if (cursor != null || needsReceipt) {
+            Shard shard = replica.getShard();
             node.sendMessage(
-                    peerId,
-                    new PeerMessage.TransferAcknowledge(request.shardId(), request.rangeEpoch(), transferId, 0, false));
+                    peerId, new PeerMessage.TransferAcknowledge(shard.id(), shard.rangeEpoch(), transferId, 0, false));
         }
+        fillWindow();
     }
 
     long getTransferId() {
@@ -108,7 +110,7 @@ final class OutgoingTransfer {
     }
 
     /** The window starts small, so that a short transfer does not queue behind the first chunks of long ones. */
-    void fillWindow() {
+    private void fillWindow() {
         int windowChunks = Math.min(node.config().transferWindowChunks(), INITIAL_WINDOW_CHUNKS + confirmedCount);
         while (!endSent && !replica.isReplaced() && !readInFlight && unconfirmedChunks.size() < windowChunks) {
             if (cursor == null || !entryBatches.isEmpty()) {
@@ -130,19 +132,21 @@ final class OutgoingTransfer {
     }
 
     private void sendChunk(List<Row> rows, List<HeldEntry> entries, boolean isLast) {
-        endSent = isLast;
-        SettledRows settled = cursor == null
+        Contents contents = createContents(nextSequence, rows, isLast);
+        endSent = contents.end() != null;
+        SettledRows settled = cursor == null && contents.omitted().isEmpty()
                 ? null
-                : new SettledRows(node.state().getSettleFrontier(), replica.listSettledBounds(), rows);
+                : new SettledRows(node.state().getSettleFrontier(), replica.listSettledBounds(), contents.rows());
         var chunk = new PeerMessage.TransferChunk(
                 replica.getShard().id(),
                 replica.getShard().rangeEpoch(),
                 transferId,
                 nextSequence,
-                clearFirst && nextSequence == 0,
+                contents.offer(),
                 settled,
                 entries,
-                isLast ? end : null);
+                contents.omitted(),
+                contents.end());
         nextSequence++;
         unconfirmedChunks.add(chunk);
         node.sendMessage(peerId, chunk);

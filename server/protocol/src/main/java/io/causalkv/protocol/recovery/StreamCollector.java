@@ -35,13 +35,15 @@ public final class StreamCollector {
     private final LocalNode node;
     private final PeerMonitor peers;
     private final LossMonitor losses;
+    private final RangeRepair repair;
     /** Cluster time at which each dead member was first seen. */
     private final Map<Integer, Long> deadSinceMicros = new HashMap<>();
 
-    public StreamCollector(LocalNode node, PeerMonitor peers, LossMonitor losses) {
+    public StreamCollector(LocalNode node, PeerMonitor peers, LossMonitor losses, RangeRepair repair) {
         this.node = node;
         this.peers = peers;
         this.losses = losses;
+        this.repair = repair;
     }
 
     /** Must run after a commit, so that the records of its previous run have been applied. */
@@ -50,7 +52,7 @@ public final class StreamCollector {
             if (!replica.isInitialized()) {
                 continue;
             }
-            if (replica.isCollecting() && replica.getSelf().hasStream()) {
+            if (replica.isCollecting() && replica.getSelf().hasStream() && !repair.isCopying(replica)) {
                 collectOwnStream(replica);
             }
             for (Member member : replica.getShard().members()) {

@@ -6,9 +6,9 @@ import io.causalkv.protocol.state.Replica;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** Serves the transfers that peers request, one per peer and shard. */
+/** Serves the transfers that peers request, one of each kind per peer and shard. */
 public final class TransferSource {
-    private record Destination(int peerId, int shardId) {}
+    private record Destination(int peerId, int shardId, boolean hasRanges) {}
 
     private final LocalNode node;
     private final Map<Destination, OutgoingTransfer> transfers = new LinkedHashMap<>();
@@ -18,25 +18,38 @@ public final class TransferSource {
     }
 
     public void handleRequest(Replica replica, int senderId, PeerMessage.TransferRequest request) {
-        if (request.epoch() != node.getMap().getEpoch()) {
-            return;
+        if (request.epoch() == node.getMap().getEpoch()) {
+            startTransfer(
+                    new Destination(senderId, request.shardId(), false),
+                    new OutgoingCatchUp(node, replica, senderId, request),
+                    !request.initialized());
         }
-        var destination = new Destination(senderId, request.shardId());
-        OutgoingTransfer previous = transfers.get(destination);
+    }
 
-        if (previous != null) {
-            previous.close();
+    public void handleRequest(Replica replica, int senderId, PeerMessage.RangeRequest request) {
+        if (request.epoch() == node.getMap().getEpoch()) {
+            startTransfer(
+                    new Destination(senderId, request.shardId(), true),
+                    new OutgoingRanges(node, replica, senderId, request),
+                    false);
         }
-        var transfer = new OutgoingTransfer(node, replica, senderId, request);
-        transfers.put(destination, transfer);
-        transfer.fillWindow();
     }
 
     public void handleAcknowledgment(int senderId, PeerMessage.TransferAcknowledge acknowledge) {
-        OutgoingTransfer transfer = transfers.get(new Destination(senderId, acknowledge.shardId()));
-        if (transfer != null && transfer.getTransferId() == acknowledge.transferId()) {
-            transfer.handleAcknowledgment(acknowledge.nextSequence(), acknowledge.resend());
+        for (boolean hasRanges : new boolean[] {false, true}) {
+            OutgoingTransfer transfer = transfers.get(new Destination(senderId, acknowledge.shardId(), hasRanges));
+            if (transfer != null && transfer.getTransferId() == acknowledge.transferId()) {
+                transfer.handleAcknowledgment(acknowledge.nextSequence(), acknowledge.resend());
+            }
         }
+    }
+
+    private void startTransfer(Destination destination, OutgoingTransfer transfer, boolean needsReceipt) {
+        OutgoingTransfer previous = transfers.put(destination, transfer);
+        if (previous != null) {
+            previous.close();
+        }
+        transfer.start(needsReceipt);
     }
 
     public void closeObsoleteTransfers() {

@@ -7,6 +7,7 @@ import io.causalkv.core.context.ReadValidity;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.VersionStore;
+import io.causalkv.protocol.message.MissingRows;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.outage.ContextCompactor;
@@ -59,6 +60,10 @@ public final class GetService {
 
         private int round;
         private long missingPosition;
+
+        /** Those at the start of the read. A repair that ends during it may not be in its result. */
+        private MissingRows missingRows = MissingRows.NONE;
+
         private @Nullable UnsettledWrite selected;
         private long validUntil;
 
@@ -84,6 +89,7 @@ public final class GetService {
             }
             missingPosition =
                     Guard.findMissingPosition(node.getMap(), replica, context, key.getLocator(), WHOLE_LOCATOR);
+            missingRows = replica.getMissingRows();
             selectWrite(replica);
             // The settle frontier covers every row, so a version above it is newer than any.
             boolean needsRow = selected == null
@@ -121,9 +127,10 @@ public final class GetService {
                 refuseRead(refusal);
                 return;
             }
+            long damageCount = node.state().getDamageCount();
             node.host().store().loadRow(request.key(), lookup -> {
                 admission.endDiskRead(request);
-                if (replica.isReplaced()) {
+                if (replica.isReplaced() || node.state().getDamageCount() != damageCount) {
                     run();
                 } else {
                     finishRead(replica, lookup.row());
@@ -140,6 +147,12 @@ public final class GetService {
             }
             var result = new ReadResult(context, request.stable());
             result.observeKey(replica, selected, row);
+            if (missingRows
+                    .uniteWith(replica.getMissingRows())
+                    .maySupersede(request.key().getLocator(), result.getVersion())) {
+                refuseRead(Guard.refuseMissingRows(node, replica));
+                return;
+            }
             Refusal refusal = LossCheck.checkVersion(replica, result.getVersion());
             if (refusal == null && request.lastResort() && result.getVersion() == null) {
                 refusal = admission.checkAbsence(replica);

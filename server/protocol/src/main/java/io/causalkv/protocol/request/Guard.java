@@ -67,6 +67,13 @@ final class Guard {
         return missingPosition == NONE_MISSING ? null : refuseMissingDot(node, missingPosition);
     }
 
+    static Refusal refuseMissingRows(LocalNode node, Replica replica) {
+        return Refusal.of(
+                ErrorCode.RECOVERING,
+                "the key's range of shard " + replica.getShard().id() + " is damaged or not copied yet at node "
+                        + node.id());
+    }
+
     static Refusal refuseMissingDot(LocalNode node, long missingPosition) {
         return new Refusal(
                 ErrorCode.REPLICA_BEHIND,

@@ -76,6 +76,7 @@ public final class ScanService {
         private final long deadlineMicros = admission.computeDeadline();
         private final TreeMap<Key, UnsettledWrite> selected = new TreeMap<>();
         private Context context;
+        private long damageCount;
         private long validUntil;
         private int round;
         private long reservedBytes;
@@ -98,6 +99,7 @@ public final class ScanService {
             if (refusal != null) {
                 admission.parkOrRefuse(refusal, request, onReply, deadlineMicros, this);
             } else if (replica != null) {
+                damageCount = node.state().getDamageCount();
                 var stored = new StoredRange(request.range());
                 node.state().getRowWatchers().addWatcher(stored);
                 readPage(replica, stored, request.range());
@@ -130,7 +132,9 @@ public final class ScanService {
             endRead(stored);
             if (refusal != null) {
                 onReply.accept(refusal.toReply(request));
-            } else if (replica.isReplaced()) {
+            } else if (replica.isReplaced()
+                    || node.state().getDamageCount() != damageCount
+                    || replica.getMissingRows().ranges().contains(partition)) {
                 run();
             } else {
                 takeSnapshot(replica, new VersionStore.RowPage(stored.listRows(), stored.getNextKey()));
@@ -166,6 +170,10 @@ public final class ScanService {
         }
 
         private @Nullable Refusal checkGuard(Replica replica) {
+            if (replica.getSelf().isServing()
+                    && replica.getMissingRows().ranges().contains(partition)) {
+                return Guard.refuseMissingRows(node, replica);
+            }
             Refusal refusal = admission.checkReplica(replica, request.range().start(), context, request.lastResort());
             refusal = refusal != null ? refusal : LossCheck.checkVersion(replica, null);
             refusal = refusal != null ? refusal : admission.checkAbsence(replica);

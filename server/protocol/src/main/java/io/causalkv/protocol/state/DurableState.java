@@ -3,6 +3,7 @@ package io.causalkv.protocol.state;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.LocatorSet;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
@@ -12,6 +13,7 @@ import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.GapTable;
 import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.message.LogRecord;
+import io.causalkv.protocol.message.MissingRows;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.ReplicaPhase;
 import io.causalkv.protocol.message.ReplicaStatus;
@@ -57,6 +59,14 @@ public final class DurableState {
     private long snapshotBytes;
     /** A bound on those that have settled since, which the snapshot keeps on the heap. */
     private long retainedBytes;
+
+    /** The damage that reads must respect although its records are not durable yet. */
+    private final List<LogRecord.StoreDamaged> unloggedDamage = new ArrayList<>();
+
+    private long damageCount;
+
+    /** Whether the replay in progress has passed a damaged part of the log. */
+    private boolean recordsLost;
 
     public DurableState(int nodeId, ClusterMap initialMap, ProtocolConfig config, VersionStore store) {
         this.nodeId = nodeId;
@@ -160,11 +170,37 @@ public final class DurableState {
         retainedBytes = 0;
     }
 
+    /** Returns a number that changes whenever the store reports lost rows. */
+    public long getDamageCount() {
+        return damageCount;
+    }
+
+    /** Applies {@code damage} before it is durable, which only makes the node refuse more. */
+    public void anticipateDamage(LogRecord.StoreDamaged damage) {
+        damageCount++;
+        unloggedDamage.add(damage);
+        applyDamage(damage);
+    }
+
+    /** After a damaged log the replicas keep what they hold, but vouch for none of it until a peer has confirmed it. */
+    public void finishReplay() {
+        if (recordsLost) {
+            recordsLost = false;
+            for (Replica replica : replicas) {
+                replica.addMissingRanges(LocatorRanges.FULL, Long.MAX_VALUE);
+                replica.restorePhase(ReplicaPhase.EMPTY);
+            }
+        }
+    }
+
     public void applyRecord(LogRecord record) {
         switch (record) {
             case PeerMessage.Append append -> {
                 Replica replica = findReplica(append.shardId(), append.rangeEpoch());
                 if (replica != null) {
+                    if (recordsLost) {
+                        replica.skipTo(append.from());
+                    }
                     replica.applyAppend(append);
                 }
             }
@@ -185,6 +221,19 @@ public final class DurableState {
                         .computeIfAbsent(received.transferId(), _ -> new ArrayList<>())
                         .addAll(received.entries());
             case LogRecord.TransferFinished finished -> finishTransfer(finished);
+            case LogRecord.StoreDamaged damage -> {
+                unloggedDamage.remove(damage);
+                applyDamage(damage);
+            }
+            case LogRecord.RowsOmitted rows -> {
+                Replica replica = findReplica(rows.shardId(), rows.rangeEpoch());
+                if (replica != null) {
+                    replica.setMissingRows(replica.getMissingRows().uniteWith(rows.omitted()));
+                    replica.retainWrites(takeEntries(SNAPSHOT_TRANSFER_ID));
+                }
+            }
+            case LogRecord.RangesRestored ranges -> restoreRanges(ranges);
+            case LogRecord.RecordsLost _ -> recordsLost = true;
             case LogRecord.ShardCleared cleared -> clearShard(cleared);
             case LogRecord.ReplicaMarked marked -> {
                 Replica replica = findReplica(marked.shardId());
@@ -238,10 +287,17 @@ public final class DurableState {
                     replica.getShard().rangeEpoch(),
                     replica.getPhase(),
                     replica.getLoss(),
+                    replica.hasAllRows(),
                     replica.getSettledThrough(),
                     replica.listWatermarks(),
                     replica.getPurgeHorizon());
             records.add(new LogRecord.ReplicaRestored(status, replica.listSettledBounds()));
+            if (!replica.hasAllRows()) {
+                replica.listRetainedWrites()
+                        .forEach(held ->
+                                records.add(new LogRecord.EntriesReceived(SNAPSHOT_TRANSFER_ID, List.of(held))));
+                records.add(new LogRecord.RowsOmitted(status.shardId(), status.rangeEpoch(), replica.getMissingRows()));
+            }
         }
         return records;
     }
@@ -266,6 +322,31 @@ public final class DurableState {
                     || row.version().timestamp() > knownThrough - config.maxVersionAgeMicros()) {
                 mergeRow(row);
             }
+        }
+    }
+
+    private void applyDamage(LogRecord.StoreDamaged damage) {
+        for (Replica replica : replicas) {
+            replica.addMissingRanges(
+                    damage.ranges().selectOverlapping(getLocators(replica)),
+                    Math.min(damage.maxPosition(), settleFrontier.getTimestamp()));
+        }
+    }
+
+    private void restoreRanges(LogRecord.RangesRestored ranges) {
+        Replica replica = findReplica(ranges.shardId(), ranges.rangeEpoch());
+        if (replica == null) {
+            return;
+        }
+        replica.raisePurgeHorizon(ranges.purgeHorizon());
+        if (!ranges.deletedKeys().isEmpty()) {
+            store.removeRows(ranges.deletedKeys(), ranges.purgeHorizon());
+        }
+        MissingRows missing = replica.getMissingRows();
+        if (missing.bounds().equals(ranges.restored().bounds())) {
+            replica.setMissingRows(missing.withRanges(
+                    missing.ranges().subtractRanges(ranges.restored().ranges())));
+            unloggedDamage.forEach(this::applyDamage);
         }
     }
 

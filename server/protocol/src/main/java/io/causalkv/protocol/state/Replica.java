@@ -5,12 +5,14 @@ import static io.causalkv.core.Invariants.checkInvariant;
 import io.causalkv.core.Invariants;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
+import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.LocatorSet;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.message.LogRecord;
+import io.causalkv.protocol.message.MissingRows;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.ReplicaPhase;
 import io.causalkv.protocol.message.ReplicaStatus;
@@ -40,10 +42,18 @@ public final class Replica {
     /** Requirements whose targets the replica does not hold. A met one leaves only the target's committed flag. */
     private final Set<HeldEntry> unmetRequirements = new LinkedHashSet<>();
 
+    /**
+     * Undecided writes that the watermarks have passed while their rows are missing. Each was aborted, or may be the last
+     * copy of a missing row. No read sees them.
+     */
+    private final Set<HeldEntry> retainedWrites = new LinkedHashSet<>();
+
     private @Nullable Shard predecessorShard;
     private ReplicaPhase phase = ReplicaPhase.EMPTY;
     private boolean suspended;
     private ShardLoss loss = ShardLoss.NONE;
+    private MissingRows missingRows = MissingRows.NONE;
+    private long missingRowChangeCount;
     private long purgeHorizon;
     private long commonSettledPosition;
     private long checkpointedPosition;
@@ -148,6 +158,24 @@ public final class Replica {
         return loss;
     }
 
+    public List<HeldEntry> listRetainedWrites() {
+        return List.copyOf(retainedWrites);
+    }
+
+    public MissingRows getMissingRows() {
+        return missingRows;
+    }
+
+    /** Returns a number that changes with {@link #getMissingRows}. */
+    public long getMissingRowChangeCount() {
+        return missingRowChangeCount;
+    }
+
+    /** Returns whether the store has every row that the watermarks cover. */
+    public boolean hasAllRows() {
+        return missingRows.isEmpty();
+    }
+
     public long getPurgeHorizon() {
         return purgeHorizon;
     }
@@ -211,7 +239,14 @@ public final class Replica {
 
     public ReplicaStatus getStatus() {
         return new ReplicaStatus(
-                shard.id(), shard.rangeEpoch(), phase, loss, checkpointedPosition, listWatermarks(), purgeHorizon);
+                shard.id(),
+                shard.rangeEpoch(),
+                phase,
+                loss,
+                hasAllRows(),
+                checkpointedPosition,
+                listWatermarks(),
+                purgeHorizon);
     }
 
     /** Applies the next section of a stream. */
@@ -265,6 +300,9 @@ public final class Replica {
         for (Watermarks adopted : watermarks) {
             OriginStream stream = findStream(adopted.origin());
             if (stream != null) {
+                if (!hasAllRows()) {
+                    retainUndecidedWrites(stream, Math.min(adopted.complete(), missingRows.getBound(adopted.origin())));
+                }
                 stream.advanceWatermarks(adopted, position -> !stream.isInGap(position));
             }
         }
@@ -277,6 +315,27 @@ public final class Replica {
             stream.closeGap(end);
             meetRequirements();
         }
+    }
+
+    /** Passes the appends that a damaged log has lost. Their writes count as settled rows, which are missing. */
+    void skipTo(Watermarks watermarks) {
+        OriginStream stream = findStream(watermarks.origin());
+        if (stream != null && !stream.getWatermarks().includes(watermarks)) {
+            retainUndecidedWrites(stream, watermarks.complete());
+            stream.advanceWatermarks(watermarks, _ -> true);
+            stream.raiseSettledBound(watermarks.received());
+        }
+    }
+
+    void retainWrites(List<HeldEntry> writes) {
+        retainedWrites.addAll(writes);
+    }
+
+    private void retainUndecidedWrites(OriginStream stream, long maxPosition) {
+        var writes = new ArrayList<HeldEntry>();
+        stream.listWrites(stream.getComplete(), writes);
+        writes.removeIf(held -> held.committed() || held.entry().position() > maxPosition);
+        retainWrites(writes);
     }
 
     void raiseSettledBounds(List<SettledBound> bounds) {
@@ -324,17 +383,37 @@ public final class Replica {
         loss = changed.uniteWith(loss);
     }
 
+    void setMissingRows(MissingRows missing) {
+        if (!missing.equals(missingRows)) {
+            missingRows = missing;
+            missingRowChangeCount++;
+            retainedWrites.removeIf(
+                    held -> !missing.ranges().contains(held.entry().getLocator()));
+            // Restored rows are only in the log, and a replay must not merge them after their tombstones are purged.
+            checkpointedPosition = 0;
+        }
+    }
+
+    /** Records that the writes of {@code ranges} up to {@code maxPosition}, and any purge of them, may be lost. */
+    void addMissingRanges(LocatorRanges ranges, long maxPosition) {
+        List<SettledBound> bounds = streams.stream()
+                .map(stream -> new SettledBound(
+                        stream.getOrigin(), Math.min(stream.getComplete(), Math.max(maxPosition, purgeHorizon))))
+                .toList();
+        setMissingRows(missingRows.uniteWith(new MissingRows(ranges, bounds)));
+    }
+
     void raisePurgeHorizon(long position) {
         purgeHorizon = Math.max(purgeHorizon, position);
     }
 
     void setCheckpointedPosition(long position) {
-        checkpointedPosition = isInitialized() ? position : 0;
+        checkpointedPosition = isInitialized() && hasAllRows() ? position : 0;
     }
 
     /** Returns the position up to which every committed write is settled. */
     public long getSettledThrough() {
-        return isInitialized()
+        return isInitialized() && hasAllRows()
                 ? streams.stream()
                         .mapToLong(OriginStream::getSettledThrough)
                         .min()
@@ -365,6 +444,10 @@ public final class Replica {
         loss = old.loss;
         suspended = old.suspended;
         predecessorShard = old.shard;
+        missingRows = old.missingRows;
+        retainWrites(old.retainedWrites.stream()
+                .filter(held -> locators.contains(held.entry().getLocator()))
+                .toList());
         purgeHorizon = old.purgeHorizon;
         commonSettledPosition = old.commonSettledPosition;
         checkpointedPosition = Math.min(old.checkpointedPosition, getSettledThrough());

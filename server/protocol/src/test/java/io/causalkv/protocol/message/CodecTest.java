@@ -10,6 +10,7 @@ import io.causalkv.core.context.Cap;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.wire.Fields;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -45,8 +46,10 @@ class CodecTest {
                     new Row(KEY, new Version(601, 9), null, 651, List.of())));
     private static final ShardLoss LOSS = new ShardLoss(100, 300, 200, 400);
     private static final TransferEnd END = new TransferEnd(List.of(FROM, TO), true, 300, LOSS);
+    private static final MissingRows MISSING =
+            new MissingRows(LocatorRanges.between(64, 900), List.of(new SettledBound(1, 2)));
     private static final ReplicaStatus STATUS =
-            new ReplicaStatus(1, 2, ReplicaPhase.RECOVERING, LOSS, 400, List.of(FROM), 3);
+            new ReplicaStatus(1, 2, ReplicaPhase.RECOVERING, LOSS, false, 400, List.of(FROM), 3);
     private static final PurgeHold HOLD = PurgeHold.createActive("catalog", "alice", 100, 200, 3)
             .withFinishedPart(1)
             .withEnd(300);
@@ -63,8 +66,18 @@ class CodecTest {
                 new PeerMessage.GapTableRequest(),
                 new PeerMessage.Status(1, 2, -3, 4, 5, List.of(STATUS), List.of(HOLD)),
                 new PeerMessage.TransferRequest(1, 2, -3, 4, true, List.of(FROM)),
-                new PeerMessage.TransferChunk(1, 2, -3, 4, true, SETTLED, HELD_ENTRIES, END),
-                new PeerMessage.TransferChunk(1, 2, -3, 4, false, null, List.of(), null),
+                new PeerMessage.TransferChunk(
+                        1,
+                        2,
+                        -3,
+                        4,
+                        new RangeOffer(MISSING.ranges(), LocatorRanges.FULL, List.of(new Dot(1, 2, 3)), 4),
+                        SETTLED,
+                        HELD_ENTRIES,
+                        MISSING,
+                        END),
+                new PeerMessage.RangeRequest(STATUS, -3, 4, MISSING, true),
+                new PeerMessage.TransferChunk(1, 2, -3, 4, null, null, List.of(), MissingRows.NONE, null),
                 new PeerMessage.TransferAcknowledge(1, 2, -3, 4, true),
                 new PeerMessage.HandoffRequest(List.of(DOT, Dot.forShard(1, 2, 3)), true),
                 new PeerMessage.HandoffReply(DOT, 1),
@@ -86,6 +99,10 @@ class CodecTest {
                 new LogRecord.EntriesReceived(-1, HELD_ENTRIES),
                 new LogRecord.TransferFinished(1, 2, -3, END),
                 new LogRecord.ShardCleared(1, 2),
+                new LogRecord.StoreDamaged(MISSING.ranges(), 3),
+                new LogRecord.RowsOmitted(1, 2, MISSING),
+                new LogRecord.RangesRestored(1, 2, MISSING, 3, List.of(Key.of("items", "key"))),
+                new LogRecord.RecordsLost(),
                 new LogRecord.ReplicaMarked(1, true, false),
                 new LogRecord.GapsAdvanced(GAPS),
                 new LogRecord.GapClosed(1, 2, 3),

@@ -48,6 +48,7 @@ public final class RowCache implements AutoCloseable {
     private final AdmissionFilter admission;
     private final int[] prefetchHashes = new int[MAX_PREFETCH_COUNT];
     private final long[] prefetchEntries = new long[MAX_PREFETCH_COUNT + 1];
+    private long maxMergedTimestamp = Long.MIN_VALUE;
 
     /** {@code maxStoredTimestamp} is a bound on the timestamps in the engine. */
     public RowCache(long byteCount, long maxStoredTimestamp, StorageRuntime.Worker pageCommitter) {
@@ -118,6 +119,7 @@ public final class RowCache implements AutoCloseable {
     }
 
     public MergeResult mergeRow(Row row) {
+        maxMergedTimestamp = Math.max(maxMergedTimestamp, row.version().timestamp());
         byte[] key = row.key().getEncoded();
         int hash = index.computeHash(key);
         long offset = ring.findRecord(key, hash);
@@ -176,8 +178,9 @@ public final class RowCache implements AutoCloseable {
         ring.releaseOldestRange();
     }
 
-    /** Forgets the keys of {@code locators}. All dirty rows must be frozen. */
+    /** Forgets the keys of {@code locators}, whose rows may remain in the engine. All dirty rows must be frozen. */
     public void clearRows(LocatorSet locators) {
+        ring.raiseMaxEvictedTimestamp(maxMergedTimestamp);
         ring.clearRecords(locators);
     }
 

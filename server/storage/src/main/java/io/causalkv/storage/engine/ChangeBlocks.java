@@ -1,5 +1,7 @@
 package io.causalkv.storage.engine;
 
+import io.causalkv.core.map.LocatorSet;
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
@@ -26,6 +28,26 @@ final class ChangeBlocks {
             input.get(key);
             consumer.accept(key, position);
         }
+    }
+
+    /** Returns a bound on the positions of the rows that were ever written to {@code locators}. */
+    static long findMaxPosition(Database database, EngineMetadata metadata, LocatorSet locators) throws IOException {
+        long[] bound = {metadata.unindexedPosition()};
+        for (EngineMetadata.ChangeList list : metadata.changeLists().reversed()) {
+            for (int index = 0; index < list.blockCount() && list.maxPosition() > bound[0]; index++) {
+                byte[] block = database.readValue(EngineKeys.getChangeBlockKey(list.sequence(), index), null);
+                if (block == null) {
+                    bound[0] = list.maxPosition();
+                    break;
+                }
+                readBlock(block, (key, position) -> {
+                    if (position > bound[0] && locators.contains(EngineKeys.Range.ROWS.readLocator(key))) {
+                        bound[0] = position;
+                    }
+                });
+            }
+        }
+        return bound[0];
     }
 
     void addChange(MemorySegment key, long position) {

@@ -1,5 +1,7 @@
 package io.causalkv.storage.engine;
 
+import io.causalkv.core.Key;
+import io.causalkv.protocol.message.Row;
 import io.causalkv.storage.CorruptStorageException;
 import io.causalkv.storage.StorageConfig;
 import io.causalkv.storage.io.Disk;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -26,6 +29,7 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.Snapshot;
 import org.rocksdb.SstFileWriter;
 import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /** A RocksDB instance that is written one whole table file at a time. Any thread may read; one thread writes. */
@@ -42,6 +46,14 @@ final class Database implements AutoCloseable {
         R applyTo(T target) throws RocksDBException, IOException;
     }
 
+    /** How a database is opened. */
+    enum Mode {
+        CREATE,
+        WRITE,
+        /** Changes no file, and succeeds even if tables are damaged or missing. */
+        INSPECT
+    }
+
     /** The keys from {@code start} to {@code end}, exclusive. */
     record KeyInterval(byte[] start, byte[] end) {}
 
@@ -54,15 +66,19 @@ final class Database implements AutoCloseable {
     private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
     private long superVersionNumber;
 
-    Database(Path directory, StorageConfig config, Disk disk, boolean createIfMissing) throws IOException {
-        if (!createIfMissing && !Files.exists(directory.resolve("CURRENT"))) {
+    Database(Path directory, StorageConfig config, Disk disk, Mode mode) throws IOException {
+        if (mode != Mode.CREATE && !Files.exists(directory.resolve("CURRENT"))) {
             throw new CorruptStorageException(directory.resolve("CURRENT") + " is missing");
         }
         this.incomingFile = Disk.getTemporaryPath(directory.resolve("incoming"));
         this.disk = disk;
-        this.options = new DatabaseOptions(config, createIfMissing);
+        this.options = new DatabaseOptions(config, mode == Mode.CREATE);
         try {
-            this.database = RocksDB.open(options.getOptions(), directory.toString());
+            this.database = mode == Mode.INSPECT
+                    ? RocksDB.openReadOnly(
+                            options.getOptions().setParanoidChecks(false).setSkipStatsUpdateOnDbOpen(true),
+                            directory.toString())
+                    : RocksDB.open(options.getOptions(), directory.toString());
         } catch (RocksDBException e) {
             options.close();
             throw translateError(e);
@@ -103,6 +119,12 @@ final class Database implements AutoCloseable {
         } catch (RocksDBException e) {
             throw translateError(e);
         }
+    }
+
+    @Nullable
+    Row readRow(Key key) throws IOException {
+        byte[] payload = readValue(key.getEncoded(), null);
+        return payload == null ? null : RowCodec.readRow(key, payload);
     }
 
     /** Applies {@code operation} to an iterator over the keys below {@code endKey} with the locator of its seek key. */
@@ -187,6 +209,22 @@ final class Database implements AutoCloseable {
         });
     }
 
+    List<LiveFileMetaData> listTables() {
+        return database.getLiveFilesMetaData();
+    }
+
+    /** Throws if a compaction has met damage, after which RocksDB refuses every write, even an empty one. */
+    void checkCompaction() throws CorruptStorageException {
+        try (WriteOptions writeOptions = new WriteOptions().setDisableWAL(true).setNoSlowdown(true);
+                var batch = new WriteBatch()) {
+            database.write(writeOptions, batch);
+        } catch (RocksDBException e) {
+            if (translateError(e) instanceof CorruptStorageException damage) {
+                throw damage;
+            }
+        }
+    }
+
     Snapshot createSnapshot() {
         Snapshot snapshot = database.getSnapshot();
         snapshots.add(snapshot);
@@ -258,11 +296,12 @@ final class Database implements AutoCloseable {
         return snapshot == null ? readOptions : readOptions.setSnapshot(snapshot);
     }
 
-    private static IOException translateError(RocksDBException error) {
+    static IOException translateError(RocksDBException error) {
         Status status = error.getStatus();
         String message = "RocksDB: " + error.getMessage();
         boolean damaged = (status != null && status.getCode() == Status.Code.Corruption)
-                || message.contains("No such file or directory");
+                || message.contains("No such file or directory")
+                || (message.contains("While pread") && message.contains("Input/output error"));
         return damaged ? new CorruptStorageException(message, error) : new IOException(message, error);
     }
 

@@ -4,11 +4,14 @@ import io.causalkv.storage.StorageConfig;
 import io.causalkv.storage.io.DescriptorLimit;
 import io.causalkv.storage.io.WritePacer;
 import io.causalkv.storage.table.TableFormat;
+import java.util.Properties;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 
@@ -20,7 +23,7 @@ final class DatabaseOptions implements AutoCloseable {
     private final BloomFilter filter = new BloomFilter(10);
     private final CompactionOptionsUniversal compaction = new CompactionOptionsUniversal();
     private final CompactionPacer pacer = new CompactionPacer();
-    private final Options options = new Options();
+    private final Options options = createOptions();
 
     DatabaseOptions(StorageConfig config, boolean createIfMissing) {
         // The batch reader has the other half. Indexes and filters may take most of this one.
@@ -61,6 +64,16 @@ final class DatabaseOptions implements AutoCloseable {
         // Leveled compaction is for disks that are short of space, which a backlog would fill.
         if (!config.leveledCompaction()) {
             options.setRateLimiter(pacer.getLimiter());
+        }
+    }
+
+    /** A salvaged table has new properties, and so not the unique id that the manifest has for it. */
+    private static Options createOptions() {
+        var properties = new Properties();
+        properties.setProperty("verify_sst_unique_id_in_manifest", "false");
+        try (DBOptions databaseOptions = DBOptions.getDBOptionsFromProps(properties);
+                var familyOptions = new ColumnFamilyOptions()) {
+            return new Options(databaseOptions, familyOptions);
         }
     }
 

@@ -3,6 +3,7 @@ package io.causalkv.storage.engine;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Locator;
+import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.LocatorSet;
 import io.causalkv.protocol.host.VersionStore.PurgePolicy;
 import io.causalkv.protocol.host.VersionStore.RowPage;
@@ -10,6 +11,7 @@ import io.causalkv.protocol.message.Row;
 import io.causalkv.storage.StorageConfig;
 import io.causalkv.storage.StorageMetric;
 import io.causalkv.storage.io.Disk;
+import io.causalkv.storage.io.IoTask;
 import io.causalkv.storage.io.Metrics;
 import io.causalkv.storage.io.WriteListener;
 import io.causalkv.storage.table.BatchReader;
@@ -18,89 +20,124 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
-/** The flushed rows with their change index. Any thread may read; one thread writes, and every write is durable. */
+/**
+ * The flushed rows with their change index. Any thread may read; one thread writes, and every write is durable. A
+ * damaged block fails no operation: its rows disappear, and are reported as {@link Damage}.
+ */
 public final class Engine implements AutoCloseable {
-    private final Database database;
-    private final TombstonePurger purger;
+    /**
+     * Rows that were lost with damaged blocks.
+     *
+     * @param maxPosition no lost row has a higher position
+     * @param confirmation keeps later starts from reporting the loss again
+     */
+    public record Damage(LocatorRanges ranges, long maxPosition, IoTask confirmation) {}
+
+    private final RepairingDatabase database;
+    private final TombstonePurger purger = new TombstonePurger();
     private final StorageConfig config;
     private final Metrics metrics;
-    private volatile EngineMetadata metadata;
 
-    public Engine(Path directory, StorageConfig config, Disk disk, Metrics metrics) throws IOException {
-        this.database = new Database(directory, config, disk, false);
-        this.purger = new TombstonePurger(database);
+    /** A field of its own, because the event loop reads it and must not wait for a repair. */
+    private volatile boolean batchesReadable = true;
+
+    /** Opens an engine that has had at least {@code minSequence} writes; see {@link #getSequence}. */
+    public Engine(Path directory, long minSequence, StorageConfig config, Disk disk, Metrics metrics)
+            throws IOException {
+        this.database = new RepairingDatabase(directory, minSequence, config, disk, metrics);
         this.config = config;
         this.metrics = metrics;
-        try {
-            byte[] encoded = database.readValue(EngineKeys.getMetadataKey(), null);
-            this.metadata = encoded == null ? EngineMetadata.EMPTY : EngineMetadata.decodeMetadata(encoded);
-        } catch (IOException e) {
-            database.close();
-            throw e;
-        }
     }
 
     /** Creates an engine with no rows. */
     public static void createEngine(Path directory, StorageConfig config, Disk disk) throws IOException {
-        new Database(directory, config, disk, true).close();
+        new Database(directory, config, disk, Database.Mode.CREATE).close();
     }
 
-    /** Returns the number of calls to {@link #writeRows} that have completed since the engine was created. */
+    /**
+     * Sets the receiver of later losses, which runs before any operation sees the store without the lost rows. Returns
+     * the unconfirmed earlier losses, or null.
+     */
+    public @Nullable Damage setDamageListener(Consumer<Damage> listener) {
+        return database.setDamageListener(listener);
+    }
+
+    /** Returns whether a repair waits for the write in progress. */
+    public boolean isRepairWaiting() {
+        return database.isRepairWaiting();
+    }
+
+    /** Returns the number of writes and removals of rows that have completed since the engine was created. */
     public long getSequence() {
-        return metadata.sequence();
+        return database.getMetadata().sequence();
     }
 
     /** Returns a bound on the timestamps of all rows. */
     public long getMaxTimestamp() {
-        return metadata.maxTimestamp();
+        return database.getMetadata().maxTimestamp();
     }
 
     public void updateMetrics() throws IOException {
-        metrics.setValue(StorageMetric.STORE_DISK_BYTES, database.readProperty("total-sst-files-size"));
-        metrics.setValue(StorageMetric.COMPACTION_ERRORS, database.readProperty("background-errors"));
+        metrics.setValue(StorageMetric.STORE_DISK_BYTES, readProperty("total-sst-files-size"));
+        metrics.setValue(StorageMetric.COMPACTION_ERRORS, readProperty("background-errors"));
+    }
+
+    /** Repairs the damage that a compaction has met, and copies what it has added to the manifest. Call it periodically. */
+    public void checkCompaction() throws IOException {
+        if (readProperty("background-errors") > 0) {
+            database.runAction(Database::checkCompaction);
+        }
+        database.runAction(_ -> database.copyManifest());
     }
 
     /** Unlike {@link StorageMetric#STORE_DISK_BYTES}, omits the replaced tables that an iterator keeps on disk. */
     public long readLiveTableBytes() throws IOException {
-        return database.readProperty("live-sst-files-size");
+        return readProperty("live-sst-files-size");
     }
 
     public @Nullable Row readRow(Key key) throws IOException {
         metrics.addValue(StorageMetric.UNBATCHED_READS, 1);
-        byte[] payload = database.readValue(key.getEncoded(), null);
-        return payload == null ? null : RowCodec.readRow(key, payload);
+        return database.<@Nullable Row>computeResult(current -> current.readRow(key));
     }
 
     public boolean canReadBatches() {
-        return database.canReadBatches();
+        return batchesReadable;
     }
 
     /** Passes most of {@code requests} their payloads, for much less CPU time than {@link #readRow} takes. */
     public void readPayloads(List<? extends BatchReader.Request> requests) throws IOException {
-        database.readValues(requests);
+        database.runAction(current -> {
+            current.readValues(requests);
+            batchesReadable = current.canReadBatches();
+        });
     }
 
     /** Adapts the speed of compaction to its backlog. Call it periodically. */
     public void paceCompaction() throws IOException {
-        database.paceCompaction();
+        database.runAction(Database::paceCompaction);
     }
 
     public void closeDeletedTables() throws IOException {
-        database.closeDeletedTables();
+        database.runAction(current -> {
+            current.closeDeletedTables();
+            batchesReadable = current.canReadBatches();
+        });
     }
 
     /** Reads a page of {@code range} in which the rows of {@code overlay} replace older ones. */
     public RowPage scanRows(KeyRange range, int limit, RowPage overlay) throws IOException {
-        return RangeScan.readPage(database, range, limit, overlay);
+        return database.computeResult(current -> RangeScan.readPage(current, range, limit, overlay));
     }
 
     /** Opens a cursor over the current rows, merged with {@code overlay}. Only the writer thread may call it. */
     public EngineCursor openCursor(LocatorSet locators, long sincePosition, List<EncodedRow> overlay)
             throws IOException {
-        return new EngineCursor(database, metadata, locators, sincePosition, overlay);
+        return database.computeResult(current -> new EngineCursor(database, current, locators, sincePosition, overlay));
     }
 
     /**
@@ -108,22 +145,39 @@ public final class Engine implements AutoCloseable {
      * that ends at or below {@code trimPosition}.
      */
     public void writeRows(Iterable<EncodedRow> rows, long trimPosition, WriteListener listener) throws IOException {
-        metadata = database.ingestTable(table -> writeTable(table, rows, trimPosition, listener));
+        database.runWrite(current -> current.ingestTable(table -> writeTable(table, rows, trimPosition, listener)));
     }
 
     public void clearRows(LocatorSet locators) throws IOException {
-        var intervals = new ArrayList<Database.KeyInterval>();
-        for (EngineKeys.Range range : EngineKeys.Range.values()) {
-            intervals.addAll(findOccupiedIntervals(range, locators));
-        }
-        if (!intervals.isEmpty()) {
-            database.deleteIntervals(intervals);
-        }
+        database.runAction(current -> {
+            var intervals = new ArrayList<Database.KeyInterval>();
+            for (EngineKeys.Range range : EngineKeys.Range.values()) {
+                intervals.addAll(findOccupiedIntervals(current, range, locators));
+            }
+            if (!intervals.isEmpty()) {
+                current.deleteIntervals(intervals);
+            }
+        });
+    }
+
+    /** Removes the rows of {@code keys} whose timestamp is at most {@code maxTimestamp}. */
+    public void removeRows(List<Key> keys, long maxTimestamp) throws IOException {
+        database.runWrite(current -> current.ingestTable(table -> {
+            for (Key key : new TreeSet<>(keys)) {
+                Row row = current.readRow(key);
+                if (row != null && row.version().timestamp() <= maxTimestamp) {
+                    table.deleteEntry(key.getEncoded());
+                }
+            }
+            return database.getMetadata().applyRemoval().writeTo(table);
+        }));
     }
 
     /** Removes a bounded number of the tombstones that {@code policy} accepts. The next call continues from there. */
     public void purgeTombstones(PurgePolicy policy) throws IOException {
-        metrics.addValue(StorageMetric.PURGED_TOMBSTONES, purger.purgeTombstones(policy));
+        metrics.addValue(
+                StorageMetric.PURGED_TOMBSTONES,
+                database.computeResult(current -> purger.purgeTombstones(current, policy)));
     }
 
     @Override
@@ -131,9 +185,14 @@ public final class Engine implements AutoCloseable {
         database.close();
     }
 
+    private long readProperty(String name) throws IOException {
+        return database.computeResult(current -> current.readProperty(name));
+    }
+
     private EngineMetadata writeTable(
             TableWriter table, Iterable<EncodedRow> rows, long trimPosition, WriteListener listener)
             throws RocksDBException, IOException {
+        EngineMetadata metadata = database.getMetadata();
         var changes = new ChangeBlocks();
         long maxTimestamp = Long.MIN_VALUE;
         long byteCount = 0;
@@ -156,10 +215,10 @@ public final class Engine implements AutoCloseable {
         EngineMetadata.ChangeList added = changes.writeBlocks(table, metadata.sequence() + 1);
         writeTombstoneCopies(table, rows.iterator(), tombstoneCount);
         EngineMetadata next = metadata.applyWrite(added, maxTimestamp, expired);
-        table.putEntry(EngineKeys.getMetadataKey(), next.encodeMetadata());
+
         metrics.addValue(StorageMetric.FLUSHED_ROWS, added.rowCount());
         metrics.addValue(StorageMetric.FLUSHED_BYTES, byteCount);
-        return next;
+        return next.writeTo(table);
     }
 
     private void writeTombstoneCopies(TableWriter table, Iterator<EncodedRow> rows, int tombstoneCount)
@@ -175,8 +234,8 @@ public final class Engine implements AutoCloseable {
     }
 
     /** Returns intervals that hold all keys of {@code locators} and no others. It seeks, and reads few of the keys. */
-    private List<Database.KeyInterval> findOccupiedIntervals(EngineKeys.Range range, LocatorSet locators)
-            throws IOException {
+    private static List<Database.KeyInterval> findOccupiedIntervals(
+            Database database, EngineKeys.Range range, LocatorSet locators) throws IOException {
         return database.iterateKeys(range.getEndKey(), iterator -> {
             var intervals = new ArrayList<Database.KeyInterval>();
             iterator.seek(range.getSeekKey(0));

@@ -3,7 +3,6 @@ package io.causalkv.storage.engine;
 import io.causalkv.core.Key;
 import io.causalkv.core.map.LocatorSet;
 import io.causalkv.protocol.message.Row;
-import io.causalkv.storage.CorruptStorageException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
@@ -19,6 +18,8 @@ import org.rocksdb.Snapshot;
  * Iterates, in a snapshot, over the rows of a locator set whose position is above a bound. It follows the change index
  * if that covers the bound and selects few rows. Otherwise it scans, and then yields each key exactly once. One thread
  * at a time may use it.
+ *
+ * <p>A repair of the database ends the snapshot. The cursor then continues in a new one, by a scan.
  */
 public final class EngineCursor implements AutoCloseable {
     private static final EngineKeys.Range ROWS = EngineKeys.Range.ROWS;
@@ -31,17 +32,19 @@ public final class EngineCursor implements AutoCloseable {
 
     private record Change(Key key, long position) {}
 
-    private final Database database;
+    private final RepairingDatabase source;
     private final LocatorSet locators;
     private final long sincePosition;
-    private final Snapshot snapshot;
-    private final boolean indexed;
+
     private final Deque<EngineMetadata.ChangeList> remainingLists = new ArrayDeque<>();
     private final Deque<Change> remainingChanges = new ArrayDeque<>();
     /** Unflushed rows. They are yielded first, and hide the engine's rows of their keys. */
-    private final Deque<EncodedRow> remainingOverlay;
+    private List<EncodedRow> remainingOverlay;
 
     private final Set<Key> overlayKeys = new HashSet<>();
+    private Database database;
+    private Snapshot snapshot;
+    private boolean indexed;
     private int blockIndex;
     private byte[] resumeKey = ROWS.getSeekKey(0);
     private @Nullable TableIterator tableIterator;
@@ -49,24 +52,25 @@ public final class EngineCursor implements AutoCloseable {
     private boolean finished;
 
     EngineCursor(
+            RepairingDatabase source,
             Database database,
-            EngineMetadata metadata,
             LocatorSet locators,
             long sincePosition,
             List<EncodedRow> overlay)
             throws IOException {
+        this.source = source;
         this.database = database;
         this.locators = locators;
         this.sincePosition = sincePosition;
-        this.remainingOverlay = new ArrayDeque<>(overlay);
+        this.remainingOverlay = overlay;
         long changeCount = 0;
-        for (EngineMetadata.ChangeList list : metadata.changeLists()) {
+        for (EngineMetadata.ChangeList list : source.getMetadata().changeLists()) {
             if (list.maxPosition() > sincePosition) {
                 remainingLists.add(list);
                 changeCount += list.rowCount();
             }
         }
-        this.indexed = sincePosition >= Math.max(0, metadata.unindexedPosition())
+        this.indexed = sincePosition >= Math.max(0, source.getMetadata().unindexedPosition())
                 && changeCount * POINT_READ_COST <= database.readProperty("estimate-num-keys");
         this.snapshot = database.createSnapshot();
     }
@@ -77,8 +81,17 @@ public final class EngineCursor implements AutoCloseable {
 
     /** Does a bounded amount of work, and returns up to about {@code maxBytes} of rows, possibly none. */
     public List<Row> readRows(int maxBytes) throws IOException {
-        if (finished) {
-            return List.of();
+        return finished ? List.of() : source.computeResult(current -> readRows(current, maxBytes));
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private List<Row> readRows(Database current, int maxBytes) throws IOException {
+        if (current != database) {
+            database = current;
+            snapshot = current.createSnapshot();
+            tableIterator = null;
+            indexed = false;
+            finished = false; // An iterator that stops at damage looks as if it had ended.
         }
         if (!remainingOverlay.isEmpty()) {
             return readOverlay(maxBytes);
@@ -91,10 +104,12 @@ public final class EngineCursor implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public void close() throws IOException {
         finished = true;
-        closeIterator();
-        database.releaseSnapshot(snapshot);
+        source.runAction(_ -> {
+            closeIterator();
+            database.releaseSnapshot(snapshot);
+        });
     }
 
     private void closeIterator() {
@@ -107,8 +122,9 @@ public final class EngineCursor implements AutoCloseable {
     private List<Row> readOverlay(int maxBytes) throws IOException {
         var rows = new ArrayList<Row>();
         long byteCount = 0;
+        int index = 0;
         do {
-            EncodedRow encoded = remainingOverlay.removeFirst();
+            EncodedRow encoded = remainingOverlay.get(index++);
             Key key = Key.fromEncoded(encoded.copyKey());
             Row row = RowCodec.readRow(key, encoded.copyPayload());
             byte[] stored = encoded.verified() ? null : database.readValue(key.getEncoded(), snapshot);
@@ -120,7 +136,8 @@ public final class EngineCursor implements AutoCloseable {
                 rows.add(row);
                 byteCount += row.getByteCount();
             }
-        } while (byteCount < maxBytes && !remainingOverlay.isEmpty());
+        } while (byteCount < maxBytes && index < remainingOverlay.size());
+        remainingOverlay = remainingOverlay.subList(index, remainingOverlay.size());
         return rows;
     }
 
@@ -162,7 +179,7 @@ public final class EngineCursor implements AutoCloseable {
     private List<Row> readChangedRows(int maxBytes) throws IOException {
         var rows = new ArrayList<Row>();
         long byteCount = 0;
-        for (int stepCount = 0; stepCount < MAX_VISITED_COUNT / POINT_READ_COST; stepCount++) {
+        for (int stepCount = 0; indexed && stepCount < MAX_VISITED_COUNT / POINT_READ_COST; stepCount++) {
             Change change = remainingChanges.poll();
             if (change == null) {
                 if (remainingLists.isEmpty()) {
@@ -189,8 +206,8 @@ public final class EngineCursor implements AutoCloseable {
         EngineMetadata.ChangeList list = remainingLists.getFirst();
         byte[] block = database.readValue(EngineKeys.getChangeBlockKey(list.sequence(), blockIndex), snapshot);
         if (block == null) {
-            throw new CorruptStorageException(
-                    "block %d of change list %d is missing".formatted(blockIndex, list.sequence()));
+            indexed = false; // The block was lost to damage.
+            return;
         }
         ChangeBlocks.readBlock(block, (key, position) -> {
             if (position > sincePosition && locators.contains(ROWS.readLocator(key))) {

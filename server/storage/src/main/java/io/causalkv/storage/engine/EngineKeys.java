@@ -1,6 +1,7 @@
 package io.causalkv.storage.engine;
 
 import io.causalkv.core.Key;
+import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.LocatorSet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -79,6 +80,23 @@ final class EngineKeys {
                 .putLong(sequence)
                 .putInt(blockIndex)
                 .array();
+    }
+
+    /** Returns whether the value of {@code engineKey} is a row or the copy of a tombstone. */
+    static boolean holdsRow(byte[] engineKey) {
+        return engineKey[0] != CHANGE_BLOCK_PREFIX && engineKey[0] != METADATA_PREFIX;
+    }
+
+    /** Returns the partitions of the rows from {@code firstKey} to {@code lastKey}, inclusive. */
+    static LocatorRanges getRowRanges(byte[] firstKey, byte[] lastKey) {
+        long firstLocator = Range.ROWS.readLocator(Arrays.copyOf(firstKey, Long.BYTES));
+        long lastLocator = Range.ROWS.readLocator(Arrays.copyOf(lastKey, Long.BYTES));
+        // Every row whose key starts with a prefix of a locator is above that prefix.
+        return firstLocator < 0
+                ? LocatorRanges.EMPTY
+                : LocatorRanges.between(
+                        firstLocator,
+                        lastLocator < 0 ? Long.MAX_VALUE : lastLocator - (lastKey.length <= Long.BYTES ? 1 : 0));
     }
 
     static byte[] getMetadataKey() {

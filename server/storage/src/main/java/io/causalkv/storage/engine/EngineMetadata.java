@@ -1,8 +1,11 @@
 package io.causalkv.storage.engine;
 
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.rocksdb.RocksDBException;
 
 /**
  * The state that each write of rows replaces, atomically with them.
@@ -22,7 +25,38 @@ record EngineMetadata(long sequence, long maxTimestamp, long unindexedPosition, 
         private static final int ENCODED_BYTES = 32;
     }
 
-    static EngineMetadata decodeMetadata(byte[] bytes) {
+    static EngineMetadata readMetadata(Database database) throws IOException {
+        byte[] encoded = database.readValue(EngineKeys.getMetadataKey(), null);
+        return encoded == null ? EMPTY : decodeMetadata(encoded);
+    }
+
+    /** Replaces metadata that a damaged block held. It reads every row, and starts an empty change index. */
+    static EngineMetadata recomputeMetadata(Database database, long sequence) throws IOException {
+        return database.iterateKeys(EngineKeys.Range.ROWS.getEndKey(), iterator -> {
+            byte[] header = new byte[RowCodec.HEADER_BYTES];
+            long maxTimestamp = Long.MIN_VALUE;
+            long maxPosition = Long.MIN_VALUE;
+            for (iterator.seekToFirst(); iterator.isValid(); iterator.next()) {
+                iterator.value(header);
+                maxTimestamp = Math.max(maxTimestamp, RowCodec.readTimestamp(MemorySegment.ofArray(header), 0));
+                maxPosition = Math.max(maxPosition, RowCodec.readPosition(MemorySegment.ofArray(header), 0));
+            }
+            return new EngineMetadata(sequence, maxTimestamp, maxPosition, List.of());
+        });
+    }
+
+    /** Adds these metadata as the last entry of {@code table}, and returns them. */
+    EngineMetadata writeTo(TableWriter table) throws RocksDBException {
+        table.putEntry(EngineKeys.getMetadataKey(), encodeMetadata());
+        return this;
+    }
+
+    /** Returns the state after a write that adds no row. */
+    EngineMetadata applyRemoval() {
+        return new EngineMetadata(sequence + 1, maxTimestamp, unindexedPosition, changeLists);
+    }
+
+    private static EngineMetadata decodeMetadata(byte[] bytes) {
         ByteBuffer input = ByteBuffer.wrap(bytes);
         long sequence = input.getLong();
         long maxTimestamp = input.getLong();
@@ -35,7 +69,7 @@ record EngineMetadata(long sequence, long maxTimestamp, long unindexedPosition, 
         return new EngineMetadata(sequence, maxTimestamp, unindexedPosition, List.copyOf(lists));
     }
 
-    byte[] encodeMetadata() {
+    private byte[] encodeMetadata() {
         ByteBuffer output = ByteBuffer.allocate(3 * Long.BYTES + changeLists.size() * ChangeList.ENCODED_BYTES)
                 .putLong(sequence)
                 .putLong(maxTimestamp)

@@ -17,13 +17,8 @@ final class TombstonePurger {
     private static final int MIN_BUDGET = 20_000;
     private static final int MAX_BUDGET = 1_000_000;
 
-    private final Database database;
     private byte[] resumeKey = COPIES.getSeekKey(0);
     private long addedCount;
-
-    TombstonePurger(Database database) {
-        this.database = database;
-    }
 
     /** Raises the budget of the next pass, so that purging keeps up with deletes. */
     void addTombstoneCount(int tombstoneCount) {
@@ -31,7 +26,7 @@ final class TombstonePurger {
     }
 
     /** Returns the number of rows removed. */
-    int purgeTombstones(PurgePolicy policy) throws IOException {
+    int purgeTombstones(Database database, PurgePolicy policy) throws IOException {
         long budget = Math.min(MIN_BUDGET + 2 * addedCount, MAX_BUDGET);
         addedCount = 0;
         List<Key> candidates =
@@ -39,8 +34,7 @@ final class TombstonePurger {
         var rowKeys = new ArrayList<byte[]>();
         var copyKeys = new ArrayList<byte[]>();
         for (Key key : candidates) {
-            byte[] payload = database.readValue(key.getEncoded(), null);
-            Row row = payload == null ? null : RowCodec.readRow(key, payload);
+            Row row = database.readRow(key);
             if (row != null && row.isTombstone()) {
                 if (!policy.canPurge(row)) {
                     continue;

@@ -23,6 +23,9 @@ public final class Disk {
     /** The suffix of a file whose contents may not be durable. No recovery reads such a file. */
     public static final String TEMPORARY_SUFFIX = ".tmp";
 
+    /** The subdirectory for damaged bytes that recovery could not use. Nothing reads it. */
+    public static final String REMAINS_DIRECTORY = "damaged";
+
     private static final Logger LOGGER = LoggerFactory.getLogger(Disk.class);
     private static final String NO_SPACE_MESSAGE = "No space left on device";
     private static final String QUOTA_MESSAGE = "Disk quota exceeded";
@@ -75,6 +78,15 @@ public final class Disk {
                 StandardOpenOption.WRITE,
                 StandardOpenOption.SYNC);
         renameFile(temporaryFile, file);
+    }
+
+    /** Replaces {@code target} with a copy of {@code source}, atomically and durably. */
+    public static void copyFile(Path source, Path target) throws IOException {
+        Path temporaryFile = Files.copy(source, getTemporaryPath(target), StandardCopyOption.REPLACE_EXISTING);
+        try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
+            channel.force(true);
+        }
+        renameFile(temporaryFile, target);
     }
 
     public static Path getTemporaryPath(Path file) {

@@ -1,6 +1,7 @@
 package io.causalkv.storage.log;
 
 import io.causalkv.protocol.message.LogRecord;
+import io.causalkv.storage.CorruptStorageException;
 import io.causalkv.storage.io.Disk;
 import io.causalkv.storage.io.WriteListener;
 import io.netty.buffer.ByteBuf;
@@ -13,7 +14,10 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** The last committed checkpoint: a header frame, the frames of the snapshot, and an empty frame. */
+/**
+ * The last committed checkpoint: a header frame, the frames of the snapshot, and an empty frame. No segment can be
+ * replayed without it, so it is stored twice.
+ */
 final class CheckpointFile {
     /** "ckv-ckp1". Nothing searches this file for frames, so its salt can be a constant. */
     private static final long SALT = 0x636B762D636B7031L;
@@ -25,13 +29,41 @@ final class CheckpointFile {
     record Header(long logSalt, LogPosition position, long storeSequence) {}
 
     private final Path file;
+    private final Path copy;
 
     CheckpointFile(Path directory) {
         this.file = directory.resolve("checkpoint");
+        this.copy = directory.resolve("checkpoint.copy");
     }
 
-    /** Atomically replaces the file. */
+    /** Atomically replaces each of the two files. */
     void writeCheckpoint(Header header, List<LogRecord> snapshot, FrameWriter writer, WriteListener listener)
+            throws IOException {
+        writeFile(file, header, snapshot, writer, listener);
+        writeFile(copy, header, snapshot, writer, listener);
+    }
+
+    /**
+     * Replaces the checkpoint with its copy if it is damaged, and returns whether it was.
+     *
+     * @throws CorruptStorageException if both are damaged
+     */
+    boolean repairFile(ByteBuffer window) throws IOException {
+        try {
+            readFrames(file, window, _ -> {});
+        } catch (CorruptStorageException e) {
+            readFrames(copy, window, _ -> {});
+            Disk.copyFile(copy, file);
+            return true;
+        }
+        if (!Files.exists(copy)) {
+            Disk.copyFile(file, copy);
+        }
+        return false;
+    }
+
+    private static void writeFile(
+            Path file, Header header, List<LogRecord> snapshot, FrameWriter writer, WriteListener listener)
             throws IOException {
         Path temporaryFile = Disk.getTemporaryPath(file);
         Files.deleteIfExists(temporaryFile);
@@ -67,10 +99,16 @@ final class CheckpointFile {
     }
 
     void replaySnapshot(ByteBuffer window, Consumer<LogRecord> consumer) throws IOException {
+        readFrames(file, window, frame -> frame.replayRecords(consumer));
+    }
+
+    private static void readFrames(Path file, ByteBuffer window, Consumer<FrameReader.ValidFrame> consumer)
+            throws IOException {
         try (var reader = new FrameReader(file, SALT, window)) {
-            FrameReader.ValidFrame frame = reader.readFrame(Frame.BLOCK_BYTES, 1);
+            FrameReader.ValidFrame frame =
+                    reader.readFrame(reader.readFrame(0, 0).endOffset(), 1);
             while (frame.payload().isReadable()) {
-                frame.replayRecords(consumer);
+                consumer.accept(frame);
                 frame = reader.readFrame(frame.endOffset(), frame.number() + 1);
             }
         }

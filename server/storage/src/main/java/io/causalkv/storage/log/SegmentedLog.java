@@ -23,11 +23,14 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The log as the event loop sees it. It hands batches to the {@link LogAppender}'s thread, and checkpoints to another.
  */
 public final class SegmentedLog implements DurableLog, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SegmentedLog.class);
     private static final long IDLE = Long.MIN_VALUE;
 
     private final Path directory;
@@ -42,6 +45,10 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
     private @Nullable LogAppender appender;
     private Runnable batchListener = () -> {};
     private boolean checkpointInFlight;
+
+    /** Whether a replay would meet a lost frame, which the next checkpoint ends. */
+    private boolean hasLostFrames;
+
     private long checkpointNanos = System.nanoTime();
     /** Shortens the checkpoint interval, so that nodes which share a disk or a shard do not flush together. */
     private double checkpointJitter = ThreadLocalRandom.current().nextDouble(0.25, 1);
@@ -77,6 +84,24 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
         }
     }
 
+    /**
+     * Repairs the checkpoint in {@code directory} if necessary, and returns the store's write count at its commit.
+     *
+     * @throws CorruptStorageException if neither the checkpoint nor its copy is intact
+     */
+    public static long prepareCheckpoint(Path directory, Metrics metrics) throws IOException {
+        try (Arena arena = Arena.ofConfined()) {
+            ByteBuffer window =
+                    NativeMemory.allocateSegment(arena, Frame.MAX_BYTES).asByteBuffer();
+            var file = new CheckpointFile(directory);
+            if (file.repairFile(window)) {
+                metrics.addValue(StorageMetric.DAMAGED_FILES, 1);
+                LOGGER.error("event=checkpoint_restored_from_copy directory={}", directory);
+            }
+            return file.readHeader(window).storeSequence();
+        }
+    }
+
     /** Passes the snapshot and the later records to {@code consumer}, and prepares for appends. */
     public void replayLog(Consumer<LogRecord> consumer) throws IOException {
         if (appender != null) {
@@ -86,15 +111,24 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
             ByteBuffer window =
                     NativeMemory.allocateSegment(replayArena, Frame.MAX_BYTES).asByteBuffer();
             CheckpointFile.Header header = checkpointFile.readHeader(window);
-            if (storeSequence.getAsLong() < header.storeSequence()) {
-                throw new CorruptStorageException("the store has %d writes, but the checkpoint in %s depends on %d"
-                        .formatted(storeSequence.getAsLong(), directory, header.storeSequence()));
-            }
+
             var segments = new Segments(directory, header.logSalt());
-            segments.loadSegments(window);
+            segments.loadSegments(window, config.segmentBytes());
             checkpointFile.replaySnapshot(window, consumer);
-            var replay = new LogReplay(segments, window);
-            LogPosition end = replay.replayFrames(header.position(), consumer);
+            var replay = new LogReplay(segments, window, consumer);
+            LogPosition end = replay.replayFrames(header.position());
+            LogPosition loss = replay.getFirstLoss();
+            if (loss != null) {
+                hasLostFrames = true;
+                metrics.addValue(StorageMetric.DAMAGED_FILES, 1);
+                LOGGER.error(
+                        "event=log_damaged file={} offset={}", segments.getPath(loss.segmentIndex()), loss.offset());
+            }
+            var writer = new FrameWriter(replayArena);
+            if (!segments.isWhole(end.segmentIndex())) {
+                segments.createSegment(end.segmentIndex(), config.segmentBytes(), writer, WriteListener.NONE);
+            }
+            segments.replaceUnusedSegments(end.segmentIndex() + 1, config.segmentBytes(), writer);
             // The process may have died between the write of the last frame and the flush of the device's cache.
             try (FileChannel channel = FrameWriter.openFile(segments.getPath(end.segmentIndex()))) {
                 channel.force(true);
@@ -126,7 +160,8 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
 
     @Override
     public boolean needsCheckpoint() {
-        return metrics.getValue(StorageMetric.LOG_REPLAY_BYTES) >= config.checkpointBytes() * checkpointJitter
+        return hasLostFrames
+                || metrics.getValue(StorageMetric.LOG_REPLAY_BYTES) >= config.checkpointBytes() * checkpointJitter
                 || System.nanoTime() - checkpointNanos
                         >= config.checkpointInterval().toNanos() * checkpointJitter;
     }
@@ -138,6 +173,7 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
             throw new IllegalStateException("a checkpoint is in flight");
         }
         checkpointInFlight = true;
+        hasLostFrames = false;
         checkpointJitter = ThreadLocalRandom.current().nextDouble(0.75, 1);
         checkpointNanos = System.nanoTime();
         metrics.setValue(StorageMetric.LOG_REPLAY_BYTES, 0);

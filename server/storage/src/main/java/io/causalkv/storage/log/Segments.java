@@ -1,6 +1,5 @@
 package io.causalkv.storage.log;
 
-import io.causalkv.storage.CorruptStorageException;
 import io.causalkv.storage.io.Disk;
 import io.causalkv.storage.io.WriteListener;
 import java.io.IOException;
@@ -10,6 +9,9 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Pattern;
 
@@ -27,20 +29,23 @@ final class Segments {
     /** The sizes in the headers of the segments whose names are durable. */
     private final NavigableMap<Long, Long> sizeByIndex = new ConcurrentSkipListMap<>();
 
+    /** These are deleted instead of reused. */
+    private final Set<Long> damagedIndexes = ConcurrentHashMap.newKeySet();
+
     Segments(Path directory, long salt) {
         this.directory = directory;
         this.salt = salt;
     }
 
-    /** Finds the existing segments, and checks that none is truncated. */
-    void loadSegments(ByteBuffer window) throws IOException {
+    /** Finds the existing segments. One whose header is damaged should have at least {@code defaultBytes}. */
+    void loadSegments(ByteBuffer window, long defaultBytes) throws IOException {
         Disk.syncDirectory(directory);
         try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
             for (Path file : files) {
                 String name = file.getFileName().toString();
                 if (FILE_NAME.matcher(name).matches()) {
                     long index = Long.parseLong(name.substring(0, INDEX_DIGIT_COUNT));
-                    sizeByIndex.put(index, readSize(index, window));
+                    loadSegment(index, window, defaultBytes);
                 }
             }
         }
@@ -59,12 +64,23 @@ final class Segments {
         return sizeByIndex.containsKey(index);
     }
 
-    long getSize(long index) throws CorruptStorageException {
-        Long size = sizeByIndex.get(index);
-        if (size == null) {
-            throw new CorruptStorageException(getPath(index) + " is missing");
+    long getSize(long index) {
+        return Objects.requireNonNull(sizeByIndex.get(index), () -> getPath(index) + " is missing");
+    }
+
+    /** Returns whether the segment exists and is not truncated. */
+    boolean isWhole(long index) {
+        return hasSegment(index) && getPath(index).toFile().length() >= getSize(index);
+    }
+
+    /** Replaces the damaged or missing segments from {@code firstIndex} on, which must hold no frame of the log. */
+    void replaceUnusedSegments(long firstIndex, long byteCount, FrameWriter writer) throws IOException {
+        long lastIndex = sizeByIndex.isEmpty() ? -1 : sizeByIndex.lastKey();
+        for (long index = firstIndex; index <= lastIndex; index++) {
+            if (damagedIndexes.contains(index) || !hasSegment(index)) {
+                createSegment(index, byteCount, writer, WriteListener.NONE);
+            }
         }
-        return size;
     }
 
     Iterable<Long> listIndexesAfter(long index) {
@@ -82,6 +98,7 @@ final class Segments {
         }
         Disk.renameFile(temporaryFile, getPath(index));
         sizeByIndex.put(index, size);
+        damagedIndexes.remove(index);
     }
 
     /** Renames the segments below {@code firstIndex} for reuse, and deletes those past {@code maxCount} in total. */
@@ -90,7 +107,7 @@ final class Segments {
         NavigableMap<Long, Long> renamed = new ConcurrentSkipListMap<>();
         for (var segment : sizeByIndex.headMap(firstIndex, false).entrySet()) {
             Path file = getPath(segment.getKey());
-            if (nextIndex - firstIndex < maxCount) {
+            if (!damagedIndexes.remove(segment.getKey()) && nextIndex - firstIndex < maxCount) {
                 Path target = getPath(nextIndex);
                 disk.performWrite(() -> Files.move(file, target));
                 renamed.put(nextIndex++, segment.getValue());
@@ -105,14 +122,16 @@ final class Segments {
         }
     }
 
-    private long readSize(long index, ByteBuffer window) throws IOException {
+    private void loadSegment(long index, ByteBuffer window, long defaultBytes) throws IOException {
         try (FrameReader reader = openReader(index, window)) {
-            long size = reader.readFrame(0, HEADER_FRAME_NUMBER).payload().readLong();
-            if (reader.getFileSize() < size) {
-                throw new CorruptStorageException(
-                        "%s is truncated from %d to %d bytes".formatted(getPath(index), size, reader.getFileSize()));
+            FrameReader.ValidFrame header = reader.findFrame(0);
+            long size = header == null
+                    ? Math.max(reader.getFileSize(), defaultBytes)
+                    : header.payload().readLong();
+            sizeByIndex.put(index, size);
+            if (header == null || reader.getFileSize() < size) {
+                damagedIndexes.add(index);
             }
-            return size;
         }
     }
 }

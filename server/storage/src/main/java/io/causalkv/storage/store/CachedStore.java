@@ -1,7 +1,10 @@
 package io.causalkv.storage.store;
 
+import static io.causalkv.core.Invariants.checkInvariant;
+
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
+import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.LocatorSet;
 import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.message.Row;
@@ -11,6 +14,7 @@ import io.causalkv.storage.cache.RowCache;
 import io.causalkv.storage.engine.EncodedRow;
 import io.causalkv.storage.engine.Engine;
 import io.causalkv.storage.engine.EngineCursor;
+import io.causalkv.storage.io.IoTask;
 import io.causalkv.storage.io.Metrics;
 import io.causalkv.storage.io.StorageRuntime;
 import io.causalkv.storage.io.WriteListener;
@@ -40,6 +44,7 @@ public final class CachedStore implements VersionStore, AutoCloseable {
 
     private long trimPosition = Long.MIN_VALUE;
     private @Nullable PurgePolicy purgePolicy;
+    private boolean flushInFlight;
 
     public CachedStore(Engine engine, StorageConfig config, StorageRuntime runtime) {
         this.engine = engine;
@@ -89,10 +94,14 @@ public final class CachedStore implements VersionStore, AutoCloseable {
 
     @Override
     public RowCursor openCursor(LocatorSet locators, long sincePosition) {
+        return openCursor(locators, sincePosition, buffer.copyMutableRows(locators));
+    }
+
+    /** {@code overlay} has the unflushed rows of {@code locators}, or is null if they must be flushed first. */
+    private RowCursor openCursor(LocatorSet locators, long sincePosition, @Nullable List<EncodedRow> overlay) {
         var cursor = new StoreCursor(runtime, cursorWorker);
-        List<EncodedRow> overlay = buffer.copyMutableRows(locators);
         if (overlay == null) {
-            writeGeneration(buffer.freezeRows(), () -> {});
+            writeGeneration(buffer.freezeRows(), () -> {}, () -> {});
         }
         expediteSubmittedTasks();
         writer.submitTask(() -> {
@@ -104,15 +113,41 @@ public final class CachedStore implements VersionStore, AutoCloseable {
     }
 
     @Override
+    public RowCursor openSortedCursor(LocatorSet locators) {
+        List<EncodedRow> overlay = buffer.copyMutableRows(locators);
+        return openCursor(locators, -1, overlay != null && overlay.isEmpty() ? overlay : null);
+    }
+
+    @Override
     public void trimChangeIndex(long position) {
         trimPosition = position;
     }
 
     @Override
     public void clearRows(LocatorSet locators) {
-        reads.handleClearStarted();
-        writeGeneration(buffer.freezeAndClearRows(locators), reads::handleClearFinished);
-        expediteSubmittedTasks();
+        evictRows(locators, () -> engine.clearRows(locators));
+    }
+
+    @Override
+    public void removeRows(List<Key> keys, long maxTimestamp) {
+        evictRows(
+                LocatorRanges.ofPartitions(keys.stream().mapToLong(Key::getLocator)),
+                () -> engine.removeRows(keys, maxTimestamp));
+    }
+
+    @Override
+    public void setDamageListener(DamageListener listener) {
+        Consumer<Engine.Damage> reportDamage = damage -> {
+            // A cached copy of a lost row would make the cache ignore the merge that restores the row to the engine.
+            evictRows(damage.ranges(), () -> {});
+            listener.handleDamage(
+                    damage.ranges(), damage.maxPosition(), () -> writer.submitTask(damage.confirmation()));
+        };
+        Engine.Damage earlier =
+                engine.setDamageListener(damage -> runtime.postCallback(() -> reportDamage.accept(damage)));
+        if (earlier != null) {
+            reportDamage.accept(earlier);
+        }
     }
 
     @Override
@@ -132,8 +167,11 @@ public final class CachedStore implements VersionStore, AutoCloseable {
 
     @Override
     public void flush(Runnable onDurable) {
+        checkInvariant(!flushInFlight, "a flush of the store began with another in flight");
+        flushInFlight = true;
         PurgePolicy policy = purgePolicy;
-        writeGeneration(buffer.freezeRows(), () -> {
+        writeGeneration(buffer.freezeRows(), () -> {}, () -> {
+            flushInFlight = false;
             metrics.addValue(StorageMetric.FLUSHES, 1);
             if (policy != null) {
                 // A read in flight may hold a flushed row that only a tombstone in the engine hides.
@@ -149,6 +187,13 @@ public final class CachedStore implements VersionStore, AutoCloseable {
         cache.close();
     }
 
+    /** Drops {@code locators} from the cache, and defers their reads until a flush and then {@code change} have finished. */
+    private void evictRows(LocatorSet locators, IoTask change) {
+        reads.handleClearStarted();
+        writeGeneration(buffer.freezeAndClearRows(locators), change, reads::handleClearFinished);
+        expediteSubmittedTasks();
+    }
+
     /** Suspends pacing until the writer thread has finished the tasks submitted so far. */
     private void expediteSubmittedTasks() {
         urgentTaskCount.incrementAndGet();
@@ -157,10 +202,12 @@ public final class CachedStore implements VersionStore, AutoCloseable {
 
     /** Thread-safe. */
     private boolean isFlushUrgent() {
-        return urgentTaskCount.get() > 0 || metrics.getValue(StorageMetric.DIRTY_BYTES) > cache.getCapacity() / 10 * 7;
+        return urgentTaskCount.get() > 0
+                || engine.isRepairWaiting()
+                || metrics.getValue(StorageMetric.DIRTY_BYTES) > cache.getCapacity() / 10 * 7;
     }
 
-    private void writeGeneration(WriteBuffer.FrozenRows rows, Runnable onDurable) {
+    private void writeGeneration(WriteBuffer.FrozenRows rows, IoTask change, Runnable onDurable) {
         long position = trimPosition;
         writer.submitTask(() -> {
             List<EncodedRow> cachedRows = rows.cachedRows().sortRows();
@@ -175,9 +222,7 @@ public final class CachedStore implements VersionStore, AutoCloseable {
                         position,
                         WriteListener.NONE);
             }
-            if (rows.clearedLocators() != null) {
-                engine.clearRows(rows.clearedLocators());
-            }
+            change.run();
             runtime.postCallback(() -> {
                 buffer.releaseOldestGeneration();
                 metrics.setValue(StorageMetric.DIRTY_BYTES, cache.getPinnedBytes());

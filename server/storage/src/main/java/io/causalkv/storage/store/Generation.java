@@ -74,11 +74,6 @@ final class Generation {
         clearedLocators = locators;
     }
 
-    @Nullable
-    LocatorSet getClearedLocators() {
-        return clearedLocators;
-    }
-
     boolean clearsKey(Key key) {
         return clearedLocators != null && clearedLocators.contains(key.getLocator());
     }

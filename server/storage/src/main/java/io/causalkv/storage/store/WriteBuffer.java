@@ -1,5 +1,7 @@
 package io.causalkv.storage.store;
 
+import static io.causalkv.core.Invariants.checkInvariant;
+
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.map.LocatorSet;
@@ -25,15 +27,8 @@ final class WriteBuffer {
 
     private static final long MAX_COPY_BYTES = 4 << 20;
 
-    /**
-     * The rows of one generation, which any thread may read until the generation is released.
-     *
-     * @param clearedLocators the partitions to remove from the engine after the rows are written
-     */
-    record FrozenRows(
-            DirtyRange cachedRows,
-            Collection<Row> spilledRows,
-            @Nullable LocatorSet clearedLocators) {}
+    /** The rows of one generation, which any thread may read until the generation is released. */
+    record FrozenRows(DirtyRange cachedRows, Collection<Row> spilledRows) {}
 
     private final RowCache cache;
     private final MergeQueue merges;
@@ -153,14 +148,14 @@ final class WriteBuffer {
 
     FrozenRows freezeRows() {
         merges.applyMerges();
-        var rows = new FrozenRows(cache.freezeRows(), current.getSpilledRows(), current.getClearedLocators());
+        var rows = new FrozenRows(cache.freezeRows(), current.getSpilledRows());
         frozenHeapBytes += current.getHeapBytes();
         current = new Generation();
         generations.addFirst(current);
         return rows;
     }
 
-    /** Freezes the rows, and hides those of {@code locators}. The engine must clear them before the release. */
+    /** Freezes the rows, and hides those of {@code locators}. Reads of them wait for the release, and then use the engine. */
     FrozenRows freezeAndClearRows(LocatorSet locators) {
         merges.applyMerges();
         current.setClearedLocators(locators);
@@ -170,6 +165,7 @@ final class WriteBuffer {
     }
 
     void releaseOldestGeneration() {
+        checkInvariant(generations.size() > 1, "a generation was released before it was frozen");
         frozenHeapBytes -= generations.removeLast().getHeapBytes();
         cache.releaseOldestRange();
         spilled = generations.stream()

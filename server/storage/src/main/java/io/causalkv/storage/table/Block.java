@@ -55,6 +55,11 @@ final class Block {
         return readHandle();
     }
 
+    byte[] readIndexKey(int index) {
+        seekToKey(index, false);
+        return memory.asSlice(offset, keyLength).toArray(JAVA_BYTE);
+    }
+
     /** Moves to the newest entry of {@code key} in a data block, and returns whether there is one. */
     boolean seekToDataEntry(byte[] key) {
         int index = findCeiling(key, KEY_SUFFIX_BYTES, true);
@@ -86,6 +91,23 @@ final class Block {
             entries.put(name, new Block(MemorySegment.ofArray(getValue().toArray(JAVA_BYTE))));
         }
         return entries;
+    }
+
+    /** Passes the next entry of a data block, and returns its key, or null after the last. */
+    @Nullable
+    MemorySegment readNextKey() {
+        if (memory.get(JAVA_INT_UNALIGNED, offset) == 0 || readVarint() != 0) {
+            return null;
+        }
+        keyLength = (int) readVarint();
+        valueLength = (int) readVarint();
+        MemorySegment key = memory.asSlice(offset, keyLength);
+        offset += keyLength + getValue().byteSize();
+        return key;
+    }
+
+    long getOffset() {
+        return offset;
     }
 
     BlockHandle readHandle() {

@@ -25,9 +25,7 @@ record TableFile(
         PartitionIndex index,
         @Nullable PartitionIndex filter) {
     private static final int SECTOR_BYTES = 512;
-    private static final int FOOTER_BYTES = 53;
-    private static final int FOOTER_VERSION_OFFSET = 41;
-    private static final long MAGIC_NUMBER = 0x88E241B785F4CFF7L;
+
     private static final String FILTER_BLOCK = "partitionedfilter.rocksdb.BuiltinBloomFilter";
     private static final List<String> PROPERTIES_EQUAL_TO_ONE = List.of(
             "rocksdb.index.value.is.delta.encoded",
@@ -44,10 +42,11 @@ record TableFile(
     /** Reads the metadata of one file. */
     private record Loader(AsyncReader reader, int descriptor, long fileBytes) {
         TableFile loadTable() throws UnsupportedTableException {
-            MemorySegment footer = readRange(fileBytes - FOOTER_BYTES, FOOTER_BYTES);
-            checkSupported(footer.get(JAVA_LONG_UNALIGNED, FOOTER_BYTES - Long.BYTES) == MAGIC_NUMBER
-                    && footer.get(JAVA_INT_UNALIGNED, FOOTER_VERSION_OFFSET) == TableFormat.VERSION
-                    && footer.get(JAVA_BYTE, 0) == TableFormat.CHECKSUM.getValue());
+            MemorySegment footer = readRange(fileBytes - TableFormat.FOOTER_BYTES, TableFormat.FOOTER_BYTES);
+            checkSupported(
+                    footer.get(JAVA_LONG_UNALIGNED, TableFormat.FOOTER_BYTES - Long.BYTES) == TableFormat.MAGIC_NUMBER
+                            && footer.get(JAVA_INT_UNALIGNED, TableFormat.FOOTER_VERSION_OFFSET) == TableFormat.VERSION
+                            && footer.get(JAVA_BYTE, 0) == TableFormat.CHECKSUM.getValue());
             var handles = new Block(footer.asSlice(1));
             Map<String, Block> metadata = readBlock(handles.readHandle()).readNamedEntries();
             checkSupported(!metadata.containsKey("rocksdb.range_del"));

@@ -12,6 +12,10 @@ public final class TableFormat {
     /** The library is built without the CRC instruction, so CRC32C would more than double the cost of compaction. */
     static final ChecksumType CHECKSUM = ChecksumType.kXXH3;
 
+    static final int FOOTER_BYTES = 53;
+    static final int FOOTER_VERSION_OFFSET = 41;
+    static final long MAGIC_NUMBER = 0x88E241B785F4CFF7L;
+
     private TableFormat() {}
 
     /** Returns settings with partitioned indexes and filters, which fit in a cache of any size. */

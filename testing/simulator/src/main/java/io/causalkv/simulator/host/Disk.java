@@ -14,12 +14,13 @@ import java.util.TreeMap;
  * @param snapshot the records of the last committed checkpoint
  * @param logRecords the records that were appended after that checkpoint began
  */
-record Disk(List<LogRecord> snapshot, List<LogRecord> logRecords, NavigableMap<Key, Row> rows) {
+record Disk(List<LogRecord> snapshot, List<LogRecord> logRecords, NavigableMap<Key, Row> rows, TableDamage damage) {
     static Disk createEmpty() {
-        return new Disk(new ArrayList<>(), new ArrayList<>(), new TreeMap<>());
+        return new Disk(new ArrayList<>(), new ArrayList<>(), new TreeMap<>(), new TableDamage());
     }
 
     Disk copyDisk() {
-        return new Disk(new ArrayList<>(snapshot), new ArrayList<>(logRecords), new TreeMap<>(rows));
+        return new Disk(
+                new ArrayList<>(snapshot), new ArrayList<>(logRecords), new TreeMap<>(rows), damage.copyDamage());
     }
 }

@@ -2,6 +2,7 @@ package io.causalkv.simulator.host;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
 import io.causalkv.protocol.NodeDiagnostics;
@@ -10,6 +11,7 @@ import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.Row;
+import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.simulator.runtime.Environment;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that runs one node. Stops and pauses nest, so faults may overlap. */
@@ -42,6 +45,7 @@ public final class SimulatedNode {
     private int startCount;
     private int pauseCount;
     private long sentMessageCount;
+    private long minCompletePosition;
     private boolean poweredOff;
 
     /** Kept outside the disk, as the marker file of a real node is. */
@@ -176,6 +180,46 @@ public final class SimulatedNode {
         replaceDisk(Objects.requireNonNull(unmountedVolume, "unmountedVolume"));
     }
 
+    /** Returns the keys that have a current or an obsolete row on the disk. */
+    public List<Key> listKeysOnDisk() {
+        return Stream.concat(disk.rows().keySet().stream(), disk.damage().obsoleteRows.keySet().stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Damages the blocks with the rows of {@code ranges} up to {@code maxPosition}. The node notices when it reads one. */
+    public void damageBlocks(LocatorRanges ranges, long maxPosition) {
+        environment.traceOperation(() -> this + " has damaged blocks in " + ranges + " up to " + maxPosition);
+        disk.damage().undiscovered.add(new TableDamage.Blocks(ranges, maxPosition));
+    }
+
+    /** Makes the running node meet all of its damaged blocks, as a compaction would. */
+    public void discoverDamage() {
+        runAction(_ -> getProcess().getStore().discoverDamage(_ -> true));
+    }
+
+    /** Damages up to {@code maxCount} consecutive records in the log of the stopped node. */
+    public void damageLog(int maxCount) {
+        List<LogRecord> records = disk.logRecords();
+        int index = environment.random().nextInt(records.size() + 1);
+        records.subList(index, Math.min(records.size(), index + maxCount)).clear();
+        records.add(index, new LogRecord.RecordsLost());
+        replaceDisk(disk);
+    }
+
+    /** Returns the lowest {@code complete} watermark of the node's initialized replicas, now or when it stopped. */
+    public long getMinCompletePosition() {
+        if (process != null) {
+            minCompletePosition = getProtocol().getDiagnostics().replicas().stream()
+                    .filter(replica -> replica.status().initialized())
+                    .flatMap(replica -> replica.status().streams().stream())
+                    .mapToLong(Watermarks::complete)
+                    .min()
+                    .orElse(Long.MAX_VALUE);
+        }
+        return minCompletePosition;
+    }
+
     public void takeBackup() {
         backup = disk.copyDisk();
         backupHasStream = hasStream();
@@ -212,7 +256,7 @@ public final class SimulatedNode {
         return diagnostics.diskVerified()
                 && diagnostics.epoch() == cluster.getMap().getEpoch()
                 && diagnostics.replicas().stream()
-                        .allMatch(replica -> replica.status().initialized()
+                        .allMatch(replica -> replica.status().isWholeCopy()
                                 && (!replica.status().collecting() || replica.role() == Member.Role.JOINING));
     }
 
@@ -285,6 +329,7 @@ public final class SimulatedNode {
     private void stopProcess() {
         stopCount++;
         recoveringDisk = isRecoveringDisk();
+        minCompletePosition = getMinCompletePosition();
         if (process != null) {
             cluster.notifyObservers(observer -> observer.handleNodeStopping(this));
             process.crashProcess();

@@ -2,6 +2,7 @@ package io.causalkv.simulator.host;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
+import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.LocatorSet;
 import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.message.Row;
@@ -16,8 +17,11 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The version store of one start of a node. Wherever {@link VersionStore} allows a choice, it draws one at random. */
@@ -33,7 +37,9 @@ final class SimulatedStore implements VersionStore {
 
     private final NavigableMap<Key, Row> rows;
     private final List<Change> unflushedChanges = new ArrayList<>();
+    private final List<Cursor> cursors = new ArrayList<>();
     private PurgePolicy purgePolicy = _ -> false;
+    private DamageListener damageListener = (_, _, _) -> {};
     private boolean flushInFlight;
 
     SimulatedStore(Environment environment, HostProfile profile, Scheduler loop, Disk disk, DiskTiming timing) {
@@ -64,12 +70,15 @@ final class SimulatedStore implements VersionStore {
 
     @Override
     public void loadRow(Key key, Consumer<Lookup> callback) {
-        readAtRandomInstant(() -> lookUpKey(key), callback);
+        readAtRandomInstant(() -> lookUpKey(key), callback, ranges -> ranges.contains(key.getLocator()));
     }
 
     @Override
     public void scanRows(KeyRange range, int limit, Consumer<RowPage> callback) {
-        readAtRandomInstant(() -> readPage(range, limit), callback);
+        readAtRandomInstant(
+                () -> readPage(range, limit),
+                callback,
+                ranges -> ranges.contains(range.start().getLocator()));
     }
 
     @Override
@@ -85,6 +94,13 @@ final class SimulatedStore implements VersionStore {
         return new Cursor(new ArrayDeque<>(random.drawSample(selected, selected.size())));
     }
 
+    @Override
+    public RowCursor openSortedCursor(LocatorSet locators) {
+        return new Cursor(rows.values().stream()
+                .filter(row -> locators.contains(row.key().getLocator()))
+                .collect(Collectors.toCollection(ArrayDeque::new)));
+    }
+
     /** This store has no change index, so the hint has no effect. */
     @Override
     public void trimChangeIndex(long position) {}
@@ -96,6 +112,23 @@ final class SimulatedStore implements VersionStore {
                 applyChange(new Change(key, null));
             }
         }
+    }
+
+    @Override
+    public void removeRows(List<Key> keys, long maxTimestamp) {
+        for (Key key : keys) {
+            Row row = rows.get(key);
+            if (row != null && row.version().timestamp() <= maxTimestamp) {
+                environment.counters().incrementSum("store.deleted_rows_removed");
+                applyChange(new Change(key, null));
+            }
+        }
+    }
+
+    @Override
+    public void setDamageListener(DamageListener listener) {
+        damageListener = listener;
+        disk.damage().unrecorded.forEach(this::reportDamage);
     }
 
     @Override
@@ -122,10 +155,11 @@ final class SimulatedStore implements VersionStore {
         int changeCount = unflushedChanges.size();
         loop.scheduleAfter(timing.drawDurationMicros() + timing.drawDurationMicros(), () -> {
             List<Change> flushed = unflushedChanges.subList(0, changeCount);
-            flushed.forEach(change -> change.applyTo(disk.rows()));
+            flushed.forEach(this::persistChange);
             flushed.clear();
             flushInFlight = false;
             onDurable.run();
+            discoverDamage(_ -> random.drawChance(0.3));
         });
     }
 
@@ -164,6 +198,52 @@ final class SimulatedStore implements VersionStore {
         }
     }
 
+    /** Drops the damaged blocks whose ranges {@code isReached} accepts. */
+    void discoverDamage(Predicate<LocatorRanges> isReached) {
+        for (TableDamage.Blocks blocks : List.copyOf(disk.damage().undiscovered)) {
+            if (isReached.test(blocks.ranges())) {
+                disk.damage().undiscovered.remove(blocks);
+                disk.damage().unrecorded.add(blocks);
+                var keys = new TreeSet<>(disk.rows().keySet());
+                keys.addAll(disk.damage().obsoleteRows.keySet());
+                keys.stream()
+                        .filter(key -> blocks.ranges().contains(key.getLocator()))
+                        .forEach(key -> loseRow(key, blocks.maxPosition()));
+                reportDamage(blocks);
+            }
+        }
+    }
+
+    private void loseRow(Key key, long maxPosition) {
+        Row stored = disk.rows().get(key);
+        if (stored != null && stored.position() > maxPosition) {
+            return;
+        }
+        environment.counters().incrementSum("disk.rows_damaged");
+        var change = new Change(
+                key, random.nextBoolean() ? disk.damage().obsoleteRows.get(key) : null);
+        change.applyTo(disk.rows());
+        if (unflushedChanges.stream().noneMatch(unflushed -> unflushed.key().equals(key))) {
+            change.applyTo(rows);
+        }
+        cursors.forEach(cursor -> cursor.remainingRows.remove(stored));
+    }
+
+    private void reportDamage(TableDamage.Blocks blocks) {
+        damageListener.handleDamage(
+                blocks.ranges(),
+                blocks.maxPosition(),
+                () -> disk.damage().unrecorded.remove(blocks));
+    }
+
+    private void persistChange(Change change) {
+        Row replaced = disk.rows().get(change.key());
+        if (replaced != null && !replaced.isTombstone()) {
+            disk.damage().obsoleteRows.put(change.key(), replaced);
+        }
+        change.applyTo(disk.rows());
+    }
+
     private void applyChange(Change change) {
         change.applyTo(rows);
         unflushedChanges.add(change);
@@ -191,11 +271,13 @@ final class SimulatedStore implements VersionStore {
         return new RowPage(page, null);
     }
 
-    /** Evaluates {@code read} either at the call or just before the callback. */
-    private <T> void readAtRandomInstant(Supplier<T> read, Consumer<T> callback) {
-        T earlyResult = random.nextBoolean() ? read.get() : null;
-        loop.scheduleAfter(
-                timing.drawDurationMicros(), () -> callback.accept(earlyResult != null ? earlyResult : read.get()));
+    /** Evaluates {@code read} either at the call or just before the callback. It meets the damage that {@code isReached} accepts. */
+    private <T> void readAtRandomInstant(Supplier<T> read, Consumer<T> callback, Predicate<LocatorRanges> isReached) {
+        T earlyResult = random.nextBoolean() && disk.damage().undiscovered.isEmpty() ? read.get() : null;
+        loop.scheduleAfter(timing.drawDurationMicros(), () -> {
+            discoverDamage(isReached);
+            callback.accept(earlyResult != null ? earlyResult : read.get());
+        });
     }
 
     /** A key's new state; {@code row} is null for a removal. */
@@ -217,6 +299,7 @@ final class SimulatedStore implements VersionStore {
 
         Cursor(Queue<Row> remainingRows) {
             this.remainingRows = remainingRows;
+            cursors.add(this);
         }
 
         @Override
@@ -226,15 +309,21 @@ final class SimulatedStore implements VersionStore {
                         "readRows was called with readInFlight=%b, closed=%b".formatted(readInFlight, closed));
             }
             readInFlight = true;
-            readAtRandomInstant(() -> takeRows(maxBytes), batch -> {
-                readInFlight = false;
-                callback.accept(batch);
-            });
+            readAtRandomInstant(
+                    () -> takeRows(maxBytes),
+                    batch -> {
+                        readInFlight = false;
+                        callback.accept(batch);
+                    },
+                    ranges -> remainingRows.stream()
+                            .limit(2)
+                            .anyMatch(row -> ranges.contains(row.key().getLocator())));
         }
 
         @Override
         public void close() {
             closed = true;
+            cursors.remove(this);
         }
 
         private List<Row> takeRows(int maxBytes) {

@@ -26,6 +26,10 @@ public record Fault(Action action, Scope target, long startMicros, long duration
         WIPE,
         /** Restarts the node with the disk that it had when the workload began. */
         OLD_DISK,
+        /** Damages blocks of the store, which the node meets by the end of the fault. */
+        DAMAGED_BLOCKS,
+        /** Restarts the node without some records from the middle of its log. */
+        DAMAGED_LOG,
         DISK_STALL,
         DISK_FULL
     }

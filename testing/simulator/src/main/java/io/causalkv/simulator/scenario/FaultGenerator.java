@@ -56,10 +56,30 @@ final class FaultGenerator {
         if (!kind.isOutage() && random.drawChance(0.4)) {
             faults.addAll(drawPartialDelivery());
         }
+        if (!kind.isOutage() && random.drawChance(0.3)) {
+            faults.addAll(drawDamage());
+        }
         // Long faults outlast the version age, so tombstones are purged while some replicas lag.
         return !kind.isOutage() && random.drawChance(0.25)
                 ? faults.stream().map(this::stretchFault).toList()
                 : faults;
+    }
+
+    /** Blocks rot on many nodes at once, and soon afterwards one node loses its disk or a part of its log. */
+    private List<Fault> drawDamage() {
+        long startMicros = drawStart();
+        return List.of(
+                new Fault(
+                        NodeAction.DAMAGED_BLOCKS,
+                        Scope.EVERYTHING,
+                        startMicros,
+                        random.drawBetween(MILLISECOND, 4 * SECOND)),
+                new Fault(NodeAction.DAMAGED_BLOCKS, drawScope(), drawStart(), random.drawBetween(MILLISECOND, SECOND)),
+                new Fault(
+                        random.drawOne(NodeAction.WIPE, NodeAction.OLD_DISK, NodeAction.DAMAGED_LOG),
+                        drawNode(),
+                        startMicros + random.nextLong(SECOND),
+                        random.drawBetween(MILLISECOND, SECOND)));
     }
 
     private Fault stretchFault(Fault fault) {

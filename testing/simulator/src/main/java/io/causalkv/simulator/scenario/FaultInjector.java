@@ -19,6 +19,7 @@ public final class FaultInjector implements FaultHistory {
 
     private final SimulatedCluster cluster;
     private final Environment environment;
+    private final BlockDamager damager;
     /** Their start times are absolute. */
     private final List<Fault> activeFaults = new ArrayList<>();
 
@@ -28,6 +29,7 @@ public final class FaultInjector implements FaultHistory {
     public FaultInjector(SimulatedCluster cluster) {
         this.cluster = cluster;
         environment = cluster.getEnvironment();
+        damager = new BlockDamager(cluster);
     }
 
     /** Schedules {@code fault}, whose start is taken as relative to now. */
@@ -138,6 +140,16 @@ public final class FaultInjector implements FaultHistory {
                 killUntil(node, endMicros);
                 if (canLoseDisk(node)) {
                     replaceDisk(node, action == Fault.NodeAction.OLD_DISK && node.hasBackup());
+                }
+            }
+            case DAMAGED_BLOCKS -> {
+                damager.damageBlocks(node);
+                environment.events().scheduleAt(endMicros, node::discoverDamage);
+            }
+            case DAMAGED_LOG -> {
+                killUntil(node, endMicros);
+                if (canLoseDisk(node)) {
+                    node.damageLog(environment.random().drawOne(1, 5, 50));
                 }
             }
             case DISK_STALL -> node.getDiskTiming().stallUntil(endMicros);

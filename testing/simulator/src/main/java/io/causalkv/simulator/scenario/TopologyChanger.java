@@ -170,7 +170,7 @@ public final class TopologyChanger {
     private static NodeProgress.ReplicaProgress toProgress(NodeDiagnostics.ReplicaDiagnostics replica) {
         ReplicaStatus status = replica.status();
         return new NodeProgress.ReplicaProgress(
-                status.initialized(),
+                status.isWholeCopy(),
                 status.collecting(),
                 status.getMaxReceived(),
                 replica.awaitsCheckpoint(),

@@ -1,0 +1,104 @@
+package io.causalkv.protocol.recovery;
+
+import io.causalkv.core.map.LocatorRanges;
+import io.causalkv.protocol.host.VersionStore;
+import io.causalkv.protocol.message.MissingRows;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.Row;
+import io.causalkv.protocol.message.SettledBound;
+import io.causalkv.protocol.message.StreamGap;
+import io.causalkv.protocol.message.TransferEnd;
+import io.causalkv.protocol.message.Watermarks;
+import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.state.Batches;
+import io.causalkv.protocol.state.OriginStream;
+import io.causalkv.protocol.state.Replica;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a peer what it lacks of one shard's streams: the unsettled entries above its watermarks, the rows that have
+ * replaced such entries, and finally this replica's watermarks from the start of the transfer.
+ *
+ * <p>It omits the rows that this replica lacks itself, and all rows if the peer needs a whole copy. The peer then
+ * requests those by range, from any replica.
+ */
+final class OutgoingCatchUp extends OutgoingTransfer {
+    private final Map<Integer, Long> completeByOrigin;
+    private final TransferEnd end;
+    private final boolean needsWholeCopy;
+
+    OutgoingCatchUp(LocalNode node, Replica replica, int peerId, PeerMessage.TransferRequest request) {
+        super(node, replica, peerId, request.transferId());
+        GapMerge merge = replica.hasAllRows() || !request.initialized()
+                ? GapMerge.planTransfer(replica, request.watermarks())
+                : planWithoutGaps(request.watermarks());
+        completeByOrigin = merge.startWatermarks().stream()
+                .collect(Collectors.toMap(Watermarks::origin, Watermarks::complete, Math::min));
+        end = new TransferEnd(
+                merge.endWatermarks(), replica.isInitialized(), replica.getPurgeHorizon(), replica.getLoss());
+        // A peer below the purge horizon has missed deletes of which no tombstone is left.
+        needsWholeCopy = (replica.isInitialized() && !request.initialized())
+                || request.watermarks().stream().anyMatch(watermarks -> watermarks.complete() < end.purgeHorizon());
+        entryBatches.addAll(Batches.splitBySize(
+                replica.listEntries(origin -> completeByOrigin.getOrDefault(origin, 0L)),
+                held -> held.entry().getByteCount(),
+                node.config().transferChunkBytes()));
+    }
+
+    @Override
+    VersionStore.@Nullable RowCursor openCursor() {
+        return needsWholeCopy ? null : MissedRows.openCursor(node, replica, completeByOrigin);
+    }
+
+    @Override
+    Contents createContents(int sequence, List<Row> rows, boolean isLast) {
+        return isLast
+                ? new Contents(rows, null, findOmittedRows(), end)
+                : new Contents(rows, null, MissingRows.NONE, null);
+    }
+
+    /** A replica that lacks rows cannot add to a gap that the peer has passed, so it leaves the peer's view of it as it is. */
+    private GapMerge planWithoutGaps(List<Watermarks> requested) {
+        var endWatermarks = new ArrayList<Watermarks>();
+        for (Watermarks own : replica.listWatermarks()) {
+            List<StreamGap> passedGaps = requested.stream()
+                    .filter(theirs -> theirs.origin() == own.origin())
+                    .flatMap(theirs -> theirs.gaps().stream())
+                    .toList();
+            endWatermarks.add(own.withGaps(own.gaps().stream()
+                    .map(gap -> passedGaps.stream()
+                            .filter(passed -> passed.end() == gap.end())
+                            .findFirst()
+                            .orElse(gap))
+                    .toList()));
+        }
+        return new GapMerge(requested, endWatermarks);
+    }
+
+    /** Runs after the last read, so that it includes the damage that the reads have met. */
+    private MissingRows findOmittedRows() {
+        MissingRows missing = replica.getMissingRows();
+        var bounds = new ArrayList<SettledBound>();
+        var floors = new ArrayList<SettledBound>();
+        boolean isNeeded = needsWholeCopy && end.purgeHorizon() > 0;
+        for (OriginStream stream : replica.getStreams()) {
+            int origin = stream.getOrigin();
+            long settled = Math.min(stream.getSettledBound(), stream.getComplete());
+            long position = needsWholeCopy ? settled : Math.min(settled, missing.getBound(origin));
+            isNeeded |= position > (needsWholeCopy ? 0 : completeByOrigin.getOrDefault(origin, 0L));
+            floors.add(new SettledBound(origin, completeByOrigin.getOrDefault(origin, 0L)));
+            bounds.add(
+                    new SettledBound(origin, Math.max(position, Math.min(end.purgeHorizon(), stream.getComplete()))));
+        }
+        if (!isNeeded) {
+            return MissingRows.NONE;
+        }
+        return needsWholeCopy
+                ? new MissingRows(LocatorRanges.FULL, bounds)
+                : new MissingRows(missing.ranges(), bounds, floors);
+    }
+}

@@ -1,0 +1,100 @@
+package io.causalkv.protocol.recovery;
+
+import io.causalkv.core.context.Dot;
+import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.map.LocatorRanges;
+import io.causalkv.protocol.host.VersionStore;
+import io.causalkv.protocol.message.Entry;
+import io.causalkv.protocol.message.HeldEntry;
+import io.causalkv.protocol.message.MissingRows;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.RangeOffer;
+import io.causalkv.protocol.message.ReplicaStatus;
+import io.causalkv.protocol.message.Row;
+import io.causalkv.protocol.message.StreamGap;
+import io.causalkv.protocol.message.TransferEnd;
+import io.causalkv.protocol.message.Watermarks;
+import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.state.Replica;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a peer the rows of the ranges that it lacks, as far as this replica has them. */
+final class OutgoingRanges extends OutgoingTransfer {
+    /** Keeps an offer within one message. A replica with more is about to settle them. */
+    private static final int MAX_UNSETTLED_DOT_COUNT = 50_000;
+
+    private final RangeOffer offer;
+    private final long damageCount;
+
+    OutgoingRanges(LocalNode node, Replica replica, int peerId, PeerMessage.RangeRequest request) {
+        super(node, replica, peerId, request.transferId());
+        offer = createOffer(node, replica, peerId, request);
+        damageCount = node.state().getDamageCount();
+    }
+
+    @Override
+    VersionStore.@Nullable RowCursor openCursor() {
+        return offer.ranges().isEmpty()
+                ? null
+                : node.host()
+                        .store()
+                        .openSortedCursor(
+                                offer.ranges().restrictLocators(node.state().getLocators(replica)));
+    }
+
+    @Override
+    Contents createContents(int sequence, List<Row> rows, boolean isLast) {
+        // Damage, or a purge, may have removed rows that the cursor had not reached.
+        if (node.state().getDamageCount() != damageCount
+                || (!offer.ranges().isEmpty() && replica.getPurgeHorizon() != offer.purgeHorizon())) {
+            return new Contents(List.of(), RangeOffer.NOTHING, MissingRows.NONE, describeReplica());
+        }
+        return new Contents(rows, sequence == 0 ? offer : null, MissingRows.NONE, isLast ? describeReplica() : null);
+    }
+
+    private TransferEnd describeReplica() {
+        return new TransferEnd(List.of(), replica.isInitialized(), offer.purgeHorizon());
+    }
+
+    /** Returns whether the peer has merged a third member's entries inside a gap, and this replica has not. */
+    private static boolean lacksGapEntries(Replica replica, int peerId, ReplicaStatus status) {
+        NodeSet bothIds = NodeSet.of(peerId, replica.getSelf().nodeId());
+        for (Watermarks own : replica.listWatermarks()) {
+            Watermarks theirs = status.findStream(own.origin());
+            for (StreamGap gap : own.gaps()) {
+                StreamGap theirGap = theirs == null ? null : theirs.findGap(gap.end());
+                if (theirGap != null && !gap.sourceIds().uniteWith(bothIds).containsAll(theirGap.sourceIds())) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static RangeOffer createOffer(
+            LocalNode node, Replica replica, int peerId, PeerMessage.RangeRequest request) {
+        MissingRows requested = request.missing();
+        if (!replica.isInitialized()
+                || lacksGapEntries(replica, peerId, request.status())
+                || replica.getStreams().stream()
+                        .anyMatch(stream -> stream.getComplete() < requested.getBound(stream.getOrigin()))) {
+            return RangeOffer.NOTHING;
+        }
+        LocatorRanges lacked = replica.getMissingRows().findCommonRanges(requested);
+        LocatorRanges ranges = request.includesLacked()
+                ? requested.ranges()
+                : requested.ranges().subtractRanges(lacked);
+        // A write that the settle frontier covers may have superseded an older one, which then never became a row.
+        long settlePosition = node.state().getSettleFrontier().getTimestamp();
+        List<Dot> unsettledDots = replica.listEntries(_ -> 0).stream()
+                .filter(held -> held.committed() && held.entry() instanceof Entry.Write)
+                .map(HeldEntry::toDot)
+                .filter(dot -> dot.position() <= Math.max(settlePosition, requested.getBound(dot.origin()))
+                        && ranges.contains(dot.locator()))
+                .toList();
+        return unsettledDots.size() > MAX_UNSETTLED_DOT_COUNT
+                ? RangeOffer.NOTHING
+                : new RangeOffer(ranges, lacked, unsettledDots, replica.getPurgeHorizon());
+    }
+}

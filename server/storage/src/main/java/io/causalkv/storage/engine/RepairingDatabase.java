@@ -1,0 +1,191 @@
+package io.causalkv.storage.engine;
+
+import static io.causalkv.core.Invariants.checkInvariant;
+
+import io.causalkv.core.map.LocatorRanges;
+import io.causalkv.storage.CorruptStorageException;
+import io.causalkv.storage.StorageConfig;
+import io.causalkv.storage.io.Disk;
+import io.causalkv.storage.io.IoTask;
+import io.causalkv.storage.io.Metrics;
+import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.Path;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A {@link Database} whose operations do not fail on a damaged table. The first to meet one salvages it, reopens the
+ * database, reports what was lost, and starts again. Others continue during the salvage, and wait only for the
+ * reopening. Thread-safe.
+ */
+final class RepairingDatabase implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RepairingDatabase.class);
+
+    /** An operation that can start again after it has failed. */
+    interface Access<R extends @Nullable Object> {
+        R applyTo(Database database) throws IOException;
+    }
+
+    /** An {@link Access} with no result. */
+    interface Action {
+        void applyTo(Database database) throws IOException;
+    }
+
+    private final DamageJournal journal;
+    private final ManifestCopy manifestCopy;
+    private final StoreRecovery recovery;
+
+    /** Shared by operations, and exclusive while {@link #database} is replaced. */
+    private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
+
+    /** Null once it is closed, or could not be reopened. */
+    private @Nullable Database database;
+
+    private volatile EngineMetadata metadata = EngineMetadata.EMPTY;
+    private Consumer<Engine.Damage> listener = _ -> {};
+    private Engine.@Nullable Damage lastDamage;
+
+    RepairingDatabase(Path directory, long minSequence, StorageConfig config, Disk disk, Metrics metrics)
+            throws IOException {
+        journal = new DamageJournal(directory.resolveSibling(directory.getFileName() + ".losses"));
+        manifestCopy = new ManifestCopy(directory);
+        recovery = new StoreRecovery(directory, config, disk, metrics, journal, manifestCopy);
+        openDatabase(
+                minSequence,
+                opened -> journal.isMetadataLost()
+                        ? EngineMetadata.recomputeMetadata(opened, minSequence)
+                        : EngineMetadata.readMetadata(opened));
+    }
+
+    EngineMetadata getMetadata() {
+        return metadata;
+    }
+
+    /** Sets the receiver of later losses, and returns those that have not been recorded so far, or null. */
+    synchronized Engine.@Nullable Damage setDamageListener(Consumer<Engine.Damage> newListener) {
+        listener = newListener;
+        return journal.getRanges().isEmpty() ? null : lastDamage;
+    }
+
+    /** Returns whether a repair waits for the running operations, which should then not pace themselves. */
+    boolean isRepairWaiting() {
+        return lock.hasQueuedThreads();
+    }
+
+    <R extends @Nullable Object> R computeResult(Access<R> access) throws IOException {
+        while (true) {
+            Database used;
+            CorruptStorageException damage;
+            lock.readLock().lock();
+            try {
+                used = database;
+                if (used == null) {
+                    throw new ClosedChannelException();
+                }
+                try {
+                    return access.applyTo(used);
+                } catch (CorruptStorageException e) {
+                    damage = e;
+                }
+            } finally {
+                lock.readLock().unlock();
+            }
+            repairDatabase(used, damage);
+        }
+    }
+
+    void runAction(Action action) throws IOException {
+        computeResult(current -> {
+            action.applyTo(current);
+            return current;
+        });
+    }
+
+    /** Runs a write that stores new metadata, and returns them. */
+    void runWrite(Access<EngineMetadata> write) throws IOException {
+        runAction(current -> {
+            EngineMetadata next = write.applyTo(current);
+            checkInvariant(
+                    next.sequence() == metadata.sequence() + 1,
+                    "store write sequence=%d follows sequence=%d",
+                    next.sequence(),
+                    metadata.sequence());
+            metadata = next;
+        });
+        copyManifest();
+    }
+
+    /** A failure is tolerated, since the copy only shortens the recovery from a damaged manifest. */
+    void copyManifest() {
+        try {
+            manifestCopy.updateCopy();
+        } catch (IOException e) {
+            LOGGER.debug("event=manifest_copy_failed", e);
+        }
+    }
+
+    @Override
+    public void close() {
+        if (database != null) {
+            database.close();
+            database = null;
+            copyManifest();
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private synchronized void repairDatabase(Database used, CorruptStorageException damage) throws IOException {
+        if (database != used) {
+            return;
+        }
+        IoTask replacement = recovery.prepareSalvage(used, damage);
+        lock.writeLock().lock();
+        try {
+            close();
+            replacement.run();
+            openDatabase(metadata.sequence(), _ -> metadata);
+        } finally {
+            lock.writeLock().unlock();
+        }
+    }
+
+    private void openDatabase(long minSequence, Access<EngineMetadata> metadataSource) throws IOException {
+        while (database == null) {
+            Database opened = recovery.openDatabase(minSequence);
+            IoTask replacement = () -> {};
+            try {
+                metadata = metadataSource.applyTo(opened);
+                if (journal.isMetadataLost()) {
+                    opened.ingestTable(metadata::writeTo);
+                }
+                reportLosses(opened);
+                database = opened;
+            } catch (CorruptStorageException e) {
+                replacement = recovery.prepareSalvage(opened, e);
+            } finally {
+                if (database == null) {
+                    opened.close();
+                }
+            }
+            replacement.run();
+        }
+        copyManifest();
+    }
+
+    private void reportLosses(Database opened) throws IOException {
+        long version = journal.getVersion();
+        LocatorRanges ranges = journal.getRanges();
+        if (ranges.isEmpty()) {
+            journal.clearLosses(version);
+            return;
+        }
+        long maxPosition =
+                journal.isMetadataLost() ? Long.MAX_VALUE : ChangeBlocks.findMaxPosition(opened, metadata, ranges);
+        lastDamage = new Engine.Damage(ranges, maxPosition, () -> journal.clearLosses(version));
+        listener.accept(lastDamage);
+    }
+}

@@ -1,0 +1,89 @@
+package io.causalkv.storage.engine;
+
+import io.causalkv.storage.CorruptStorageException;
+import io.causalkv.storage.StorageConfig;
+import io.causalkv.storage.io.Disk;
+import io.causalkv.storage.table.TableSalvage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
+import org.rocksdb.SstFileReaderIterator;
+
+/**
+ * Builds a new store from the table files of one that has no usable manifest. Rows are ordered by their versions, so
+ * the order of the tables does not matter. Each table is deleted once its rows are durable in the new store, so the
+ * rebuild needs the space of one table, and resumes after a crash.
+ */
+final class StoreRebuild {
+    private final Path directory;
+    private final Path oldDirectory;
+    private final Path remainsDirectory;
+    private final StorageConfig config;
+    private final Disk disk;
+
+    StoreRebuild(Path directory, Path remainsDirectory, StorageConfig config, Disk disk) {
+        this.directory = directory;
+        this.oldDirectory = directory.resolveSibling(directory.getFileName() + ".old");
+        this.remainsDirectory = remainsDirectory;
+        this.config = config.withLeveledCompaction(true);
+        this.disk = disk;
+    }
+
+    void rebuildStore() throws IOException {
+        Files.createDirectories(directory);
+        Disk.renameFile(directory, oldDirectory);
+        resumeRebuild();
+    }
+
+    /** Does nothing unless a rebuild has begun. */
+    void resumeRebuild() throws IOException {
+        if (!Files.exists(oldDirectory)) {
+            return;
+        }
+        try (var database = new Database(directory, config, disk, Database.Mode.CREATE);
+                var options = new DatabaseOptions(config, false)) {
+            for (Path table : StoreRecovery.listTableFiles(oldDirectory)) {
+                try {
+                    copyRows(table, options, database);
+                } catch (CorruptStorageException e) {
+                    Path salvaged = Disk.getTemporaryPath(table);
+                    var description = new TableSalvage.Description(
+                            Files.size(table), new byte[0], new byte[0], 0, Long.MAX_VALUE);
+                    TableSalvage.salvageTable(
+                            table, description, salvaged, remainsDirectory.resolve(table.getFileName() + ".blocks"));
+                    copyRows(salvaged, options, database);
+                    Files.delete(salvaged);
+                }
+                Files.delete(table);
+            }
+        }
+        Disk.deleteRecursively(oldDirectory);
+        Disk.syncDirectory(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
+    }
+
+    private static void copyRows(Path table, DatabaseOptions options, Database target) throws IOException {
+        try (var reader = new SstFileReader(options.getOptions());
+                ReadOptions readOptions =
+                        new ReadOptions().setTotalOrderSeek(true).setFillCache(false)) {
+            reader.open(table.toString());
+            try (SstFileReaderIterator entries = reader.newIterator(readOptions)) {
+                target.ingestTable(writer -> {
+                    for (entries.seekToFirst(); entries.isValid(); entries.next()) {
+                        if (EngineKeys.holdsRow(entries.key())) {
+                            writer.mergeEntry(entries.key(), entries.value());
+                        }
+                    }
+                    entries.status();
+                    writer.deleteEntry(EngineKeys.getMetadataKey()); // A table needs at least one entry.
+                    return writer;
+                });
+            }
+        } catch (RocksDBException e) {
+            throw new CorruptStorageException("RocksDB: " + e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,216 @@
+package io.causalkv.storage.engine;
+
+import static io.causalkv.core.Invariants.checkInvariant;
+
+import io.causalkv.core.map.LocatorRanges;
+import io.causalkv.storage.CorruptStorageException;
+import io.causalkv.storage.StorageConfig;
+import io.causalkv.storage.StorageMetric;
+import io.causalkv.storage.io.Disk;
+import io.causalkv.storage.io.IoTask;
+import io.causalkv.storage.io.Metrics;
+import io.causalkv.storage.table.TableSalvage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens a store, whatever damage it has, and gives up no intact row. What may be lost goes into the {@link
+ * DamageJournal}. One thread at a time may use it.
+ */
+final class StoreRecovery {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StoreRecovery.class);
+
+    /** A table that is damaged again after this many salvages is on a device that does not keep what is written. */
+    private static final int MAX_SALVAGE_COUNT = 8;
+
+    private final Path directory;
+    private final Path remainsDirectory;
+    private final StorageConfig config;
+    private final Disk disk;
+    private final Metrics metrics;
+    private final DamageJournal journal;
+    private final ManifestCopy manifestCopy;
+    private final Map<Path, Integer> salvageCounts = new HashMap<>();
+
+    StoreRecovery(
+            Path directory,
+            StorageConfig config,
+            Disk disk,
+            Metrics metrics,
+            DamageJournal journal,
+            ManifestCopy manifestCopy) {
+        this.directory = directory;
+        this.remainsDirectory = directory.resolveSibling(Disk.REMAINS_DIRECTORY);
+        this.config = config;
+        this.disk = disk;
+        this.metrics = metrics;
+        this.journal = journal;
+        this.manifestCopy = manifestCopy;
+    }
+
+    static List<Path> listTableFiles(Path directory) throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(file -> file.toString().endsWith(".sst"))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    /** Opens a store that has had at least {@code minSequence} writes. */
+    Database openDatabase(long minSequence) throws IOException {
+        var rebuild = new StoreRebuild(directory, remainsDirectory, config, disk);
+        rebuild.resumeRebuild();
+        try {
+            return openWithCurrentManifest(minSequence);
+        } catch (CorruptStorageException e) {
+            reportDamage("manifest_damaged", e);
+        }
+        try {
+            if (manifestCopy.restoreManifest()) {
+                return openWithCurrentManifest(minSequence);
+            }
+        } catch (CorruptStorageException e) {
+            reportDamage("manifest_copy_damaged", e);
+        }
+        journal.addLoss(LocatorRanges.FULL, true);
+        rebuild.rebuildStore();
+        return openWithCurrentManifest(minSequence);
+    }
+
+    /**
+     * Salvages the table that has caused {@code error}, while {@code database} stays in use.
+     *
+     * @return the task that replaces the table, to be run once the database is closed
+     * @throws CorruptStorageException {@code error}, if no table is damaged
+     */
+    IoTask prepareSalvage(Database database, CorruptStorageException error) throws IOException {
+        return prepareSalvage(findDamagedTable(database.listTables(), error), error);
+    }
+
+    /**
+     * RocksDB deletes the tables that its manifest does not list, so the store is first inspected without writing.
+     *
+     * @throws CorruptStorageException if the manifest is damaged or outdated
+     */
+    private Database openWithCurrentManifest(long minSequence) throws IOException {
+        while (true) {
+            IoTask replacement;
+            try (var inspected = new Database(directory, config, disk, Database.Mode.INSPECT)) {
+                checkTablesListed(inspected.listTables());
+                try {
+                    checkTableSizes(inspected.listTables());
+                    long sequence = EngineMetadata.readMetadata(inspected).sequence();
+                    if (sequence >= minSequence || journal.isMetadataLost()) {
+                        return new Database(directory, config, disk, Database.Mode.WRITE);
+                    }
+                    break;
+                } catch (CorruptStorageException e) {
+                    replacement = prepareSalvage(inspected, e);
+                }
+            }
+            replacement.run();
+        }
+        throw new CorruptStorageException(
+                "the store has fewer than the " + minSequence + " writes that the checkpoint depends on");
+    }
+
+    /** A listed table that is missing, beside one that is not listed, is the trace of a compaction that the manifest has lost. */
+    private void checkTablesListed(List<LiveFileMetaData> tables) throws IOException {
+        Set<Path> listed = tables.stream().map(this::getPath).collect(Collectors.toSet());
+        Set<Path> present = Set.copyOf(listTableFiles(directory));
+        if (!present.containsAll(listed) && !listed.containsAll(present)) {
+            throw new CorruptStorageException("the manifest lists other tables than " + directory + " has");
+        }
+    }
+
+    private void checkTableSizes(List<LiveFileMetaData> tables) throws CorruptStorageException {
+        for (LiveFileMetaData table : tables) {
+            if (getPath(table).toFile().length() != table.size()) {
+                throw new CorruptStorageException(
+                        getPath(table) + " is missing, or does not have " + table.size() + " bytes");
+            }
+        }
+    }
+
+    private LiveFileMetaData findDamagedTable(List<LiveFileMetaData> tables, CorruptStorageException error)
+            throws CorruptStorageException {
+        for (LiveFileMetaData table : tables) {
+            if (String.valueOf(error.getMessage()).contains(table.fileName())) {
+                return table;
+            }
+        }
+        // The errors that name no file are mostly those of a footer, which opening the table finds without a full read.
+        try (var options = new DatabaseOptions(config, false)) {
+            return tables.stream()
+                    .filter(table -> !isReadable(table, options, false))
+                    .findFirst()
+                    .or(() -> tables.stream()
+                            .filter(table -> !isReadable(table, options, true))
+                            .findFirst())
+                    .orElseThrow(() -> error);
+        }
+    }
+
+    private boolean isReadable(LiveFileMetaData table, DatabaseOptions options, boolean readsAllBlocks) {
+        try (var reader = new SstFileReader(options.getOptions())) {
+            reader.open(getPath(table).toString());
+            if (readsAllBlocks) {
+                reader.verifyChecksum();
+            }
+            return readsAllBlocks || TableSalvage.hasIntactProperties(getPath(table));
+        } catch (RocksDBException | IOException e) {
+            return false;
+        }
+    }
+
+    private IoTask prepareSalvage(LiveFileMetaData table, CorruptStorageException error) throws IOException {
+        Path file = getPath(table);
+        if (salvageCounts.merge(file, 1, Integer::sum) > MAX_SALVAGE_COUNT) {
+            throw new IOException(
+                    file + " is damaged again after each repair; replace the disk: " + error.getMessage(), error);
+        }
+        reportDamage("table_damaged", error);
+        var description = new TableSalvage.Description(
+                table.size(), table.smallestKey(), table.largestKey(), table.smallestSeqno(), table.largestSeqno());
+        Path salvaged = Disk.getTemporaryPath(directory.resolve("salvaged"));
+        var lostKeys = new ArrayList<TableSalvage.LostKeys>();
+        disk.performWrite(() -> lostKeys.addAll(TableSalvage.salvageTable(
+                file, description, salvaged, remainsDirectory.resolve(file.getFileName() + ".blocks"))));
+        checkInvariant(
+                Files.size(salvaged) == table.size(),
+                "a salvaged table has fileBytes=%d instead of %d",
+                Files.size(salvaged),
+                table.size());
+        return () -> disk.performWrite(() -> {
+            journal.addLoss(
+                    lostKeys.stream()
+                            .map(lost -> EngineKeys.getRowRanges(lost.firstKey(), lost.lastKey()))
+                            .reduce(LocatorRanges.EMPTY, LocatorRanges::uniteWith),
+                    lostKeys.stream().anyMatch(lost -> Arrays.equals(lost.lastKey(), EngineKeys.getMetadataKey())));
+            Disk.renameFile(salvaged, file);
+        });
+    }
+
+    private Path getPath(LiveFileMetaData table) {
+        return directory.resolve(Path.of(table.fileName()).getFileName());
+    }
+
+    private void reportDamage(String event, CorruptStorageException error) {
+        metrics.addValue(StorageMetric.DAMAGED_FILES, 1);
+        LOGGER.error("event={} cause=\"{}\"", event, error.getMessage());
+    }
+}

@@ -1,0 +1,127 @@
+package io.causalkv.storage.table;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What can still be read of the blocks that follow the data of a damaged table: index, range deletions, properties,
+ * metaindex and footer. The last four are adjacent, so each can be found without the one that points to it.
+ */
+final class TableTail {
+    static final long UNKNOWN = -1;
+    private static final int MAX_SEARCHED_BLOCK_BYTES = 16 << 10;
+
+    private final MemorySegment file;
+    private final NavigableSet<Long> blockPositions = new TreeSet<>();
+    private final Map<Long, byte[]> indexKeysByEnd = new HashMap<>();
+    private final Map<String, Block> properties;
+    private final boolean indexHasUserKeys;
+    private final @Nullable BlockHandle rangeDeletions;
+    private long dataBytes = UNKNOWN;
+    private long rangeDeletionCount = UNKNOWN;
+
+    TableTail(MemorySegment file) {
+        this.file = file;
+        long footerPosition = file.byteSize() - TableFormat.FOOTER_BYTES;
+        // The zeros that follow the copy end the varints of a footer that is garbage.
+        var footer = new Block(MemorySegment.ofArray(
+                Arrays.copyOf(file.asSlice(footerPosition + 1).toArray(JAVA_BYTE), 2 * TableFormat.FOOTER_BYTES)));
+        BlockHandle metaindexHandle = Objects.requireNonNullElse(findHandleByEnd(footerPosition), footer.readHandle());
+        Map<String, Block> metaindex = readNamedEntries(metaindexHandle);
+        readIndex(footer.readHandle());
+        if (!metaindex.isEmpty() && !metaindex.containsKey("rocksdb.range_del")) {
+            rangeDeletionCount = 0;
+        }
+        BlockHandle propertiesHandle = findHandleByEnd(metaindexHandle.position());
+        properties = readNamedEntries(propertiesHandle);
+        indexHasUserKeys = readNumber(properties, "rocksdb.index.key.is.user.key", 0) == 1;
+        dataBytes = readNumber(properties, "rocksdb.data.size", dataBytes);
+        rangeDeletionCount = readNumber(properties, "rocksdb.num.range-deletions", rangeDeletionCount);
+        Block entry = metaindex.get("rocksdb.range_del");
+        if (entry != null) {
+            rangeDeletions = entry.readHandle();
+        } else {
+            rangeDeletions = rangeDeletionCount > 0 && propertiesHandle != null
+                    ? findHandleByEnd(propertiesHandle.position())
+                    : null;
+        }
+    }
+
+    /** Returns the position at which the data blocks end, or {@link #UNKNOWN}. */
+    long getDataBytes() {
+        return dataBytes;
+    }
+
+    /** Returns the number of range deletions, or {@link #UNKNOWN}. */
+    long getRangeDeletionCount() {
+        return rangeDeletionCount;
+    }
+
+    /** Returns the position of the first data block after {@code position} that the index lists, or null. */
+    @Nullable
+    Long findNextBlockPosition(long position) {
+        return blockPositions.higher(position);
+    }
+
+    boolean hasProperties() {
+        return !properties.isEmpty();
+    }
+
+    /**
+     * Returns a key that is at least the last one of the data block that ends at {@code end}, and below the first one of
+     * the next, or else {@code defaultKey}.
+     */
+    byte[] findSeparator(long end, byte[] defaultKey) {
+        return indexHasUserKeys ? indexKeysByEnd.getOrDefault(end, defaultKey) : defaultKey;
+    }
+
+    /** Returns null if the table has none, or they are damaged.  */
+    @Nullable
+    BlockSummary readRangeDeletions() {
+        return rangeDeletions == null ? null : BlockSummary.parseBlock(file, rangeDeletions.position());
+    }
+
+    private void readIndex(BlockHandle topLevelHandle) {
+        // An empty block has one restart offset and the count.
+        Block topLevel = topLevelHandle.size() > 2 * Integer.BYTES ? topLevelHandle.findBlock(file) : null;
+        for (int partitionIndex = 0; topLevel != null && partitionIndex < topLevel.getEntryCount(); partitionIndex++) {
+            Block partition = topLevel.readIndexEntry(partitionIndex).findBlock(file);
+            dataBytes = UNKNOWN;
+            for (int index = 0; partition != null && index < partition.getEntryCount(); index++) {
+                BlockHandle handle = partition.readIndexEntry(index);
+                blockPositions.add(handle.position());
+                indexKeysByEnd.put(handle.getEnd(), partition.readIndexKey(index));
+                dataBytes = handle.getEnd();
+            }
+        }
+    }
+
+    /** Returns the short block whose trailer ends at {@code end}, by trying each size against the checksum. */
+    private @Nullable BlockHandle findHandleByEnd(long end) {
+        for (int size = Integer.BYTES; size <= MAX_SEARCHED_BLOCK_BYTES; size++) {
+            var handle = new BlockHandle(end - Block.TRAILER_BYTES - size, size);
+            if (handle.findBlock(file) != null) {
+                return handle;
+            }
+        }
+        return null;
+    }
+
+    private Map<String, Block> readNamedEntries(@Nullable BlockHandle handle) {
+        Block block = handle == null ? null : handle.findBlock(file);
+        return block == null ? Map.of() : block.readNamedEntries();
+    }
+
+    private static long readNumber(Map<String, Block> properties, String name, long defaultValue) {
+        Block value = properties.get(name);
+        return value == null ? defaultValue : value.readVarint();
+    }
+}

@@ -1,0 +1,197 @@
+package io.causalkv.storage.table;
+
+import io.causalkv.core.wire.Fields;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Encodes a new index, properties, metaindex and footer for the intact blocks of a table. It writes no filter. */
+final class TailWriter {
+    /** Above RocksDB's 4 KiB, so that the new index is no larger than the one that it replaces. */
+    private static final int PARTITION_BYTES = 16 << 10;
+
+    private static final int TWO_LEVEL_INDEX = 2;
+    private static final int EXTERNAL_FILE_VERSION = 2;
+
+    /** The highest sequence number with the type of a value, which sorts before every entry of its key. */
+    private static final long SEEK_SUFFIX = -1L << Byte.SIZE | 1;
+
+    private final ByteBuf output = Unpooled.buffer();
+    private final long startPosition;
+    private final List<BlockSummary> blocks;
+    private final boolean indexHasUserKeys;
+
+    /** The offsets of the entries of the block that is being written, which starts at {@link #blockOffset}. */
+    private final List<Integer> restartOffsets = new ArrayList<>();
+
+    private int blockOffset;
+    private int partitionCount;
+
+    TailWriter(List<BlockSummary> blocks) {
+        this.blocks = blocks;
+        startPosition = blocks.isEmpty() ? 0 : blocks.getLast().handle().getEnd();
+        indexHasUserKeys = IntStream.range(1, blocks.size())
+                .noneMatch(index -> Arrays.equals(
+                        blocks.get(index - 1).getLastUserKey(),
+                        blocks.get(index).getFirstUserKey()));
+    }
+
+    /**
+     * Writes the tail after the last block, and the footer so that it ends at {@code fileBytes} if there is room.
+     *
+     * @param ingested whether the entries take their sequence number from the manifest
+     */
+    void writeTail(FileChannel channel, long fileBytes, byte[] rangeDeletions, int rangeDeletionCount, boolean ingested)
+            throws IOException {
+        BlockHandle index = writeIndex();
+        var metaindex = new TreeMap<String, ByteBuf>();
+        if (rangeDeletionCount > 0) {
+            output.writeBytes(rangeDeletions);
+            metaindex.put("rocksdb.range_del", encodeHandle(writeTrailer()));
+        }
+        metaindex.put(
+                "rocksdb.properties", encodeHandle(writeNamedEntries(createProperties(rangeDeletionCount, ingested))));
+        ByteBuf footer = Unpooled.buffer()
+                .writeByte(TableFormat.CHECKSUM.getValue())
+                .writeBytes(encodeHandle(writeNamedEntries(metaindex)))
+                .writeBytes(encodeHandle(index));
+        footer.writeZero(TableFormat.FOOTER_VERSION_OFFSET - footer.writerIndex())
+                .writeIntLE(TableFormat.VERSION)
+                .writeLongLE(TableFormat.MAGIC_NUMBER);
+        long footerPosition = Math.max(startPosition + output.writerIndex(), fileBytes - TableFormat.FOOTER_BYTES);
+        writeFully(channel, output, startPosition);
+        writeFully(channel, footer, footerPosition);
+    }
+
+    private SortedMap<String, ByteBuf> createProperties(int rangeDeletionCount, boolean ingested) {
+        var properties = new TreeMap<String, ByteBuf>();
+        properties.put(
+                "rocksdb.block.based.table.index.type",
+                Unpooled.buffer().writeIntLE(blocks.isEmpty() ? 0 : TWO_LEVEL_INDEX));
+        properties.put("rocksdb.compression", Unpooled.copiedBuffer("NoCompression", StandardCharsets.US_ASCII));
+        properties.put("rocksdb.data.block.restart.interval", encodeNumber(1));
+        properties.put("rocksdb.data.size", encodeNumber(startPosition));
+        properties.put("rocksdb.format.version", encodeNumber(TableFormat.VERSION));
+        properties.put("rocksdb.index.block.restart.interval", encodeNumber(1));
+        properties.put("rocksdb.index.key.is.user.key", encodeNumber(indexHasUserKeys ? 1 : 0));
+        properties.put("rocksdb.index.value.is.delta.encoded", encodeNumber(1));
+        properties.put("rocksdb.num.data.blocks", encodeNumber(blocks.size()));
+        properties.put(
+                "rocksdb.num.entries",
+                encodeNumber(rangeDeletionCount
+                        + blocks.stream().mapToLong(BlockSummary::entryCount).sum()));
+        properties.put("rocksdb.num.range-deletions", encodeNumber(rangeDeletionCount));
+        // RocksDB divides by the sum of these two, which need only be estimates.
+        properties.put("rocksdb.raw.key.size", encodeNumber(1));
+        properties.put("rocksdb.raw.value.size", encodeNumber(startPosition));
+        if (partitionCount > 0) {
+            properties.put("rocksdb.index.partitions", encodeNumber(partitionCount));
+        }
+        if (ingested) {
+            properties.put(
+                    "rocksdb.external_sst_file.global_seqno", Unpooled.buffer().writeLongLE(0));
+            properties.put(
+                    "rocksdb.external_sst_file.version", Unpooled.buffer().writeIntLE(EXTERNAL_FILE_VERSION));
+        }
+        return properties;
+    }
+
+    private BlockHandle writeIndex() {
+        var separators = new ArrayList<byte[]>();
+        var partitions = new ArrayList<BlockHandle>();
+        for (int index = 0; index < blocks.size(); index++) {
+            byte[] separator = computeSeparator(index);
+            writeIndexEntry(separator, blocks.get(index).handle());
+            if (output.writerIndex() - blockOffset >= PARTITION_BYTES || index == blocks.size() - 1) {
+                separators.add(separator);
+                partitions.add(finishBlock());
+            }
+        }
+        partitionCount = partitions.size();
+        for (int index = 0; index < partitionCount; index++) {
+            writeIndexEntry(separators.get(index), partitions.get(index));
+        }
+        return finishBlock();
+    }
+
+    /** Returns a short key that is at least the last key of the block, and below the first key of the next. */
+    private byte[] computeSeparator(int blockIndex) {
+        BlockSummary block = blocks.get(blockIndex);
+        byte[] lastKey = block.getLastUserKey();
+        byte[] nextKey =
+                blockIndex + 1 < blocks.size() ? blocks.get(blockIndex + 1).getFirstUserKey() : lastKey;
+        for (int index = Arrays.mismatch(lastKey, nextKey); index >= 0 && index < lastKey.length; index++) {
+            byte[] separator = Arrays.copyOf(lastKey, index + 1);
+            if (++separator[index] != 0 && Arrays.compareUnsigned(separator, nextKey) < 0) {
+                return indexHasUserKeys
+                        ? separator
+                        : ByteBufUtil.getBytes(
+                                Unpooled.buffer().writeBytes(separator).writeLongLE(SEEK_SUFFIX));
+            }
+        }
+        return indexHasUserKeys ? lastKey : block.lastKey();
+    }
+
+    private void writeIndexEntry(byte[] key, BlockHandle handle) {
+        beginEntry(key.length).writeBytes(key).writeBytes(encodeHandle(handle));
+    }
+
+    private BlockHandle writeNamedEntries(SortedMap<String, ByteBuf> entries) {
+        entries.forEach((name, value) -> beginEntry(name.length())
+                .writeBytes(encodeNumber(value.readableBytes()))
+                .writeBytes(name.getBytes(StandardCharsets.US_ASCII))
+                .writeBytes(value));
+        return finishBlock();
+    }
+
+    private ByteBuf beginEntry(int keyLength) {
+        restartOffsets.add(output.writerIndex() - blockOffset);
+        return output.writeByte(0).writeBytes(encodeNumber(keyLength));
+    }
+
+    private BlockHandle finishBlock() {
+        if (restartOffsets.isEmpty()) {
+            restartOffsets.add(0);
+        }
+        restartOffsets.forEach(output::writeIntLE);
+        output.writeIntLE(restartOffsets.size());
+        restartOffsets.clear();
+        return writeTrailer();
+    }
+
+    private BlockHandle writeTrailer() {
+        int size = output.writerIndex() - blockOffset;
+        var handle = new BlockHandle(startPosition + blockOffset, size);
+        output.writeByte(0);
+        output.writeIntLE(
+                NativeHashes.computeChecksum(MemorySegment.ofBuffer(output.nioBuffer(blockOffset, size + 1))));
+        blockOffset = output.writerIndex();
+        return handle;
+    }
+
+    private static ByteBuf encodeHandle(BlockHandle handle) {
+        return encodeNumber(handle.position()).writeBytes(encodeNumber(handle.size()));
+    }
+
+    private static ByteBuf encodeNumber(long value) {
+        ByteBuf encoded = Unpooled.buffer(Long.BYTES);
+        Fields.writeVarLong(encoded, value);
+        return encoded;
+    }
+
+    private static void writeFully(FileChannel channel, ByteBuf bytes, long position) throws IOException {
+        while (bytes.isReadable()) {
+            bytes.readBytes(channel, position + bytes.readerIndex(), bytes.readableBytes());
+        }
+    }
+}

@@ -1,0 +1,291 @@
+package io.causalkv.storage;
+
+import static io.causalkv.storage.TestNode.createRow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.core.Key;
+import io.causalkv.core.KeyRange;
+import io.causalkv.core.map.LocatorRanges;
+import io.causalkv.core.map.LocatorSet;
+import io.causalkv.protocol.host.VersionStore;
+import io.causalkv.protocol.message.Row;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damage to the store's files: each row is either intact or in a reported range, and the store stays in use. */
+final class StoreDamageTest {
+    private static final int KEY_COUNT = 600;
+    private static final List<Key> KEYS = IntStream.range(0, KEY_COUNT)
+            .mapToObj(index -> Key.of("items", "key" + index))
+            .sorted()
+            .toList();
+
+    /** The rows of two blocks and their neighbors. */
+    private static final int MAX_REPORTED_KEY_COUNT = 70;
+
+    private static final StorageConfig CONFIG =
+            new StorageConfig(1 << 20, 1 << 20, 32 << 10, 64 << 10, Duration.ofHours(1), 1 << 20, 0, 2, false);
+
+    @TempDir
+    Path directory;
+
+    private final Map<Key, Long> expectedTimestamps = new TreeMap<>();
+    private LocatorRanges reportedRanges = LocatorRanges.EMPTY;
+    private long reportedPosition;
+    private Runnable confirmation = () -> {};
+
+    @ParameterizedTest
+    @ValueSource(strings = {"get", "scan", "cursor", "compaction"})
+    void losesOneBlockAndKeepsRunning(String operation) throws IOException {
+        writeTables(1);
+        FileDamage.flipBit(listFiles(".sst").getFirst(), 100);
+        try (TestNode node = openNode()) {
+            switch (operation) {
+                case "get" -> assertThat(node.readRow(KEYS.getFirst())).isNull();
+                case "scan" ->
+                    assertThat(node.scanRows(new KeyRange(KEYS.getFirst(), null), 10)
+                                    .rows())
+                            .isEmpty();
+                case "cursor" -> assertThat(node.readCursor(LocatorSet.ALL, -1)).hasSizeLessThan(KEY_COUNT);
+                default -> compactTables(node);
+            }
+            assertThat(listReportedKeys()).contains(KEYS.getFirst()).hasSizeLessThan(MAX_REPORTED_KEY_COUNT);
+            assertThat(reportedPosition).isEqualTo(1);
+            assertIntactOutsideReportedRanges(node);
+
+            listReportedKeys().forEach(key -> writeRow(node, key, 1));
+            reportedRanges = LocatorRanges.EMPTY;
+            compactTables(node);
+            assertThat(readTimestamps(node)).isEqualTo(expectedTimestamps);
+            assertThat(node.storage.getMetric(StorageMetric.DAMAGED_FILES)).isEqualTo(1);
+        }
+    }
+
+    /** The offsets cover the footer, metaindex, properties, range deletions, index, filter and the last data blocks. */
+    @ParameterizedTest(name = "compacted={0}")
+    @ValueSource(booleans = {false, true})
+    void survivesAFlippedBitInAnyPartOfATable(boolean compacted) throws IOException {
+        writeTables(3);
+        if (compacted) {
+            try (TestNode node = openNode()) {
+                // The snapshot makes the compaction keep overwritten rows, sequence numbers and the range deletion.
+                VersionStore.RowCursor snapshot = node.store.openCursor(LocatorSet.ALL, -1);
+                KEYS.forEach(key -> writeRow(node, key, 5));
+                node.store.clearRows(LocatorRanges.between(
+                        KEYS.get(10).getLocator(), KEYS.get(12).getLocator()));
+                KEYS.subList(10, 13).forEach(expectedTimestamps::remove);
+                compactTables(node);
+                snapshot.close();
+            }
+        }
+        Path table = Collections.max(
+                listFiles(".sst"),
+                Comparator.comparingLong(file -> file.toFile().length()));
+        Map<Path, byte[]> original = new HashMap<>();
+        for (Path file : listFiles("")) {
+            original.put(file, Files.readAllBytes(file));
+        }
+        var wideLosses = new ArrayList<String>();
+        long fileBytes = Files.size(table);
+        for (long distance = 1; distance < fileBytes; distance += 3 + distance / 2) {
+            FileDamage.flipBit(table, fileBytes - distance);
+            try (TestNode node = openNode()) {
+                assertIntactOutsideReportedRanges(node);
+                assertThat(readTimestamps(node)).hasSizeGreaterThan(KEY_COUNT - MAX_REPORTED_KEY_COUNT);
+                if (listReportedKeys().size() > MAX_REPORTED_KEY_COUNT) {
+                    wideLosses.add("distance=" + distance + " keys="
+                            + listReportedKeys().size());
+                }
+            }
+            restoreStore(original);
+        }
+        assertThat(wideLosses).as("flips that hit the range deletions").hasSizeLessThanOrEqualTo(compacted ? 1 : 0);
+    }
+
+    @Test
+    void reportsTheLossAgainUntilItIsRecorded() throws IOException {
+        writeTables(1);
+        FileDamage.flipBit(listFiles(".sst").getFirst(), 100);
+        try (TestNode node = openNode()) {
+            readTimestamps(node);
+        }
+        try (TestNode node = openNode()) {
+            assertThat(listReportedKeys()).isNotEmpty();
+            confirmation.run();
+            node.flushStore();
+        }
+        openNode().close();
+        assertThat(listReportedKeys()).isEmpty();
+    }
+
+    @Test
+    void restoresALostRowThatIsStillCached() throws IOException {
+        writeTables(1);
+        try (TestNode node = openNode()) {
+            assertThat(node.readRow(KEYS.getFirst())).isNotNull();
+            FileDamage.flipBit(listFiles(".sst").getFirst(), 100);
+            assertThat(readTimestamps(node)).doesNotContainKey(KEYS.getFirst());
+
+            listReportedKeys().forEach(key -> writeRow(node, key, 1));
+            node.flushStore();
+            assertThat(readTimestamps(node)).isEqualTo(expectedTimestamps);
+        }
+    }
+
+    @ParameterizedTest(name = "keptPercent={0}")
+    @ValueSource(ints = {0, 50})
+    void keepsWhatIsLeftOfATruncatedOrMissingTable(int keptPercent) throws IOException {
+        writeTables(1);
+        Path table = listFiles(".sst").getFirst();
+        if (keptPercent == 0) {
+            Files.delete(table);
+        } else {
+            FileDamage.truncateFile(table, Files.size(table) * keptPercent / 100);
+        }
+        try (TestNode node = openNode()) {
+            assertIntactOutsideReportedRanges(node);
+            assertThat(listReportedKeys()).hasSizeLessThanOrEqualTo(KEY_COUNT * (100 - keptPercent) / 100);
+
+            // The metadata are lost too. Without their bound on timestamps, an older row would replace a newer one.
+            node.store.mergeRow(createRow(KEYS.getFirst(), 0, "older"));
+            compactTables(node);
+            assertIntactOutsideReportedRanges(node);
+        }
+    }
+
+    /** RocksDB accepts a manifest with a torn tail, and would then delete the last table. */
+    @ParameterizedTest(name = "truncated={0} hasCopy={1}")
+    @CsvSource({"false, true", "true, true", "false, false", "true, false"})
+    void keepsEveryRowWithADamagedManifest(boolean truncated, boolean hasCopy) throws IOException {
+        writeTables(3);
+        Path manifest = listFiles("MANIFEST-").getLast();
+        if (truncated) {
+            FileDamage.truncateFile(manifest, Files.size(manifest) - 10);
+        } else {
+            FileDamage.flipBit(manifest, Files.size(manifest) / 2);
+        }
+        if (!hasCopy) {
+            Files.delete(directory.resolve("store/manifest.copy"));
+        }
+        try (TestNode node = openNode()) {
+            assertThat(readTimestamps(node)).isEqualTo(expectedTimestamps);
+            assertThat(reportedRanges).isEqualTo(hasCopy ? LocatorRanges.EMPTY : LocatorRanges.FULL);
+        }
+    }
+
+    @Test
+    void removesOnlyRowsUpToTheTimestamp() throws IOException {
+        writeTables(1);
+        try (TestNode node = openNode()) {
+            writeRow(node, KEYS.get(1), 2);
+            writeRow(node, KEYS.get(2), 9);
+            node.store.removeRows(KEYS.subList(0, 3), 2);
+            KEYS.subList(0, 2).forEach(expectedTimestamps::remove);
+            node.store.mergeRow(createRow(KEYS.get(2), 8, "older"));
+
+            assertIntactOutsideReportedRanges(node);
+        }
+    }
+
+    private TestNode openNode() throws IOException {
+        var node = new TestNode(directory, CONFIG, UnaryOperator.identity());
+        reportedRanges = LocatorRanges.EMPTY;
+        node.store.setDamageListener((ranges, maxPosition, onRecorded) -> {
+            reportedRanges = reportedRanges.uniteWith(ranges);
+            reportedPosition = maxPosition;
+            confirmation = onRecorded;
+        });
+        return node;
+    }
+
+    /** Table n has every n-th key. */
+    private void writeTables(int tableCount) throws IOException {
+        try (TestNode node = openNode()) {
+            for (int number = 1; number <= tableCount; number++) {
+                for (int index = 0; index < KEY_COUNT; index += number) {
+                    writeRow(node, KEYS.get(index), number);
+                }
+                node.commitCheckpoint(List.of());
+            }
+        }
+    }
+
+    private void writeRow(TestNode node, Key key, long timestamp) {
+        node.store.mergeRow(createRow(key, timestamp, "v".repeat(200)));
+        expectedTimestamps.merge(key, timestamp, Math::max);
+    }
+
+    /** Overwrites the upper half of the keys until a compaction has replaced the oldest table. */
+    private void compactTables(TestNode node) throws IOException {
+        Path oldest = listFiles(".sst").getFirst();
+        node.waitUntil(() -> {
+            long timestamp = expectedTimestamps.get(KEYS.getLast()) + 10;
+            KEYS.subList(KEY_COUNT / 2, KEY_COUNT).forEach(key -> writeRow(node, key, timestamp));
+            node.flushStore();
+            return !Files.exists(oldest);
+        });
+    }
+
+    private void assertIntactOutsideReportedRanges(TestNode node) {
+        Map<Key, Long> timestamps = readTimestamps(node);
+        for (int index = 0; index < KEY_COUNT; index++) {
+            Key key = KEYS.get(index);
+            if (!reportedRanges.contains(key.getLocator())) {
+                assertThat(timestamps.get(key)).as("%s", key).isEqualTo(expectedTimestamps.get(key));
+            }
+            if (index % 20 == 2) {
+                Row row = node.readRow(key);
+                assertThat(row == null ? null : row.version().timestamp()).isEqualTo(timestamps.get(key));
+            }
+        }
+    }
+
+    private static Map<Key, Long> readTimestamps(TestNode node) {
+        List<Row> rows = node.drainCursor(node.store.openSortedCursor(LocatorSet.ALL));
+        assertThat(rows).extracting(Row::key).isSorted();
+        return rows.stream()
+                .collect(Collectors.toMap(Row::key, row -> row.version().timestamp()));
+    }
+
+    private List<Key> listReportedKeys() {
+        return KEYS.stream()
+                .filter(key -> reportedRanges.contains(key.getLocator()))
+                .toList();
+    }
+
+    private List<Path> listFiles(String namePart) throws IOException {
+        try (Stream<Path> files = Files.list(directory.resolve("store"))) {
+            return files.filter(file -> file.getFileName().toString().contains(namePart))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    private void restoreStore(Map<Path, byte[]> contentsByFile) throws IOException {
+        Files.deleteIfExists(directory.resolve("store.losses"));
+        for (Path file : listFiles("")) {
+            Files.delete(file);
+        }
+        for (Map.Entry<Path, byte[]> entry : contentsByFile.entrySet()) {
+            Files.write(entry.getKey(), entry.getValue());
+        }
+    }
+}
