@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -141,13 +142,68 @@ class ClientTest {
         Key key = Key.of("listings", "42");
         try (CausalKvClient limited = createBuilder().setMaxOperations(1).connect()) {
             Session session = limited.openSession();
-            // The callback of a write runs on the I/O thread, so the first read cannot end before the second starts.
-            List<CompletableFuture<ReadResult>> reads = session.putValueAsync(key, new byte[1])
-                    .thenApply(_ -> List.of(session.getValueAsync(key), session.getValueAsync(key)))
-                    .join();
 
-            assertThat(reads.getFirst().join().isFound()).isTrue();
-            assertThatThrownBy(reads.getLast()::join).hasMessageContaining("OVERLOADED");
+            // Both reads start in one task of the I/O thread, so the first cannot end before the second starts.
+            assertFailure(() -> session.getValues(List.of(key, Key.of("listings", "43"))), ErrorCode.OVERLOADED);
+        }
+    }
+
+    @Test
+    void letsCallbacksWaitForOtherOperationsAndCloseTheClient() throws Exception {
+        Key key = Key.of("listings", "callback");
+        CausalKvClient own = createBuilder().connect();
+        Session session = own.openSession();
+        var release = new CompletableFuture<Boolean>();
+        List<CompletableFuture<Boolean>> blocked = Stream.generate(() -> session.putValueAsync(key, new byte[1])
+                        .thenApply(_ -> Thread.currentThread().getName().startsWith("causalkv") && release.join()))
+                .limit(100)
+                .toList();
+
+        CompletableFuture<Boolean> nested = session.putValueAsync(key, new byte[1])
+                .thenApply(_ -> {
+                    try (own) {
+                        return session.getValueAsync(key).join().isFound()
+                                && session.getValue(key).isFound();
+                    }
+                });
+
+        assertThat(nested.get(1, TimeUnit.MINUTES)).isTrue();
+        assertThat(own.checkHealth().ready()).isFalse();
+        release.complete(true);
+        assertThat(blocked.stream()
+                        .map(future -> future.exceptionally(_ -> false).join()))
+                .contains(true);
+    }
+
+    @Test
+    void refusesOnlyTheWriteForWhichItHasNoDirectMemory() throws Exception {
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-XX:MaxDirectMemorySize=3m",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        LowMemoryApplication.class.getName(),
+                        cluster.getSeedAddresses().getFirst())
+                .redirectErrorStream(true)
+                .start();
+
+        assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                .contains("large: OVERLOADED indeterminate=false", "small: saved");
+    }
+
+    /** Writes a value that exceeds the direct memory of its process, and a small one behind it. */
+    static final class LowMemoryApplication {
+        static void main(String[] seeds) {
+            try (CausalKvClient limited =
+                    CausalKvClient.createBuilder().setSeeds(seeds).connect()) {
+                Session session = limited.openSession();
+                CompletableFuture<Version> large = session.putValueAsync(Key.of("memory", "large"), new byte[4 << 20]);
+                session.putText(Key.of("memory", "small"), "1");
+                System.out.println("small: saved");
+                var failure =
+                        (CausalKvException) large.handle((_, error) -> error).join();
+                System.out.println("large: " + failure.getCode() + " indeterminate=" + failure.isIndeterminate());
+            }
         }
     }
 

@@ -1,7 +1,9 @@
 package io.causalkv.client;
 
 import io.causalkv.client.engine.Callback;
+import io.causalkv.client.engine.ClientEngine;
 import io.causalkv.client.model.CausalKvException;
+import io.causalkv.client.model.ClientHealth;
 import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.VersionedValue;
 import io.causalkv.client.token.TokenCodec;
@@ -31,10 +33,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class CausalKvClient implements AutoCloseable {
     private final EventLoopGroup group;
     private final List<EngineThread> threads;
+    private final CallbackExecutor callbacks;
     private final TokenCodec tokenCodec;
     private final AtomicInteger sessionCount = new AtomicInteger();
 
-    CausalKvClient(EventLoopGroup group, List<EngineThread> threads, TokenCodec tokenCodec) {
+    CausalKvClient(
+            EventLoopGroup group, List<EngineThread> threads, CallbackExecutor callbacks, TokenCodec tokenCodec) {
+        this.callbacks = callbacks;
         this.group = group;
         this.threads = List.copyOf(threads);
         this.tokenCodec = tokenCodec;
@@ -99,21 +104,29 @@ public final class CausalKvClient implements AutoCloseable {
         return threads.get(0).getBoundSite();
     }
 
+    /** Asks the bound site whether it is available, for a readiness probe. Returns within a second, and never throws. */
+    public ClientHealth checkHealth() {
+        try {
+            return threads.get(0).runTask(ClientEngine::checkHealth);
+        } catch (CausalKvException closedOrFull) {
+            return ClientHealth.createFailed(
+                    new Failure(closedOrFull.getCode(), String.valueOf(closedOrFull.getMessage())));
+        }
+    }
+
     /** Fails the operations in progress with {@code CLOSED}, and stops the client's threads. */
     @Override
     public void close() {
-        stopThreads(group, threads);
+        stopThreads(group, threads, callbacks);
     }
 
     private EngineThread selectThread() {
         return threads.get(Math.floorMod(sessionCount.getAndIncrement(), threads.size()));
     }
 
-    static void stopThreads(EventLoopGroup group, List<EngineThread> threads) {
+    static void stopThreads(EventLoopGroup group, List<EngineThread> threads, CallbackExecutor callbacks) {
         threads.forEach(EngineThread::stopEngine);
-        var termination = group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-        if (threads.stream().noneMatch(EngineThread::isCurrentThread)) {
-            termination.awaitUninterruptibly();
-        }
+        group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        callbacks.stopThreads();
     }
 }

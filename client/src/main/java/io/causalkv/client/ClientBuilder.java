@@ -121,6 +121,7 @@ public final class ClientBuilder {
             throw new InvalidInputException(ErrorCode.INVALID_REQUEST, "no seed address is set");
         }
         EventLoopGroup group = EventLoops.createGroup("causalkv-client", threadCount);
+        var callbacks = new CallbackExecutor();
         var threads = new ArrayList<EngineThread>();
         try {
             if (authorityFile != null) {
@@ -129,15 +130,18 @@ public final class ClientBuilder {
             EngineConfig threadConfig = config;
             int clusterId = 0;
             while (threads.size() < threadCount) {
-                var thread = new EngineThread(group.next(), sslContexts, threadConfig);
+                var thread = new EngineThread(group.next(), sslContexts, threadConfig, callbacks);
                 threads.add(thread);
                 clusterId = thread.awaitMap().getClusterId();
                 threadConfig = config.withSite(thread.getBoundSite());
             }
             return new CausalKvClient(
-                    group, threads, new TokenCodec(clusterId, loadTokenKeys(threads.get(0)), unsignedTokensAccepted));
+                    group,
+                    threads,
+                    callbacks,
+                    new TokenCodec(clusterId, loadTokenKeys(threads.get(0)), unsignedTokensAccepted));
         } catch (RuntimeException e) {
-            CausalKvClient.stopThreads(group, threads);
+            CausalKvClient.stopThreads(group, threads, callbacks);
             throw e;
         }
     }

@@ -13,6 +13,7 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +31,7 @@ final class EngineThread {
     }
 
     private final EventLoop loop;
+    private final Executor callbackExecutor;
     private final NettyHost host;
     private final ClientEngine engine;
     private final Semaphore handoffPermits;
@@ -37,8 +39,13 @@ final class EngineThread {
     private volatile String boundSite = "";
 
     @SuppressWarnings("FutureReturnValueIgnored") // The periodic task ends with the loop.
-    EngineThread(EventLoop loop, Supplier<@Nullable SslContext> sslContexts, EngineConfig config) {
+    EngineThread(
+            EventLoop loop,
+            Supplier<@Nullable SslContext> sslContexts,
+            EngineConfig config,
+            Executor callbackExecutor) {
         this.loop = loop;
+        this.callbackExecutor = callbackExecutor;
         host = new NettyHost(loop, null) {
             @Override
             protected @Nullable SslContext getSslContext() {
@@ -73,38 +80,35 @@ final class EngineThread {
         return offset == TIME_UNKNOWN ? 0 : host.getMonotonicMicros() + offset;
     }
 
-    boolean isCurrentThread() {
-        return loop.inEventLoop();
+    /** Returns a future for the application, which completes on the callback executor. */
+    <T> CompletableFuture<T> submitTask(Task<T> task) {
+        return submitTask(task, callbackExecutor);
     }
 
-    <T> CompletableFuture<T> submitTask(Task<T> task) {
+    private <T> CompletableFuture<T> submitTask(Task<T> task, Executor executor) {
         var future = new CompletableFuture<T>();
-        Callback<T> callback =
-                Callback.of(future::complete, failure -> future.completeExceptionally(new CausalKvException(failure)));
+        Callback<T> callback = Callback.of(
+                result -> executor.execute(() -> future.complete(result)),
+                failure -> executor.execute(() -> future.completeExceptionally(new CausalKvException(failure))));
         if (!handoffPermits.tryAcquire()) {
-            callback.handleFailure(new Failure(ErrorCode.OVERLOADED, "the queue of the client's I/O thread is full"));
-            return future;
+            return createFailedFuture(ErrorCode.OVERLOADED, "the queue of the client's I/O thread is full");
         }
         try {
             loop.execute(() -> {
                 handoffPermits.release();
                 task.startTask(engine, callback);
             });
+            return future;
         } catch (RejectedExecutionException e) {
             handoffPermits.release();
-            callback.handleFailure(new Failure(ErrorCode.CLOSED, "the client is closed"));
+            return createFailedFuture(ErrorCode.CLOSED, "the client is closed");
         }
-        return future;
     }
 
     /** Waits for the outcome, also if the thread is interrupted: only the outcome tells whether a write was saved. */
     <T> T runTask(Task<T> task) {
-        if (isCurrentThread()) {
-            throw new IllegalStateException(
-                    "a blocking call on the client's I/O thread would deadlock; use the asynchronous method");
-        }
         try {
-            return submitTask(task).join();
+            return submitTask(task, Runnable::run).join();
         } catch (CompletionException e) {
             if (e.getCause() instanceof CausalKvException cause) {
                 cause.fillInStackTrace(); // The caller's stack is of use; the I/O thread's is not.
@@ -127,5 +131,9 @@ final class EngineThread {
         }
         Site site = engine.getBoundSite();
         boundSite = site == null ? "" : site.name();
+    }
+
+    private static <T> CompletableFuture<T> createFailedFuture(ErrorCode code, String message) {
+        return CompletableFuture.failedFuture(new CausalKvException(new Failure(code, message)));
     }
 }

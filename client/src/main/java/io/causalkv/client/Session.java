@@ -36,8 +36,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An operation is ordered after those that completed before it started. A session is thread-safe, but operations
  * that overlap in time are not ordered with each other.
  *
- * <p>A failed operation throws {@link CausalKvException}, or completes its future with one. Futures complete on the
- * client's I/O thread, so dependent stages must not block. Cancelling a future does not cancel the operation.
+ * <p>A failed operation throws {@link CausalKvException}, or completes its future with one. Futures complete on a
+ * pool of the client, in any order, so a dependent stage may wait for another operation. Cancelling a future does not cancel the operation.
  */
 public final class Session {
     private static final int PAGE_ITEMS = 1000;
@@ -183,9 +183,7 @@ public final class Session {
      * for under half a second, and in an outage for up to 3 seconds. It never fails.
      */
     public String exportToken() {
-        return thread.isCurrentThread()
-                ? tokenCodec.encodeText(state)
-                : exportTokenAsync().join();
+        return exportTokenAsync().join();
     }
 
     public CompletableFuture<String> exportTokenAsync() {

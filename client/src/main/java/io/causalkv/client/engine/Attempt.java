@@ -14,6 +14,11 @@ final class Attempt {
     /** The request id: a sequence number in the upper half, and the slot in the table of attempts in the lower. */
     long id;
 
+    boolean lastResort;
+
+    /** Whether the node has refused the attempt for a reason that lasts for the outage. */
+    boolean lastingRefusal;
+
     /** The operation's next older attempt in flight. */
     @Nullable
     Attempt previous;

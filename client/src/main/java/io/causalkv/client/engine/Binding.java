@@ -1,20 +1,22 @@
 package io.causalkv.client.engine;
 
 import io.causalkv.client.model.Failure;
-import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Limits;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Site;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The links of a client that is bound to one site, and the health of that site as a few of its nodes report it. */
+/** The routes of a client that is bound to one site, and the health of that site as its nodes report it. */
 final class Binding {
-    private static final int MONITOR_COUNT = 3;
-    private static final long MONITOR_ROTATION_MICROS = 3_000_000;
+    /** The most nodes of the site that are probed at once. */
+    private static final int MAX_PROBE_COUNT = 8;
+
+    /** Replaces {@link #MAX_PROBE_COUNT} once no node of the site is live, since all of its clients are probing it. */
+    private static final int FAILED_SITE_PROBE_COUNT = 3;
+
+    private static final long PROBE_ROTATION_MICROS = 3_000_000;
 
     /** From worst to best. */
     enum Health {
@@ -28,10 +30,13 @@ final class Binding {
 
     private final Dispatcher dispatcher;
     private final int siteId;
-    private final List<NodeLink> links = new ArrayList<>();
-    private @Nullable NodeLink[] linksByNodeId = new NodeLink[0];
     private int[] siteNodeIds = {};
-    private int firstMonitorIndex;
+
+    /** The only node of the site that is pinged, for as long as it is available. */
+    private int monitorNodeId = -1;
+
+    private int probeOffset;
+    private long availableMicros;
     private long unavailableMicros;
     private Site site;
     private Health health = Health.UNKNOWN;
@@ -41,7 +46,7 @@ final class Binding {
         this.dispatcher = dispatcher;
         this.siteId = siteId;
         site = dispatcher.getMap().getSites().get(siteId);
-        firstMonitorIndex = dispatcher.host.getRandom().nextInt(Limits.MAX_NODE_ID);
+        probeOffset = dispatcher.host.getRandom().nextInt(Limits.MAX_NODE_ID);
         handleMapChange();
     }
 
@@ -53,27 +58,23 @@ final class Binding {
         return health;
     }
 
+    /** Returns why the connection to the monitored node has failed, or null. */
+    @Nullable
+    Failure findMonitorFailure() {
+        return siteNodeIds.length == 0 ? null : getLink(monitorNodeId).getFailure();
+    }
+
     boolean isClosed() {
         return closed;
     }
 
-    boolean isCurrent() {
-        SiteSelector selector = dispatcher.findSelector();
-        return selector != null && selector.getCurrent() == this;
+    /** Makes the binding's operations select another one for their next attempt. */
+    void closeBinding() {
+        closed = true;
     }
 
     NodeLink getLink(int nodeId) {
-        if (nodeId >= linksByNodeId.length) {
-            linksByNodeId = Arrays.copyOf(linksByNodeId, 2 * nodeId + 1);
-        }
-        NodeLink link = linksByNodeId[nodeId];
-        if (link == null) {
-            Node node = dispatcher.getMap().getNode(nodeId);
-            link = new NodeLink(dispatcher, this, node, site.roundTripMicros().get(node.siteId()));
-            linksByNodeId[nodeId] = link;
-            links.add(link);
-        }
-        return link;
+        return dispatcher.links.getLink(siteId, nodeId);
     }
 
     void handleMapChange() {
@@ -83,54 +84,74 @@ final class Binding {
                 .filter(node -> node.siteId() == siteId)
                 .mapToInt(Node::id)
                 .toArray();
-        for (NodeLink link : List.copyOf(links)) {
-            if (link.node.equals(map.findNode(link.node.id()))) {
-                link.setMapRoundTrip(site.roundTripMicros().get(link.node.siteId()));
-            } else {
-                links.remove(link);
-                linksByNodeId[link.node.id()] = null;
-                link.failConnection(new Failure(ErrorCode.UNREACHABLE, "the node was removed or moved"), true);
-            }
+        if (siteNodeIds.length > 0 && map.findNode(monitorNodeId) == null) {
+            monitorNodeId = siteNodeIds[probeOffset % siteNodeIds.length];
         }
     }
 
-    void handleTick(long nowMicros, long elapsedMicros) {
-        for (int index = 0; index < links.size(); index++) {
-            links.get(index).handleTick(nowMicros, elapsedMicros);
-        }
-        health = monitorSite(nowMicros);
+    void handleTick(long nowMicros, long elapsedMicros, boolean isCurrent) {
+        health = siteNodeIds.length == 0 ? Health.DOWN : monitorSite(nowMicros, isCurrent);
         if (health == Health.AVAILABLE
                 && dispatcher.config.rebindEnabled()
-                && PartitionDetector.isCutOff(dispatcher.getMap(), site, links, nowMicros)) {
+                && PartitionDetector.isCutOff(dispatcher, site, nowMicros)) {
             health = Health.RESPONSIVE;
         }
+        availableMicros = health == Health.AVAILABLE ? availableMicros + elapsedMicros : 0;
         unavailableMicros = health == Health.AVAILABLE ? 0 : unavailableMicros + elapsedMicros;
-        if (unavailableMicros > MONITOR_ROTATION_MICROS) {
+        if (unavailableMicros > PROBE_ROTATION_MICROS) {
             unavailableMicros = 0;
-            firstMonitorIndex++;
+            probeOffset++;
         }
     }
 
-    /** Closes all links. Their operations are routed again, through another binding. */
-    void closeLinks() {
-        closed = true;
-        var cause = new Failure(ErrorCode.UNREACHABLE, "the client left site " + site.name());
-        List.copyOf(links).forEach(link -> link.failConnection(cause, true));
+    private Health monitorSite(long nowMicros, boolean isCurrent) {
+        NodeLink monitor = getLink(monitorNodeId);
+        monitor.recordProbeUse(nowMicros);
+        if (!isCurrent
+                || getNodeHealth(monitor) != Health.AVAILABLE
+                || dispatcher.pings.tryStartPing(monitor.getStateAgeMicros(nowMicros), availableMicros)) {
+            monitor.refreshState(nowMicros);
+        }
+        return isAvailableOrPending(monitor)
+                ? getNodeHealth(monitor)
+                : probeOtherNodes(getNodeHealth(monitor), nowMicros);
     }
 
-    /** Pings one node of the site, and further ones only while that is not well. */
-    private Health monitorSite(long nowMicros) {
-        Health best = Health.DOWN;
-        for (int index = 0; index < Math.min(MONITOR_COUNT, siteNodeIds.length); index++) {
-            NodeLink link = getLink(siteNodeIds[(firstMonitorIndex + index) % siteNodeIds.length]);
+    /**
+     * Probes one further node and, unless that answers, several at once. They are spread evenly over the site's live
+     * nodes, because nodes with adjacent ids often share a rack.
+     */
+    private Health probeOtherNodes(Health monitorHealth, long nowMicros) {
+        int[] liveNodeIds =
+                IntStream.of(siteNodeIds).filter(dispatcher.view::isLive).toArray();
+        int[] nodeIds = liveNodeIds.length > 0 ? liveNodeIds : siteNodeIds;
+        int probeCount = Math.min(
+                nodeIds.length,
+                liveNodeIds.length > 0 && dispatcher.view.hasLiveNodes() ? MAX_PROBE_COUNT : FAILED_SITE_PROBE_COUNT);
+        Health best = monitorHealth;
+        boolean isFirstProbe = true;
+        for (int index = 0; index < probeCount; index++) {
+            int nodeId = nodeIds[(probeOffset + index * nodeIds.length / probeCount) % nodeIds.length];
+            if (nodeId == monitorNodeId) {
+                continue;
+            }
+            NodeLink link = getLink(nodeId);
             link.refreshState(nowMicros);
-            Health reported = getNodeHealth(link);
-            best = reported.compareTo(best) > 0 ? reported : best;
-            if (reported.compareTo(Health.UNKNOWN) >= 0 && !link.isSilent()) {
+            if (getNodeHealth(link).compareTo(best) > 0) {
+                best = getNodeHealth(link);
+                monitorNodeId = best == Health.AVAILABLE ? nodeId : monitorNodeId;
+            }
+            if (isFirstProbe && isAvailableOrPending(link)) {
                 break;
             }
+            isFirstProbe = false;
         }
         return best;
+    }
+
+    /** Returns whether the node is available, or its first answer is not overdue yet. */
+    private static boolean isAvailableOrPending(NodeLink link) {
+        return getNodeHealth(link).compareTo(Health.UNKNOWN) >= 0 && !link.isSilent();
     }
 
     private static Health getNodeHealth(NodeLink link) {

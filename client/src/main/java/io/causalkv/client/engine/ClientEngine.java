@@ -1,5 +1,6 @@
 package io.causalkv.client.engine;
 
+import io.causalkv.client.model.ClientHealth;
 import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.Mutation;
 import io.causalkv.client.model.ReadResult;
@@ -207,6 +208,12 @@ public final class ClientEngine {
     /** Reports the cluster's token keys repeatedly, in the format of {@link io.causalkv.core.wire.TokenKeysCodec}. */
     public void watchTokenKeys(Callback<byte[]> listener) {
         dispatcher.tokenKeys.startFetching(listener);
+        dispatcher.pings.requestPing();
+    }
+
+    /** Reports within a second whether an available site answers. It never fails. */
+    public void checkHealth(Callback<ClientHealth> callback) {
+        startTask(new HealthCheck(dispatcher, callback));
     }
 
     /** Returns whether the engine was closed, or has stopped because a seed refused it or its site is unknown. */

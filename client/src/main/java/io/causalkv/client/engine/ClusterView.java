@@ -2,20 +2,36 @@ package io.causalkv.client.engine;
 
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.wire.Reply;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What the engine has learned from nodes: the cluster's time and the set of live nodes. */
 final class ClusterView {
-    /** The age at which the live set is replaced by that of a node outside the bound site. */
-    private static final long REPLACEABLE_AGE_MICROS = 500_000;
+    /** How long a node that has returned may still refuse requests that it will soon serve. */
+    static final long RETURN_MICROS = 3_000_000;
 
-    /** The age at which the live set is ignored. */
-    private static final long MAX_AGE_MICROS = 2_000_000;
+    /** How long the live set must be unconfirmed before that of a node outside the bound site replaces it. */
+    private static final long REPLACEABLE_MICROS = 500_000;
 
+    /** How long the live set must be unconfirmed before it is ignored. */
+    private static final long EXPIRY_MICROS = 1_750_000;
+
+    private static final long LONG_AGO = Long.MIN_VALUE / 2;
+
+    private final Map<Integer, Long> changeMicrosByNode = new HashMap<>();
     private boolean timeKnown;
     private long timeOffsetMicros;
     private @Nullable NodeSet liveNodes;
-    private long liveNodesMicros;
+    private boolean expired;
+    private long reportMicros = LONG_AGO;
+
+    /** When the live set was last reported, or the bound site was available and so could have been asked for it. */
+    private long confirmedMicros;
+
+    ClusterView(long nowMicros) {
+        confirmedMicros = nowMicros;
+    }
 
     /** Returns the estimate of cluster time at the monotonic time {@code nowMicros}, or 0 if there is none. */
     long getClusterTime(long nowMicros) {
@@ -23,7 +39,32 @@ final class ClusterView {
     }
 
     boolean isLive(int nodeId) {
-        return liveNodes == null || liveNodes.contains(nodeId);
+        return liveNodes == null || expired || liveNodes.contains(nodeId);
+    }
+
+    /** Returns whether there is a live set. Without one, every node counts as live. */
+    boolean hasLiveNodes() {
+        return liveNodes != null && !expired;
+    }
+
+    long getAgeMicros(long nowMicros) {
+        return nowMicros - reportMicros;
+    }
+
+    /** Returns whether, at {@code timeMicros} and ever since, no site had been available for too long. */
+    boolean wasExpiredAt(long timeMicros) {
+        return timeMicros - confirmedMicros > EXPIRY_MICROS;
+    }
+
+    /** Returns for how long the node has been outside the live set, or 0 if it is in it. */
+    long getDownMicros(int nodeId, long nowMicros) {
+        return isLive(nodeId) ? 0 : nowMicros - changeMicrosByNode.getOrDefault(nodeId, LONG_AGO);
+    }
+
+    boolean hasJustReturned(int nodeId, long nowMicros) {
+        return hasLiveNodes()
+                && isLive(nodeId)
+                && nowMicros - changeMicrosByNode.getOrDefault(nodeId, LONG_AGO) < RETURN_MICROS;
     }
 
     /**
@@ -42,16 +83,24 @@ final class ClusterView {
 
     /** Prefers the bound site's opinion, since the two sides of a partition disagree. */
     void recordLiveNodes(Reply.NodeState state, boolean fromBoundSite, long nowMicros) {
-        if (state.available()
-                && (fromBoundSite || liveNodes == null || nowMicros - liveNodesMicros > REPLACEABLE_AGE_MICROS)) {
-            liveNodes = state.liveNodes();
-            liveNodesMicros = nowMicros;
+        if (!state.available()
+                || (!fromBoundSite && hasLiveNodes() && nowMicros - confirmedMicros <= REPLACEABLE_MICROS)) {
+            return;
         }
+        NodeSet reported = state.liveNodes();
+        if (liveNodes != null && !liveNodes.equals(reported)) {
+            reported.subtract(liveNodes).stream().forEach(nodeId -> changeMicrosByNode.put(nodeId, nowMicros));
+            // A node may have left just after the previous report, which for an idle client is long ago.
+            liveNodes.subtract(reported).stream().forEach(nodeId -> changeMicrosByNode.put(nodeId, reportMicros));
+        }
+        liveNodes = reported;
+        expired = false;
+        reportMicros = nowMicros;
+        confirmedMicros = nowMicros;
     }
 
-    void handleTick(long nowMicros) {
-        if (nowMicros - liveNodesMicros > MAX_AGE_MICROS) {
-            liveNodes = null;
-        }
+    void handleTick(long nowMicros, boolean boundSiteAvailable) {
+        confirmedMicros = boundSiteAvailable ? nowMicros : confirmedMicros;
+        expired |= wasExpiredAt(nowMicros);
     }
 }

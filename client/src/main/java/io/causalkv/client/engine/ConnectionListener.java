@@ -6,6 +6,11 @@ import io.causalkv.core.wire.Reply;
 public interface ConnectionListener {
     void handleReply(Reply reply);
 
+    /** Returns the index of the IP address to connect to, among those that the host name has. */
+    default int selectAddress(int addressCount) {
+        return 0;
+    }
+
     /** Reports that bytes have arrived, so that the transfer of a long reply is not taken for silence. */
     default void handleActivity() {}
 

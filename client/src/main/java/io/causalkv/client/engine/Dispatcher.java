@@ -21,7 +21,9 @@ final class Dispatcher {
 
     final EngineConfig config;
     final EngineHost host;
-    final ClusterView view = new ClusterView();
+    final ClusterView view;
+    final LinkPool links = new LinkPool(this);
+    final PingSchedule pings = new PingSchedule();
     final EngineCounters counters = new EngineCounters();
     final TimerTable<Operation> operations = new TimerTable<>();
     final AttemptBudget retryBudget = new AttemptBudget(0.2);
@@ -50,6 +52,7 @@ final class Dispatcher {
         this.host = host;
         discovery = new SeedDiscovery(this);
         lastTickMicros = host.getMonotonicMicros();
+        view = new ClusterView(lastTickMicros);
     }
 
     @Nullable
@@ -65,6 +68,14 @@ final class Dispatcher {
     @Nullable
     SiteSelector findSelector() {
         return selector;
+    }
+
+    /** Returns whether the current binding uses {@code link}, and its node is in the bound site. */
+    boolean isAtBoundSite(NodeLink link) {
+        int siteId = link.node.siteId();
+        return selector != null
+                && selector.getCurrent().getSite().id() == siteId
+                && link.clientSiteId == links.getClientSiteId(siteId);
     }
 
     /** Returns why the engine has stopped, or null if it is running. */
@@ -83,6 +94,7 @@ final class Dispatcher {
         map = newMap;
         if (selector != null) {
             selector.handleMapChange();
+            links.handleMapChange();
             return;
         }
         Site site = config.site().isEmpty() ? newMap.getSites().get(defaultSiteId) : newMap.findSite(config.site());
@@ -95,6 +107,7 @@ final class Dispatcher {
                                     newMap.getSites().stream().map(Site::name).toList())));
             return;
         }
+        links.setPreferredSite(site.id());
         selector = new SiteSelector(this, site.id());
         long nowMicros = host.getMonotonicMicros();
         selector.handleTick(nowMicros, 0);
@@ -123,14 +136,14 @@ final class Dispatcher {
         long nowMicros = host.getMonotonicMicros();
         long elapsedMicros = Math.min(nowMicros - lastTickMicros, MAX_ELAPSED_MICROS);
         lastTickMicros = nowMicros;
-        view.handleTick(nowMicros);
         retryBudget.recordElapsed(elapsedMicros);
         hedgeBudget.recordElapsed(elapsedMicros);
-        if (selector == null) {
-            discovery.handleTick(nowMicros);
-        } else {
+        links.handleTick(nowMicros, elapsedMicros);
+        if (selector != null) {
             selector.handleTick(nowMicros, elapsedMicros);
+            view.handleTick(nowMicros, selector.getCurrent().getHealth() == Binding.Health.AVAILABLE);
         }
+        discovery.handleTick(nowMicros);
         operations.visitDue(nowMicros, operation -> operation.handleTimer(nowMicros));
         attempts.visitDue(nowMicros, attempt -> attempt.link.expireAttempt(attempt, nowMicros));
     }
@@ -143,9 +156,7 @@ final class Dispatcher {
         terminalFailure = cause;
         operations.visitAll(operation -> operation.failOperation(cause.code(), cause.message()));
         discovery.stopDiscovery(cause);
-        if (selector != null) {
-            selector.closeBindings();
-        }
+        links.removeLinks(link -> true, cause);
     }
 
     void registerAttempt(Attempt attempt) {
@@ -188,14 +199,16 @@ final class Dispatcher {
         return largeLocators[getCacheIndex(locator)] == locator;
     }
 
-    Request.Hello createHello(String site) {
+    Request.Hello createHello(String site, int nodeId) {
         return new Request.Hello(
                 NodeLink.HELLO_ID,
                 RequestCodec.WIRE_VERSION,
                 map == null ? 0 : map.getClusterId(),
                 site,
                 config.user(),
-                config.password());
+                config.password(),
+                nodeId,
+                false);
     }
 
     /** Returns a random duration from half of {@code micros} to all of it. */

@@ -31,12 +31,14 @@ final class LoadShedder {
         }
     }
 
-    /** Fails an operation that overflowed the queue of {@code link}, and records that for each of its replicas. */
-    static void failOverloaded(Operation operation, NodeLink link) {
+    /** Fails an operation that overflowed a queue, and records that for each of its replicas. */
+    static void failOverloaded(Operation operation) {
         for (Member member : Objects.requireNonNull(operation.shard).members()) {
             // The map may have changed while the operation was queued.
             if (operation.dispatcher.getMap().findNode(member.nodeId()) != null) {
-                link.binding.getLink(member.nodeId()).recordQueueOverflow();
+                Objects.requireNonNull(operation.binding)
+                        .getLink(member.nodeId())
+                        .recordQueueOverflow();
             }
         }
         operation.failOperation(

@@ -4,6 +4,7 @@ import io.causalkv.client.model.Address;
 import io.causalkv.client.model.Failure;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.map.Node;
+import io.causalkv.core.map.Site;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import java.util.LinkedHashSet;
@@ -11,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The path from a bound site to one node: a connection that opens on first use, its health, and the operations that
+ * The path from the client to one node: a connection that opens on first use, its health, and the operations that
  * wait for its concurrency limit.
  */
 final class NodeLink {
@@ -33,12 +34,15 @@ final class NodeLink {
 
     private static final long HANDSHAKE_MICROS = 30_000;
     private static final long IDLE_TIMEOUT_MICROS = 120_000_000;
-    private static final long STATE_REFRESH_MICROS = 100_000;
+
+    /** The idle timeout after a probe. A failure is forgotten with its link, since the node may have returned. */
+    private static final long PROBE_IDLE_TIMEOUT_MICROS = 5_000_000;
+
     private static final long MIN_RECONNECT_MICROS = 20_000;
     private static final long MAX_RECONNECT_MICROS = 500_000;
     private static final long REFUSED_RECONNECT_MICROS = 5_000_000;
 
-    final Binding binding;
+    final int clientSiteId;
     final Node node;
     private final Dispatcher dispatcher;
     private final SilenceDetector silence = new SilenceDetector();
@@ -56,21 +60,49 @@ final class NodeLink {
     private long reconnectDelayMicros = MIN_RECONNECT_MICROS;
     private boolean stateRequested;
     private long stateRequestMicros;
-    private long lastSendMicros;
+    private long idleDeadlineMicros = Long.MIN_VALUE;
+    private long returnDeadlineMicros = Long.MIN_VALUE;
     private long mapRoundTripMicros;
     private long minPingMicros = Long.MAX_VALUE;
     private int inFlightCount;
     private boolean draining;
+    private boolean closed;
 
-    NodeLink(Dispatcher dispatcher, Binding binding, Node node, long mapRoundTripMicros) {
+    NodeLink(Dispatcher dispatcher, int clientSiteId, Node node) {
         this.dispatcher = dispatcher;
-        this.binding = binding;
+        this.clientSiteId = clientSiteId;
         this.node = node;
-        this.mapRoundTripMicros = mapRoundTripMicros;
+        updateRoundTrip();
+        recordProbeUse(dispatcher.host.getMonotonicMicros());
     }
 
-    void setMapRoundTrip(long micros) {
-        mapRoundTripMicros = micros;
+    void updateRoundTrip() {
+        mapRoundTripMicros = getClientSite().roundTripMicros().get(node.siteId());
+    }
+
+    void recordProbeUse(long nowMicros) {
+        idleDeadlineMicros = Math.max(idleDeadlineMicros, nowMicros + PROBE_IDLE_TIMEOUT_MICROS);
+    }
+
+    boolean hasAttempts() {
+        return inFlightCount > 0;
+    }
+
+    boolean isIdle(long nowMicros) {
+        return nowMicros > idleDeadlineMicros && inFlightCount == 0 && queue.isEmpty();
+    }
+
+    long getStateAgeMicros(long nowMicros) {
+        return nowMicros - stateRequestMicros;
+    }
+
+    /** Returns whether a recent or current attempt to connect has shown that the node is down. */
+    boolean isConfirmedDown(long nowMicros) {
+        return !isUsable() && (isSilent() || nowMicros - MAX_RECONNECT_MICROS < reconnectMicros);
+    }
+
+    boolean hasJustReconnected(long nowMicros) {
+        return nowMicros < returnDeadlineMicros;
     }
 
     /** Returns whether the node has answered on the current connection. */
@@ -113,11 +145,13 @@ final class NodeLink {
     }
 
     /** Returns the cost of using this node now. Measured round trips are left out, so that noise changes no route. */
-    long computeCost(long nowMicros) {
+    long computeCost(Site boundSite, long nowMicros) {
         // The own site wins a tie, which sites with no stated round trip would otherwise all resolve to one node.
-        long cost = mapRoundTripMicros
+        long cost = (boundSite.id() == clientSiteId
+                        ? mapRoundTripMicros
+                        : boundSite.roundTripMicros().get(node.siteId()))
                 + getDelayMicros()
-                + (node.siteId() == binding.getSite().id() ? 0 : 1);
+                + (node.siteId() == boundSite.id() ? 0 : 1);
         if (queue.isEmpty()) {
             return cost;
         }
@@ -180,7 +214,7 @@ final class NodeLink {
 
     void sendAttempt(Attempt attempt, Request request, boolean bulk) {
         inFlightCount++;
-        lastSendMicros = attempt.sentMicros;
+        idleDeadlineMicros = attempt.sentMicros + IDLE_TIMEOUT_MICROS;
         silence.expectReply(attempt.sentMicros + attempt.expectedMicros);
         if (connection == null) {
             openConnection(attempt.sentMicros);
@@ -198,11 +232,12 @@ final class NodeLink {
 
     /** Connects or sends a ping, unless that was done recently. */
     void refreshState(long nowMicros) {
+        recordProbeUse(nowMicros);
         if (connection == null) {
-            if (nowMicros >= reconnectMicros && !binding.isClosed()) {
+            if (nowMicros >= reconnectMicros && !closed && dispatcher.getTerminalFailure() == null) {
                 openConnection(nowMicros);
             }
-        } else if (nowMicros - stateRequestMicros >= STATE_REFRESH_MICROS) {
+        } else if (getStateAgeMicros(nowMicros) >= PingSchedule.MIN_INTERVAL_MICROS) {
             sendPing(nowMicros);
         }
     }
@@ -223,9 +258,9 @@ final class NodeLink {
             silence.expectReply(nowMicros + getHandshakeMicros() + getRoundTripMicros());
         } else if (isSilent()) {
             sendPing(nowMicros);
-        } else if (inFlightCount == 0 && nowMicros - lastSendMicros > IDLE_TIMEOUT_MICROS) {
-            closeConnection();
-            available = true;
+        }
+        if (isSilent() && dispatcher.view.isLive(node.id())) {
+            dispatcher.pings.requestPing();
         }
     }
 
@@ -235,11 +270,17 @@ final class NodeLink {
         drainQueue(nowMicros);
     }
 
+    void closeLink(Failure cause) {
+        closed = true;
+        failConnection(cause, true);
+    }
+
     /** Closes the connection and hands its attempts and queued operations back for routing. */
-    void failConnection(Failure cause, boolean mayHaveRun) {
+    private void failConnection(Failure cause, boolean mayHaveRun) {
         long nowMicros = dispatcher.host.getMonotonicMicros();
         closeConnection();
         failure = cause;
+        idleDeadlineMicros = nowMicros + PROBE_IDLE_TIMEOUT_MICROS;
         reconnectMicros = nowMicros
                 + dispatcher.applyJitter(cause.code().isRetryable() ? reconnectDelayMicros : REFUSED_RECONNECT_MICROS);
         reconnectDelayMicros = Math.min(2 * reconnectDelayMicros, MAX_RECONNECT_MICROS);
@@ -254,9 +295,13 @@ final class NodeLink {
         }
     }
 
+    private Site getClientSite() {
+        return dispatcher.getMap().getSites().get(clientSiteId);
+    }
+
     private void openConnection(long nowMicros) {
         connection = dispatcher.host.openConnection(Address.of(node), new Listener(connectionNumber));
-        requestState(connection, dispatcher.createHello(binding.getSite().name()), nowMicros);
+        requestState(connection, dispatcher.createHello(getClientSite().name(), node.id()), nowMicros);
     }
 
     private void closeConnection() {
@@ -281,7 +326,6 @@ final class NodeLink {
     private void requestState(Connection target, Request request, long nowMicros) {
         stateRequested = true;
         stateRequestMicros = nowMicros;
-        lastSendMicros = nowMicros;
         silence.expectReply(nowMicros + getHandshakeMicros() + getRoundTripMicros());
         target.sendRequest(request);
     }
@@ -294,6 +338,7 @@ final class NodeLink {
             } else {
                 refreshState(nowMicros);
             }
+            attempt.lastingRefusal = OutagePolicy.isLasting(refusal);
             attempt.operation.handleAttemptFailure(
                     attempt, refusal.code(), refusal.message(), refusal.code() == ErrorCode.WRITE_ABORTED, nowMicros);
         } else {
@@ -311,6 +356,16 @@ final class NodeLink {
                     true);
             return;
         }
+        if (state.nodeId() != node.id()) {
+            failConnection(new Failure(ErrorCode.UNREACHABLE, "node " + state.nodeId() + " has its address"), true);
+            return;
+        }
+        if (state.siteIndependent()) {
+            dispatcher.links.enableSharing();
+        }
+        if (failure != null) {
+            returnDeadlineMicros = nowMicros + ClusterView.RETURN_MICROS;
+        }
         boolean wasReady = ready;
         ready = true;
         available = state.available();
@@ -318,8 +373,7 @@ final class NodeLink {
         reconnectDelayMicros = MIN_RECONNECT_MICROS;
         stateRequested = false;
         dispatcher.view.recordTime(state, stateRequestMicros, nowMicros);
-        dispatcher.view.recordLiveNodes(
-                state, binding.isCurrent() && node.siteId() == binding.getSite().id(), nowMicros);
+        dispatcher.view.recordLiveNodes(state, dispatcher.isAtBoundSite(this), nowMicros);
         if (wasReady) {
             minPingMicros = Math.min(minPingMicros, nowMicros - stateRequestMicros);
             concurrency.recordReply(nowMicros - stateRequestMicros - getRoundTripMicros(), inFlightCount);
@@ -384,6 +438,11 @@ final class NodeLink {
                 // With two sockets, the node may have accepted the other one and run its requests.
                 failConnection(new Failure(refusal.code(), refusal.message()), ready || bulkSocketUsed);
             }
+        }
+
+        @Override
+        public int selectAddress(int addressCount) {
+            return number % addressCount;
         }
 
         @Override

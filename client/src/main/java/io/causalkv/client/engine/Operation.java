@@ -3,10 +3,12 @@ package io.causalkv.client.engine;
 import io.causalkv.client.model.Failure;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
+import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Shard;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,9 @@ abstract class Operation {
 
     /** The replicas tried in this pass, by index in the shard's members. */
     int triedMask;
+
+    /** The replicas whose last answer was a refusal that lasts for the outage, by the same index. */
+    int lastingRefusalMask;
     /** The replica to try first. After a success, it is the one that answered. */
     int preferredNodeId = NO_NODE;
 
@@ -118,6 +123,7 @@ abstract class Operation {
         } else {
             deadlineMicros = deadline;
             slot = dispatcher.operations.addElement(this, deadline);
+            dispatcher.pings.recordOperation();
             dispatcher.retryBudget.recordOperation();
             dispatcher.hedgeBudget.recordOperation();
             Router.routeAttempt(this, nowMicros);
@@ -156,6 +162,7 @@ abstract class Operation {
     /** Ends a backoff early, since its cause was probably the site that has been left. */
     final void handleRebind(long nowMicros) {
         if (latestAttempt == null) {
+            QueuePolicy.leaveQueue(this);
             budgetRequired = false;
             backoffMicros = MIN_BACKOFF_MICROS;
             startBackoff(nowMicros);
@@ -165,7 +172,7 @@ abstract class Operation {
     final void handleAttemptSuccess(Attempt attempt, Reply reply) {
         if (slot != INACTIVE) {
             deactivateOperation();
-            dispatcher.servingSite = attempt.link.binding.getSite();
+            dispatcher.servingSite = Objects.requireNonNull(binding).getSite();
             preferredNodeId = attempt.link.node.id();
             completeOperation(reply);
         }
@@ -182,7 +189,13 @@ abstract class Operation {
         if (lastFailure == null || (code != ErrorCode.UNREACHABLE && !refusedPermanently)) {
             lastFailure = new Failure(code, describeNode(attempt.link) + ": " + message);
         }
-        replicaBehind |= code == ErrorCode.REPLICA_BEHIND;
+        // A replica that is behind may still answer as the last resort.
+        boolean needsLastResort = code == ErrorCode.REPLICA_BEHIND && !attempt.lastResort;
+        replicaBehind |= needsLastResort;
+        int memberBit = getMemberBit(attempt.link);
+        lastingRefusalMask = attempt.lastingRefusal && !needsLastResort
+                ? lastingRefusalMask | memberBit
+                : lastingRefusalMask & ~memberBit;
         refusedPermanently |= !code.isRetryable();
         recordAttemptFailure(code, mayHaveRun);
         if (slot == INACTIVE || (!refusedPermanently && !wasLatest)) {
@@ -213,12 +226,11 @@ abstract class Operation {
     final void sendAttempt(NodeLink link, long nowMicros) {
         QueuePolicy.leaveQueue(this);
         Shard target = Objects.requireNonNull(shard);
-        for (int index = 0; index < target.members().size(); index++) {
-            triedMask |= target.members().get(index).nodeId() == link.node.id() ? 1 << index : 0;
-        }
+        triedMask |= getMemberBit(link);
         long expectedMicros =
                 link.getHandshakeMicros() + link.getRoundTripMicros() + getServiceMicros(target, link.node);
         var attempt = new Attempt(this, link, nowMicros, expectedMicros);
+        attempt.lastResort = lastResort;
         dispatcher.registerAttempt(attempt);
         Request request = createRequest(attempt.id, lastResort, nowMicros);
         dispatcher.counters.hedgeCount += latestAttempt == null ? 0 : 1;
@@ -253,6 +265,16 @@ abstract class Operation {
 
     final void setTimer(long dueMicros) {
         dispatcher.operations.setDueTime(slot, Math.min(dueMicros, deadlineMicros));
+    }
+
+    private int getMemberBit(NodeLink link) {
+        List<Member> members = Objects.requireNonNull(shard).members();
+        for (int index = 0; index < members.size(); index++) {
+            if (members.get(index).nodeId() == link.node.id()) {
+                return 1 << index;
+            }
+        }
+        return 0;
     }
 
     private void deactivateOperation() {

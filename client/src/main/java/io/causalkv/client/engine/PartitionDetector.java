@@ -4,6 +4,7 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Site;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Finds that a bound site is cut off from the others, about half a second before its nodes report that they are
@@ -18,14 +19,20 @@ final class PartitionDetector {
 
     private PartitionDetector() {}
 
-    static boolean isCutOff(ClusterMap map, Site boundSite, List<NodeLink> links, long nowMicros) {
-        if (links.stream().allMatch(link -> link.getSilenceMicros() < SUSPECT_MICROS)) {
+    static boolean isCutOff(Dispatcher dispatcher, Site boundSite, long nowMicros) {
+        List<NodeLink> links = dispatcher.links.getLinks();
+        // Nodes that are known to be down are always silent, and say nothing about the bound site.
+        Predicate<NodeLink> isWitness =
+                link -> link.clientSiteId == boundSite.id() && dispatcher.view.isLive(link.node.id());
+        if (links.stream().noneMatch(link -> link.getSilenceMicros() >= SUSPECT_MICROS && isWitness.test(link))) {
             return false;
         }
+        ClusterMap map = dispatcher.getMap();
         var witnesses = new LinkedHashMap<Integer, NodeLink>();
-        for (NodeLink link : links) {
-            witnesses.merge(link.node.siteId(), link, (first, second) -> isLost(first) ? second : first);
-        }
+        links.stream()
+                .filter(isWitness)
+                .forEach(link ->
+                        witnesses.merge(link.node.siteId(), link, (first, second) -> isLost(first) ? second : first));
         witnesses.keySet().removeIf(siteId -> !map.getSites().get(siteId).isIndependentOf(boundSite));
         witnesses.values().forEach(link -> link.refreshState(nowMicros));
         return witnesses.size() >= MIN_SITE_COUNT && witnesses.values().stream().allMatch(PartitionDetector::isLost);

@@ -13,7 +13,7 @@ final class QueuePolicy {
                 && !operation.hasAttemptInFlight()
                 && (operation.queueLink == null || !operation.queueLink.isUsable())) {
             if (link.isQueueFull(nowMicros)) {
-                LoadShedder.failOverloaded(operation, link);
+                LoadShedder.failOverloaded(operation);
                 return;
             }
             leaveQueue(operation);
@@ -28,7 +28,7 @@ final class QueuePolicy {
     static void handleTimer(Operation operation, NodeLink link, long nowMicros) {
         if (nowMicros >= operation.deadlineMicros
                 || nowMicros - operation.queuedMicros > link.getMaxQueueWaitMicros()) {
-            LoadShedder.failOverloaded(operation, link);
+            LoadShedder.failOverloaded(operation);
         } else {
             Router.routeAttempt(operation, nowMicros);
         }

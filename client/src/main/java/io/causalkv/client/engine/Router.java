@@ -14,7 +14,7 @@ final class Router {
     /** Above the cost of any queue: a node that is catching up would only spend time on refusing the request. */
     private static final long NOT_LIVE_PENALTY_MICROS = 3_600_000_000L;
 
-    /** How long an operation with too few replicas up waits for one that may be restarting. */
+    /** How long an operation with too few replicas up waits for one that has only just failed. */
     private static final long REPLICA_RETURN_WAIT_MICROS = 2_000_000;
 
     private Router() {}
@@ -40,6 +40,7 @@ final class Router {
         if (!target.equals(operation.shard) || route != operation.binding) {
             operation.shard = target;
             operation.binding = route;
+            operation.lastingRefusalMask = 0;
             operation.triedMask = 0;
         }
         NodeLink link = selectReplica(operation, target, route, nowMicros);
@@ -55,9 +56,21 @@ final class Router {
             operation.setTimer(nowMicros + 2 * Operation.RECHECK_MICROS);
         } else if (link.isSaturated()) {
             QueuePolicy.waitForCapacity(operation, link, nowMicros);
+        } else if (!OutagePolicy.isSoleSurvivor(operation, target, route, link, nowMicros)) {
+            operation.sendAttempt(link, nowMicros);
+        } else if (operation.isWrite() && OutagePolicy.isDistant(link) && !operation.hasAttemptInFlight()) {
+            probeReplicas(operation, target, route, nowMicros);
+            operation.lastFailure = describeSoleSurvivor(operation);
+            operation.failWithLastCause();
         } else {
+            // The survivor decides, since it may reach a replica that neither the client nor its site can.
+            operation.lastResort = true;
             operation.sendAttempt(link, nowMicros);
         }
+    }
+
+    static boolean isCandidate(Operation operation, Member member) {
+        return operation.isWrite() ? member.isActive() : member.isServing();
     }
 
     /** Returns the cheapest usable replica that this pass has not tried, or null if there is none. */
@@ -68,21 +81,22 @@ final class Router {
         List<Member> members = target.members();
         for (int index = 0; index < members.size(); index++) {
             Member member = members.get(index);
-            if ((operation.triedMask >> index & 1) != 0
-                    || !(operation.isWrite() ? member.role() == Member.Role.ACTIVE : member.isServing())) {
+            if ((operation.triedMask >> index & 1) != 0 || !isCandidate(operation, member)) {
                 continue;
             }
             NodeLink link = route.getLink(member.nodeId());
             boolean live = dispatcher.view.isLive(member.nodeId());
             if (live && !(link.isUsable() && link.isAvailable())) {
                 link.refreshState(nowMicros);
+                dispatcher.pings.requestPing();
             }
             // A write that is sent to a dead node becomes indeterminate, so a doubtful node must answer first.
             if (link.isUsable() && (live || link.isReady()) && !operation.hasAttemptAt(link)) {
                 if (member.nodeId() == operation.preferredNodeId) {
                     return link;
                 }
-                long cost = link.computeCost(nowMicros) + (live && link.isAvailable() ? 0 : NOT_LIVE_PENALTY_MICROS);
+                long cost = link.computeCost(route.getSite(), nowMicros)
+                        + (live && link.isAvailable() ? 0 : NOT_LIVE_PENALTY_MICROS);
                 if (cost < bestCost) {
                     best = link;
                     bestCost = cost;
@@ -100,7 +114,15 @@ final class Router {
             return;
         }
         Failure obstacle = probeReplicas(operation, target, route, nowMicros);
-        if (obstacle == null || operation.hasAttemptInFlight()) {
+        operation.dispatcher.pings.requestPing();
+        OutagePolicy.Verdict verdict = OutagePolicy.judgeOperation(operation, target, route, nowMicros);
+        if (verdict == OutagePolicy.Verdict.CANNOT_SUCCEED) {
+            Failure cause = obstacle != null ? obstacle : operation.lastFailure;
+            operation.lastFailure = cause != null ? cause : describeUnreachable(operation);
+            operation.failWithLastCause();
+        } else if (verdict == OutagePolicy.Verdict.PROBING) {
+            operation.setTimer(nowMicros + ClientEngine.TICK_MICROS);
+        } else if (obstacle == null || operation.hasAttemptInFlight()) {
             operation.budgetRequired = operation.triedMask != 0;
             operation.triedMask = 0;
             operation.startBackoff(nowMicros);
@@ -138,14 +160,21 @@ final class Router {
             return refusal;
         }
         if (!anyUsable && (operation.lastFailure == null || candidateCount == 0)) {
-            operation.lastFailure =
-                    new Failure(ErrorCode.UNREACHABLE, "no replica of key " + operation.key + " is reachable");
+            operation.lastFailure = describeUnreachable(operation);
         }
         if (candidateCount == 1 && operation.isWrite()) {
-            return new Failure(
-                    ErrorCode.NOT_ENOUGH_REPLICAS,
-                    "only one replica of key " + operation.key + " is up, and a write needs two");
+            return describeSoleSurvivor(operation);
         }
         return candidateCount == 0 ? operation.lastFailure : null;
+    }
+
+    private static Failure describeUnreachable(Operation operation) {
+        return new Failure(ErrorCode.UNREACHABLE, "no replica of key " + operation.key + " is reachable");
+    }
+
+    private static Failure describeSoleSurvivor(Operation operation) {
+        return new Failure(
+                ErrorCode.NOT_ENOUGH_REPLICAS,
+                "only one replica of key " + operation.key + " is up, and a write needs two");
     }
 }

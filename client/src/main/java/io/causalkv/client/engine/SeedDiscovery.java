@@ -8,18 +8,29 @@ import io.causalkv.core.map.Node;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Obtains the first cluster map. Seeds are tried in order, each shortly after the last, until one answers. */
+/**
+ * Obtains the first cluster map, and a newer one whenever no site of the current map is available, since all of its
+ * nodes may have moved. Each address of each seed is tried shortly after the last, until one answers.
+ */
 final class SeedDiscovery {
     private static final long STAGGER_MICROS = 100_000;
     private static final long RETRY_INTERVAL_MICROS = 500_000;
 
+    /** Replaces {@link #STAGGER_MICROS} once there is a map: during an outage, all clients ask the same few seeds. */
+    private static final long REDISCOVERY_STAGGER_MICROS = 2_000_000;
+
+    private static final int MAX_ADDRESSES_PER_SEED = 64;
+
     private final Dispatcher dispatcher;
-    private final List<Seed> seeds;
+    private final List<Seed> seeds = new ArrayList<>();
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private long nextConnectMicros = Long.MIN_VALUE;
 
@@ -27,7 +38,7 @@ final class SeedDiscovery {
 
     SeedDiscovery(Dispatcher dispatcher) {
         this.dispatcher = dispatcher;
-        seeds = dispatcher.config.seeds().stream().map(Seed::new).toList();
+        dispatcher.config.seeds().forEach(address -> seeds.add(new Seed(address, 0)));
     }
 
     void addWaiter(Callback<ClusterMap> callback) {
@@ -37,8 +48,16 @@ final class SeedDiscovery {
     }
 
     void handleTick(long nowMicros) {
-        for (Seed seed : seeds) {
-            seed.handleTick(nowMicros);
+        if (dispatcher.findMap() != null && !dispatcher.view.wasExpiredAt(nowMicros)) {
+            seeds.forEach(Seed::closeConnection);
+            return;
+        }
+        seeds.forEach(seed -> seed.checkTimeout(nowMicros));
+        if (nowMicros >= nextConnectMicros && dispatcher.getTerminalFailure() == null) {
+            seeds.stream()
+                    .filter(seed -> seed.connection == null && nowMicros >= seed.retryMicros)
+                    .min(Comparator.comparingLong(seed -> seed.retryMicros))
+                    .ifPresent(seed -> seed.openConnection(nowMicros));
         }
         boolean allFailed = seeds.stream().allMatch(seed -> seed.connection == null && seed.failureReason != null);
         while (!waiters.isEmpty()
@@ -72,6 +91,7 @@ final class SeedDiscovery {
 
     private final class Seed {
         final Address address;
+        final int addressIndex;
 
         @Nullable
         Connection connection;
@@ -84,18 +104,14 @@ final class SeedDiscovery {
         private int connectionNumber;
         private int nodeId = -1;
 
-        Seed(Address address) {
+        Seed(Address address, int addressIndex) {
+            this.addressIndex = addressIndex;
             this.address = address;
         }
 
-        void handleTick(long nowMicros) {
+        void checkTimeout(long nowMicros) {
             if (connection != null && nowMicros - connectMicros > dispatcher.config.timeoutMicros()) {
                 failConnection("no reply");
-            } else if (connection == null
-                    && nowMicros >= Math.max(retryMicros, nextConnectMicros)
-                    && dispatcher.findMap() == null
-                    && dispatcher.getTerminalFailure() == null) {
-                openConnection(nowMicros);
             }
         }
 
@@ -109,7 +125,10 @@ final class SeedDiscovery {
 
         private void openConnection(long nowMicros) {
             connectMicros = nowMicros;
-            nextConnectMicros = nowMicros + STAGGER_MICROS;
+            nextConnectMicros = nowMicros
+                    + (dispatcher.findMap() == null
+                            ? STAGGER_MICROS
+                            : dispatcher.applyJitter(REDISCOVERY_STAGGER_MICROS));
             int number = connectionNumber;
             Connection opened = dispatcher.host.openConnection(address, new ConnectionListener() {
                 @Override
@@ -117,6 +136,12 @@ final class SeedDiscovery {
                     if (number == connectionNumber) {
                         handleSeedReply(reply);
                     }
+                }
+
+                @Override
+                public int selectAddress(int addressCount) {
+                    addSiblings(Math.min(addressCount, MAX_ADDRESSES_PER_SEED));
+                    return addressIndex % addressCount;
                 }
 
                 @Override
@@ -128,21 +153,34 @@ final class SeedDiscovery {
             });
             connection = opened;
             // No site is named, because the preferred one may be the reason why the client is reconnecting.
-            opened.sendRequest(dispatcher.createHello(""));
-            if (number == connectionNumber) {
+            opened.sendRequest(dispatcher.createHello("", Request.Hello.ANY_NODE));
+            if (number == connectionNumber && dispatcher.findMap() == null) {
                 opened.sendRequest(new Request.FetchMap(NodeLink.FETCH_MAP_ID));
             }
         }
 
+        private void addSiblings(int addressCount) {
+            int knownCount = (int)
+                    seeds.stream().filter(seed -> seed.address.equals(address)).count();
+            IntStream.range(knownCount, addressCount).forEach(index -> seeds.add(new Seed(address, index)));
+        }
+
         private void handleSeedReply(Reply reply) {
+            ClusterMap map = dispatcher.findMap();
             if (reply instanceof Reply.NodeState state) {
                 nodeId = state.nodeId();
                 dispatcher.view.recordTime(state, connectMicros, dispatcher.host.getMonotonicMicros());
+                if (map != null && state.epoch() > map.getEpoch()) {
+                    Objects.requireNonNull(connection).sendRequest(new Request.FetchMap(NodeLink.FETCH_MAP_ID));
+                } else if (map != null) {
+                    failConnection("no newer map");
+                }
             } else if (reply instanceof Reply.CurrentMap current) {
+                closeConnection();
                 Node node = current.map().findNode(nodeId);
                 dispatcher.installMap(current.map(), node == null ? 0 : node.siteId());
             } else if (reply instanceof Reply.Failure failure) {
-                if (failure.code().isRetryable()) {
+                if (failure.code().isRetryable() || map != null) {
                     failConnection(failure.message());
                 } else {
                     dispatcher.stopEngine(new Failure(failure.code(), address + ": " + failure.message()));
@@ -153,7 +191,7 @@ final class SeedDiscovery {
         private void failConnection(String reason) {
             closeConnection();
             failureReason = reason;
-            nextConnectMicros = Long.MIN_VALUE;
+            nextConnectMicros = dispatcher.findMap() == null ? Long.MIN_VALUE : nextConnectMicros;
             retryMicros = dispatcher.host.getMonotonicMicros() + RETRY_INTERVAL_MICROS + STAGGER_MICROS * seeds.size();
         }
     }

@@ -1,6 +1,8 @@
 package io.causalkv.client.engine;
 
 import io.causalkv.client.engine.Binding.Health;
+import io.causalkv.client.model.Failure;
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.map.Site;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,7 +22,7 @@ final class SiteSelector {
     /** How long the preferred site must be available before the return starts. */
     private static final long STABLE_MICROS = 1_000_000;
 
-    /** How long the other site's connections stay open after the return, for the requests in flight. */
+    /** How long the other site stays bound after the return, for the operations in progress. */
     private static final long DRAIN_MICROS = 2_000_000;
 
     private static final long NEVER = Long.MAX_VALUE;
@@ -58,12 +60,15 @@ final class SiteSelector {
     }
 
     void handleMapChange() {
-        List.copyOf(bindings).forEach(Binding::handleMapChange);
+        bindings.forEach(Binding::handleMapChange);
+        if (searching) {
+            stopSearch(); // The next search includes the map's new sites.
+        }
     }
 
     void handleTick(long nowMicros, long elapsedMicros) {
         for (int index = 0; index < bindings.size(); index++) {
-            bindings.get(index).handleTick(nowMicros, elapsedMicros);
+            bindings.get(index).handleTick(nowMicros, elapsedMicros, bindings.get(index) == current);
         }
         if (!dispatcher.config.rebindEnabled() || dispatcher.getTerminalFailure() != null) {
             return;
@@ -81,10 +86,6 @@ final class SiteSelector {
             }
             advanceSearch(nowMicros);
         }
-    }
-
-    void closeBindings() {
-        List.copyOf(bindings).forEach(Binding::closeLinks);
     }
 
     private Binding openBinding(int siteId) {
@@ -130,7 +131,9 @@ final class SiteSelector {
         rebindMicros = Math.min(rebindMicros, nowMicros + CANDIDATE_WAIT_MICROS);
         if (!unknownSeen || nowMicros >= rebindMicros) {
             dispatcher.counters.rebindCount++;
+            Site failedSite = current.getSite();
             moveToBinding(best);
+            abandonAttempts(failedSite);
             dispatcher.operations.visitAll(operation -> operation.handleRebind(nowMicros));
         }
     }
@@ -142,7 +145,7 @@ final class SiteSelector {
                 .filter(binding -> binding != current && binding != preferred)
                 .toList();
         bindings.removeAll(unused);
-        unused.forEach(Binding::closeLinks);
+        unused.forEach(Binding::closeBinding);
     }
 
     private void advanceReturn(long nowMicros) {
@@ -158,7 +161,13 @@ final class SiteSelector {
         }
     }
 
-    /** Closes the connections of the site that is left, so that the attempts on them are sent again at once. */
+    /** Closes the connections on which attempts wait in vain, so that those are sent again at once. Others stay open. */
+    private void abandonAttempts(Site failedSite) {
+        dispatcher.links.removeLinks(
+                link -> link.hasAttempts() && (link.isSilent() || link.node.siteId() == failedSite.id()),
+                new Failure(ErrorCode.UNREACHABLE, "the client left site " + failedSite.name()));
+    }
+
     private void moveToBinding(Binding target) {
         Binding previous = current;
         current = target;

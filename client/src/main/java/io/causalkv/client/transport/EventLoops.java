@@ -54,7 +54,7 @@ public final class EventLoops {
         return isNio(loop) ? NioServerSocketChannel.class : EpollServerSocketChannel.class;
     }
 
-    private static boolean isNio(EventLoop loop) {
+    static boolean isNio(EventLoop loop) {
         return ((IoEventLoop) loop).isIoType(NioIoHandler.class);
     }
 }

@@ -5,6 +5,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -29,20 +30,20 @@ final class HostResolver {
 
     private HostResolver() {}
 
-    static CompletableFuture<InetAddress> resolveHost(String host) {
+    static CompletableFuture<List<InetAddress>> resolveHost(String host) {
         InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
         try {
             return literal != null
-                    ? CompletableFuture.completedFuture(literal)
+                    ? CompletableFuture.completedFuture(List.of(literal))
                     : CompletableFuture.supplyAsync(() -> lookUpHost(host), EXECUTOR);
         } catch (RejectedExecutionException e) {
             return CompletableFuture.failedFuture(e);
         }
     }
 
-    private static InetAddress lookUpHost(String host) {
+    private static List<InetAddress> lookUpHost(String host) {
         try {
-            return InetAddress.getByName(host);
+            return List.of(InetAddress.getAllByName(host));
         } catch (UnknownHostException e) {
             throw new UncheckedIOException(e);
         }

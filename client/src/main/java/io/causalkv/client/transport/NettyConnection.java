@@ -4,6 +4,7 @@ import io.causalkv.client.engine.Connection;
 import io.causalkv.client.engine.ConnectionListener;
 import io.causalkv.client.model.Address;
 import io.causalkv.client.tls.TlsErrors;
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.wire.Fields;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.ReplyCodec;
@@ -25,11 +26,14 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** A TCP connection to one node, with a second socket for bulk requests that opens on first use. */
+/** A TCP connection to one node, with a second socket for bulk requests that is open only while it is in use. */
 final class NettyConnection implements Connection {
+    private static final long BULK_IDLE_CHECK_SECONDS = 30;
+
     private final EventLoop loop;
     private final Address address;
     private final @Nullable SslContext sslContext;
@@ -61,6 +65,7 @@ final class NettyConnection implements Connection {
         if (bulkLane == null) {
             bulkLane = new Lane();
             bulkLane.writeRequest(Objects.requireNonNull(hello));
+            scheduleIdleCheck(bulkLane);
         }
         bulkLane.writeRequest(request);
     }
@@ -71,6 +76,30 @@ final class NettyConnection implements Connection {
         mainLane.closeChannel();
         if (bulkLane != null) {
             bulkLane.closeChannel();
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The check cannot fail.
+    private void scheduleIdleCheck(Lane lane) {
+        long previousReplyCount = lane.replyCount;
+        loop.schedule(
+                () -> {
+                    if (lane.requestCount == previousReplyCount && lane.unsentRequests.isEmpty()) {
+                        bulkLane = null;
+                        lane.closeChannel();
+                    } else if (!closed) {
+                        scheduleIdleCheck(lane);
+                    }
+                },
+                BULK_IDLE_CHECK_SECONDS,
+                TimeUnit.SECONDS);
+    }
+
+    private void deliverReply(Reply reply) {
+        try {
+            listener.handleReply(reply);
+        } catch (RuntimeException | Error e) {
+            NettyHost.reportUncaught(e);
         }
     }
 
@@ -96,6 +125,8 @@ final class NettyConnection implements Connection {
 
         private @Nullable Channel channel;
         private @Nullable FrameWriter writer;
+        private long requestCount;
+        private long replyCount;
 
         void writeRequest(Request request) {
             if (writer == null) {
@@ -103,8 +134,21 @@ final class NettyConnection implements Connection {
                     startConnect();
                 }
                 unsentRequests.add(request);
-            } else {
+                return;
+            }
+            try {
                 writer.writeFrame(RequestCodec::writeRequest, request);
+                requestCount++;
+            } catch (OutOfMemoryError e) {
+                refuseRequest(request, "the client has no memory for the request: " + e.getMessage());
+            }
+        }
+
+        /** Answers a request of which nothing was sent. Without its hello, the socket must send nothing else. */
+        private void refuseRequest(Request request, String message) {
+            loop.execute(() -> deliverReply(new Reply.Failure(request.id(), ErrorCode.OVERLOADED, message)));
+            if (request instanceof Request.Hello) {
+                closeChannel();
             }
         }
 
@@ -128,7 +172,7 @@ final class NettyConnection implements Connection {
                             loop);
         }
 
-        private void connectChannel(InetAddress resolved) {
+        private void connectChannel(List<InetAddress> resolved) {
             if (closed) {
                 return;
             }
@@ -150,7 +194,7 @@ final class NettyConnection implements Connection {
                     });
             Sockets.connectSocket(
                     bootstrap,
-                    new InetSocketAddress(resolved, address.port()),
+                    new InetSocketAddress(resolved.get(listener.selectAddress(resolved.size())), address.port()),
                     () -> {},
                     NettyConnection.this::failConnection);
         }
@@ -174,11 +218,8 @@ final class NettyConnection implements Connection {
             if (!closed) {
                 Reply reply = Fields.decodeFully(frame, ReplyCodec::readReply);
                 replyReceived = true;
-                try {
-                    listener.handleReply(reply);
-                } catch (RuntimeException | Error e) {
-                    NettyHost.reportUncaught(e);
-                }
+                replyCount++;
+                deliverReply(reply);
             }
         }
 
@@ -191,6 +232,9 @@ final class NettyConnection implements Connection {
 
         @Override
         public void channelInactive(ChannelHandlerContext context) {
+            if (this != mainLane && this != bulkLane) {
+                return;
+            }
             failConnection(
                     sslContext == null && !replyReceived
                             ? "the node closed the connection without a reply; it may require TLS"

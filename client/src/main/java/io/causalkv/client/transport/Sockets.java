@@ -6,12 +6,18 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollChannelOption;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 
 /** Opens TCP sockets on an event loop. */
 public final class Sockets {
+    /** Closes the sockets of a lost machine within minutes. It exceeds a client's idle timeout, so live ones get no probe. */
+    private static final int KEEPALIVE_IDLE_SECONDS = 150;
+
+    private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
+
     private Sockets() {}
 
     public static Bootstrap createBootstrap(EventLoop loop) {
@@ -42,12 +48,17 @@ public final class Sockets {
     }
 
     public static ServerBootstrap createServerBootstrap(EventLoop loop) {
-        return new ServerBootstrap()
+        ServerBootstrap bootstrap = new ServerBootstrap()
                 .group(loop)
                 .channel(EventLoops.getServerChannelClass(loop))
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true);
+        return EventLoops.isNio(loop)
+                ? bootstrap
+                : bootstrap
+                        .childOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS)
+                        .childOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS);
     }
 
     /** Returns the listening channel. Blocks. {@code protocolName} appears in the message of a failure. */

@@ -20,6 +20,7 @@ import io.causalkv.core.map.Site;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -67,11 +68,19 @@ final class FakeCluster implements EngineHost {
 
     private record Event(long dueMicros, long sequence, Runnable action) {}
 
-    final List<FakeNode> nodes = Stream.generate(FakeNode::new).limit(4).toList();
+    final List<FakeNode> nodes = Stream.generate(FakeNode::new).limit(43).toList();
     final List<Received> received = new ArrayList<>();
     ClusterMap map = createMap(0, 0, 1, 2);
     NodeSet liveNodes = NodeSet.of(0, 1, 2, 3);
     int connectionCount;
+
+    /** The node of each connection that the client has not closed. */
+    final List<Integer> openConnections = new ArrayList<>();
+
+    boolean siteIndependent;
+
+    /** Returns the nodes at the IP addresses of a host name and port. */
+    Function<Address, List<Integer>> resolver = address -> List.of(address.port() - 1);
 
     /** The site whose clients reach only their own node, or empty. */
     String cutOffSite = "";
@@ -115,6 +124,23 @@ final class FakeCluster implements EngineHost {
                 List.of(new Keyspace("", 3, List.of())),
                 List.of(shard),
                 List.of(ring));
+    }
+
+    /** Replaces the map's nodes, and gives the shard to the first three. Ids above 3 are at site s0. */
+    void replaceNodes(int... nodeIds) {
+        ClusterMap base = createMap(map.getEpoch() + 1, Arrays.copyOf(nodeIds, 3));
+        List<Node> mapNodes = IntStream.of(nodeIds)
+                .mapToObj(id -> new Node(id, id < 4 ? id : 0, id, "host", id + 1, 0, 0, 0))
+                .toList();
+        map = new ClusterMap(
+                CLUSTER_ID,
+                base.getEpoch(),
+                base.getSites(),
+                mapNodes,
+                base.getKeyspaces(),
+                base.getShards(),
+                base.getRings());
+        liveNodes = NodeSet.of(nodeIds);
     }
 
     ClientEngine startEngine(EngineConfig config) {
@@ -189,7 +215,9 @@ final class FakeCluster implements EngineHost {
     @Override
     public Connection openConnection(Address address, ConnectionListener listener) {
         connectionCount++;
-        int nodeId = address.port() - 1;
+        List<Integer> resolved = resolver.apply(address);
+        int nodeId = resolved.get(listener.selectAddress(resolved.size()));
+        openConnections.add(nodeId);
         if (nodes.get(nodeId).mode == Mode.STOPPED) {
             scheduleEvent(100, () -> listener.handleClose("connection refused", false));
         }
@@ -240,7 +268,14 @@ final class FakeCluster implements EngineHost {
             return new Reply.CurrentMap(id, map);
         }
         return new Reply.NodeState(
-                id, nodeId, CLUSTER_ID, map.getEpoch(), getClusterTime(), nodes.get(nodeId).available, liveNodes);
+                id,
+                nodeId,
+                CLUSTER_ID,
+                map.getEpoch(),
+                getClusterTime(),
+                nodes.get(nodeId).available,
+                liveNodes,
+                siteIndependent);
     }
 
     private Context compactContext(Context context) {
@@ -268,7 +303,7 @@ final class FakeCluster implements EngineHost {
             }
             Site bound = map.findSite(site);
             long oneWayMicros =
-                    100L + (bound == null ? 0 : bound.roundTripMicros().get(nodeId) / 2);
+                    100L + (bound == null ? 0 : bound.roundTripMicros().get(nodeId < 4 ? nodeId : 0) / 2);
             scheduleEvent(oneWayMicros, () -> receiveRequest(request, oneWayMicros));
         }
 
@@ -284,6 +319,7 @@ final class FakeCluster implements EngineHost {
 
         @Override
         public void close() {
+            openConnections.remove(Integer.valueOf(nodeId));
             broken = true;
         }
 

@@ -47,7 +47,12 @@ public final class Frames {
     /** Appends the frame of {@code message}, and returns its size with the length. */
     public static <T> int writeFrame(ByteBuf output, BiConsumer<ByteBuf, T> encoder, T message) {
         int startIndex = output.writerIndex();
-        encoder.accept(output.writeInt(0), message);
+        try {
+            encoder.accept(output.writeInt(0), message);
+        } catch (RuntimeException | Error e) {
+            output.writerIndex(startIndex); // A partial frame would corrupt all that follow it.
+            throw e;
+        }
         int byteCount = output.writerIndex() - startIndex;
         output.setInt(startIndex, byteCount - Integer.BYTES);
         return byteCount;

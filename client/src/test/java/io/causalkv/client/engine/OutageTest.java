@@ -1,0 +1,136 @@
+package io.causalkv.client.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.client.engine.FakeCluster.Mode;
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Version;
+import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** An operation that cannot succeed fails fast, and one that may succeed keeps trying. */
+class OutageTest extends EngineFixture {
+    private static final long MAX_FAILURE_MICROS = 250_000;
+
+    OutageTest() {
+        restartEngine(CONFIG.withSite("s3"));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SILENT", "STOPPED"})
+    void writeWithOneSurvivorIsRejectedFast(Mode mode) {
+        failNodes(mode, 1, 2);
+        cluster.refuseRequests(0, ErrorCode.NOT_ENOUGH_REPLICAS);
+
+        expectFastFailures(this::runPut, ErrorCode.NOT_ENOUGH_REPLICAS);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SILENT", "STOPPED"})
+    void operationsWithNoSurvivorFailFast(Mode mode) {
+        failNodes(mode, 0, 1, 2);
+
+        expectFastFailures(this::runGet, ErrorCode.UNREACHABLE);
+        expectFastFailures(this::runPut, ErrorCode.UNREACHABLE);
+    }
+
+    @Test
+    void readOfAnUnreachableVersionFailsFast() {
+        failNodes(Mode.SILENT, 1, 0);
+        cluster.refuseRequests(2, ErrorCode.REPLICA_BEHIND);
+
+        expectFastFailures(this::runGet, ErrorCode.REPLICA_BEHIND);
+    }
+
+    @Test
+    void writeIsNotSentToADistantSurvivorOnceTheOthersAreConfirmedDown() {
+        cluster.map = FakeCluster.createMapWithSpacing(90_000, 0, 0, 1, 2);
+        restartEngine(CONFIG.withSite("s3"));
+        failNodes(Mode.STOPPED, 1, 2);
+        cluster.refuseRequests(0, ErrorCode.NOT_ENOUGH_REPLICAS);
+        runPut();
+
+        assertThat(runPut().latencyMicros).isLessThan(MAX_FAILURE_MICROS);
+    }
+
+    @Test
+    void writeSucceedsIfTheSurvivorReachesAReplicaThatTheClientCannot() {
+        failNodes(Mode.SILENT, 0, 1);
+
+        assertThat(runPut().getResult()).isNotNull();
+    }
+
+    @Test
+    void readWaitsForASurvivorThatIsAboutToCatchUp() {
+        failNodes(Mode.SILENT, 0, 1);
+        long catchUpMicros = cluster.getMonotonicMicros() + 1_000_000;
+        cluster.nodes.get(2).interceptor = request ->
+                request instanceof Request.Get && cluster.getMonotonicMicros() < catchUpMicros
+                        ? new Reply.Failure(request.id(), ErrorCode.REPLICA_BEHIND, "behind", true)
+                        : null;
+
+        assertThat(runGet().getResult().isFound()).isFalse();
+    }
+
+    @Test
+    void writeWaitsForAReplicaThatIsStarting() {
+        failNodes(Mode.STOPPED, 0, 1);
+        cluster.refuseRequests(2, ErrorCode.NOT_ENOUGH_REPLICAS);
+        cluster.refuseRequests(1, ErrorCode.RECOVERING);
+        cluster.nodes.get(1).mode = Mode.UP;
+        cluster.nodes.get(1).available = false;
+        var outcome = new Outcome<Version>();
+        engine.putValue(session, KEY, VALUE, outcome);
+
+        cluster.runFor(3_000_000);
+        cluster.nodes.get(2).interceptor = request -> null;
+        cluster.runFor(1_000_000);
+
+        assertThat(outcome.getResult()).isNotNull();
+    }
+
+    @Test
+    void writeAtAnIsolatedSiteFailsFastIfTheClientCannotRebind() {
+        restartEngine(CONFIG.withRebindEnabled(false));
+        cluster.nodes.get(0).available = false;
+        cluster.refuseRequests(0, ErrorCode.ISOLATED);
+        failNodes(Mode.STOPPED, 1, 2, 3);
+
+        Outcome<Version> outcome = runPut();
+
+        assertThat(outcome.getFailure().code()).isEqualTo(ErrorCode.ISOLATED);
+        assertThat(outcome.latencyMicros).isLessThan(MAX_FAILURE_MICROS);
+    }
+
+    /** Fails nodes, which leave the live set 1.4 s later, and runs until 3 s after the fault. */
+    private void failNodes(Mode mode, int... nodeIds) {
+        IntStream.of(nodeIds).forEach(nodeId -> cluster.nodes.get(nodeId).mode = mode);
+        cluster.runFor(1_400_000);
+        cluster.liveNodes = cluster.liveNodes.subtract(NodeSet.of(nodeIds));
+        cluster.runFor(1_600_000);
+    }
+
+    /** Checks the first operation, repeated ones, one after an idle period, and that of a new client. */
+    private void expectFastFailures(Supplier<Outcome<?>> operation, ErrorCode expectedCode) {
+        List<Runnable> preparations = List.of(
+                () -> {},
+                () -> {},
+                () -> cluster.runFor(700_000),
+                () -> cluster.runFor(200_000_000),
+                () -> restartEngine(CONFIG.withSite("s3")));
+        for (Runnable preparation : preparations) {
+            preparation.run();
+            Outcome<?> outcome = operation.get();
+            assertThat(outcome.getFailure().code()).isEqualTo(expectedCode);
+            assertThat(outcome.getFailure().isIndeterminate()).isFalse();
+            assertThat(outcome.latencyMicros).isLessThan(MAX_FAILURE_MICROS);
+        }
+    }
+}
