@@ -1,5 +1,6 @@
 package io.causalkv.client.engine;
 
+import io.causalkv.core.map.Shard;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.map.Member;
 import java.util.Objects;
@@ -10,9 +11,15 @@ final class LoadShedder {
 
     /** The retry budget protects overloaded nodes, so a move to a replica with spare capacity does not draw on it. */
     static void handleShedAttempt(Operation operation, NodeLink link, long nowMicros) {
+        Shard shard = Objects.requireNonNull(operation.shard);
+        if (!shard.equals(operation.dispatcher.getMap().findShard(operation.key.getLocator()))) {
+            // The map has changed since the attempt was sent, and may lack some members of shard.
+            Router.routeAttempt(operation, nowMicros);
+            return;
+        }
         NodeLink next = Router.selectReplica(
                 operation,
-                Objects.requireNonNull(operation.shard),
+                shard,
                 Objects.requireNonNull(operation.binding),
                 nowMicros);
         if (next != null && !next.isCongested()) {

@@ -1,5 +1,6 @@
 package io.causalkv.client.engine;
 
+import io.causalkv.core.map.Node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.client.engine.FakeCluster.Mode;
@@ -107,6 +108,23 @@ class RoutingTest extends EngineFixture {
 
         runGet().getResult();
 
+        assertThat(cluster.listReceivers(Request.Get.class)).endsWith(3);
+    }
+
+    @Test
+    void followsAMapThatRemovesAReplicaWhileAnotherIsSheddingTheRequest() {
+        cluster.refuseRequests(0, ErrorCode.OVERLOADED);
+        ClusterMap moved = FakeCluster.createMap(0, 0, 3);
+        List<Node> nodes = List.of(moved.getNode(0), moved.getNode(3));
+
+        Outcome<ReadResult> outcome = cluster.runOperation(callback -> {
+            engine.getValue(session, KEY, callback);
+            cluster.map = moved.createSuccessor(
+                    moved.getSites(), nodes, moved.getKeyspaces(), moved.getShards(), moved.getRings());
+            engine.installMap(cluster.map);
+        });
+
+        outcome.getResult();
         assertThat(cluster.listReceivers(Request.Get.class)).endsWith(3);
     }
 
