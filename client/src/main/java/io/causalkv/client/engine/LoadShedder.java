@@ -1,8 +1,8 @@
 package io.causalkv.client.engine;
 
-import io.causalkv.core.map.Shard;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.map.Member;
+import io.causalkv.core.map.Shard;
 import java.util.Objects;
 
 /** Decides whether an operation that a node or its queue has no capacity for moves, backs off or fails. */
@@ -17,11 +17,7 @@ final class LoadShedder {
             Router.routeAttempt(operation, nowMicros);
             return;
         }
-        NodeLink next = Router.selectReplica(
-                operation,
-                shard,
-                Objects.requireNonNull(operation.binding),
-                nowMicros);
+        NodeLink next = Router.selectReplica(operation, shard, Objects.requireNonNull(operation.binding), nowMicros);
         if (next != null && !next.isCongested()) {
             Router.routeAttempt(operation, nowMicros);
         } else if (link.isOverloaded()) {

@@ -1,6 +1,5 @@
 package io.causalkv.client.engine;
 
-import io.causalkv.core.map.Node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.client.engine.FakeCluster.Mode;
@@ -11,6 +10,7 @@ import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Node;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import java.util.List;

@@ -6,7 +6,6 @@ import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
 import io.causalkv.topology.change.NodeProgress.ReplicaProgress;
 import io.causalkv.topology.change.Step.Condition;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,17 +21,15 @@ import org.jspecify.annotations.Nullable;
 final class Handover {
     private static final long NO_BARRIER = -1;
 
-    private final List<Member> formerOrigins;
+    private final Shard shard;
     private Map<Integer, ReplicaProgress> replicasByNodeId = Map.of();
     private long barrierPosition = NO_BARRIER;
 
     Handover(Shard shard) {
-        formerOrigins = shard.members().stream()
-                .filter(member -> member.hasStream() && !member.isActive())
-                .toList();
+        this.shard = shard;
     }
 
-    /** Adopts a round of reports, which has one from every participant under the current map. */
+    /** Adopts a round of reports, which has one from every live participant under the current map. */
     void updateReports(Map<Integer, ReplicaProgress> newReplicasByNodeId) {
         replicasByNodeId = newReplicasByNodeId;
         if (barrierPosition == NO_BARRIER) {
@@ -43,18 +40,26 @@ final class Handover {
         }
     }
 
-    boolean canDropMember(ClusterMap map, Shard shard, Member departing) {
+    /** {@code remaining} is the shard without the members that the same step has already dropped. */
+    boolean canDropMember(ClusterMap map, Shard remaining, Member departing) {
         return DeletionRule.canDeleteCopy(
                 map,
-                shard,
+                remaining,
                 departing.nodeId(),
                 nodeId -> nodeId != departing.nodeId() && findUnmetCondition(nodeId) == null);
+    }
+
+    /** Returns whether the participant {@code nodeId} is complete up to the barrier in every active member's stream. */
+    boolean hasPassedBarrier(int nodeId) {
+        return shard.members().stream()
+                .filter(Member::isActive)
+                .allMatch(origin -> getReplica(nodeId).getComplete(origin.nodeId()) >= barrierPosition);
     }
 
     /** Returns what the participant {@code nodeId} must do before it replaces the copy of a departing member. */
     @Nullable
     Condition findUnmetCondition(int nodeId) {
-        ReplicaProgress replica = Objects.requireNonNull(replicasByNodeId.get(nodeId));
+        ReplicaProgress replica = getReplica(nodeId);
         if (!replica.initialized()) {
             return Condition.COPY;
         }
@@ -62,13 +67,19 @@ final class Handover {
         if (replica.collecting()) {
             return Condition.STREAM_START;
         }
-        if (formerOrigins.stream().anyMatch(origin -> replica.getComplete(origin.nodeId()) != ReplicaProgress.SEALED)) {
+        if (shard.members().stream()
+                .filter(origin -> origin.hasStream() && !origin.isActive())
+                .anyMatch(origin -> replica.getComplete(origin.nodeId()) != ReplicaProgress.SEALED)) {
             return Condition.SEAL;
         }
-        if (replica.completeByOrigin().values().stream().anyMatch(complete -> complete < barrierPosition)) {
+        if (!hasPassedBarrier(nodeId)) {
             return Condition.HANDOVER;
         }
         // A map without the member discards its stream, so the stream's writes must be durable in the version store.
         return replica.awaitsCheckpoint() ? Condition.CHECKPOINT : null;
+    }
+
+    private ReplicaProgress getReplica(int nodeId) {
+        return Objects.requireNonNull(replicasByNodeId.get(nodeId));
     }
 }

@@ -58,12 +58,15 @@ final class ShardTransition {
         if (findMember(isDeadJoiner).isPresent()) {
             return new Changed(listMembers(isDeadJoiner.negate()));
         }
-        Optional<Member> silent =
-                findMember(member -> member.isParticipant() && !isDead(member) && findReplica(member) == null);
+        Optional<Member> dead = findMember(member -> member.isParticipant() && isDead(member));
+        // A restarted survivor may be unable to verify its disk, and so to report a replica, until its peers are DEAD.
+        boolean acceptsUnverified = dead.isPresent() && context.target().forced();
+        Optional<Member> silent = findMember(member -> member.isParticipant()
+                && !isDead(member)
+                && (acceptsUnverified ? findReport(member) == null : findReplica(member) == null));
         if (silent.isPresent()) {
             return createReportBlocker(silent.get());
         }
-        Optional<Member> dead = findMember(member -> member.isParticipant() && isDead(member));
         if (dead.isPresent()) {
             return markDeadMembers(dead.get());
         }
@@ -86,7 +89,34 @@ final class ShardTransition {
         if (risk.isPresent() && !risk.get().isAcceptedBy(context.target())) {
             return new Blocked(firstDead.nodeId(), Condition.FORCE);
         }
-        return updateMembers(this::isDead, member -> changeRole(member, Role.DEAD));
+        return findSealedDeathBlocker()
+                .orElseGet(() -> updateMembers(this::isDead, member -> changeRole(member, Role.DEAD)));
+    }
+
+    /**
+     * Nodes take the sealed stream of a DEAD member as proof that the others hold every write that had a copy on it. A
+     * LEAVING member seals its own stream, so it becomes DEAD only once that is true. The wait is skipped if an active
+     * stream has stopped, since that stream continues only after the member is DEAD.
+     */
+    private Optional<Outcome> findSealedDeathBlocker() {
+        Predicate<Member> hasStopped = member -> isDead(member)
+                || findReplica(member) == null
+                || getReplica(member).collecting();
+        if (findMember(member -> member.role() == Role.LEAVING && isDead(member))
+                        .isEmpty()
+                || findMember(hasStopped.and(Member::isActive)).isPresent()) {
+            return Optional.empty();
+        }
+        Handover handover = updateHandover();
+        return findBlocker(
+                member -> member.isActive() && !handover.hasPassedBarrier(member.nodeId()), Condition.HANDOVER);
+    }
+
+    private Handover updateHandover() {
+        Handover handover = context.handovers().computeIfAbsent(shard, Handover::new);
+        handover.updateReports(listMembers(member -> member.isParticipant() && !isDead(member)).stream()
+                .collect(Collectors.toMap(Member::nodeId, this::getReplica)));
+        return handover;
     }
 
     private Optional<Outcome> activateMembers() {
@@ -139,9 +169,7 @@ final class ShardTransition {
         if (findMember(this::isDeparting).isEmpty()) {
             return Optional.empty();
         }
-        Handover handover = context.handovers().computeIfAbsent(shard, Handover::new);
-        handover.updateReports(listMembers(Member::isParticipant).stream()
-                .collect(Collectors.toMap(Member::nodeId, this::getReplica)));
+        Handover handover = updateHandover();
         Shard remaining = shard;
         for (Member departing : listMembers(this::isDeparting)) {
             if ((!departing.hasStream() || hasAllReplacements(remaining))

@@ -89,6 +89,32 @@ class ChangeStepperTest {
     }
 
     @Test
+    void marksALeavingMemberDeadOnlyWhenTheOthersHoldWhatItAcknowledged() {
+        replaceUntil(0, Role.LEAVING);
+        cluster.downNodeIds.add(0);
+        cluster.target = cluster.createPlanner().markDead(0).createTarget();
+
+        assertThat(runStepWith(2, replica -> withComplete(replica, 1, 1))).isEqualTo(createWait(2, Condition.HANDOVER));
+        cluster.runStep();
+        assertThat(findMember(0)).extracting(Member::role).containsExactly(Role.DEAD);
+    }
+
+    @Test
+    void forcesARemovalAlthoughTheSoleSurvivorCannotVerifyItsDisk() {
+        cluster.downNodeIds.addAll(List.of(0, 1));
+        ChangePlanner planner = cluster.createPlanner().setForced(true);
+        cluster.downNodeIds.forEach(nodeId -> planner.replaceNode(nodeId, NONE).markDead(nodeId));
+        cluster.target = planner.createTarget();
+        cluster.runStep();
+        Map<Integer, NodeProgress> reports = cluster.createReports();
+        reports.put(2, new NodeProgress(cluster.map.getEpoch(), Map.of()));
+
+        cluster.runStep(reports);
+
+        assertThat(findMember(0)).extracting(Member::role).containsExactly(Role.DEAD);
+    }
+
+    @Test
     void keepsADeadMemberUntilItsReplacementIsActive() {
         cluster.downNodeIds.addAll(List.of(0, 3));
         cluster.target =
