@@ -13,6 +13,7 @@ import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
 import io.causalkv.server.admin.AdminClient;
+import io.causalkv.server.admin.LostShards;
 import io.causalkv.server.security.SecurityStore;
 import io.causalkv.server.security.TlsMaterial;
 import io.causalkv.topology.change.ChangePlanner;
@@ -106,6 +107,10 @@ class ControlPlaneTest {
                     .extracting(Member::nodeId)
                     .containsExactly(2, 3, 4);
             assertThat(status.voterIds()).containsExactlyInAnyOrder(2, 3, 4);
+            assertThatThrownBy(() -> assertKeysAreReadable(cluster, token))
+                    .hasMessageContaining("may have lost acknowledged writes");
+            LostShards lostShards = cluster.connectLostShards(status.map());
+            lostShards.acceptLoss(lostShards.listShardIds());
             assertKeysAreReadable(cluster, token);
         }
     }

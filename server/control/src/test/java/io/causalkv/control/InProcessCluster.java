@@ -4,6 +4,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.model.Address;
+import io.causalkv.client.transport.Endpoint;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Node;
@@ -11,6 +12,7 @@ import io.causalkv.core.map.Site;
 import io.causalkv.core.wire.ClusterMapCodec;
 import io.causalkv.server.NodeServer;
 import io.causalkv.server.admin.AdminClient;
+import io.causalkv.server.admin.LostShards;
 import io.causalkv.server.admin.ShardDigest;
 import io.causalkv.server.config.NodeConfig;
 import io.causalkv.server.config.SecurityConfig;
@@ -95,6 +97,11 @@ final class InProcessCluster implements AutoCloseable {
     ControlClient connectControl(Duration leaderTimeout, Duration requestTimeout) {
         return new ControlClient(
                 initialMap, endpoint -> credentials.openConnection(endpoint, requestTimeout), leaderTimeout);
+    }
+
+    LostShards connectLostShards(ClusterMap map) {
+        return new LostShards(
+                map, node -> credentials.openConnection(Endpoint.ofNode(map.getClusterId(), node), TIMEOUT));
     }
 
     CausalKvClient connectClient() {

@@ -146,6 +146,15 @@ public final class PeerMonitor {
         return found;
     }
 
+    /** Returns the replica's own status and the {@link #findStatus statuses} that its peers have sent, by node id. */
+    public Map<Integer, ReplicaStatus> collectKnownStatuses(Replica replica) {
+        var known = new HashMap<Integer, ReplicaStatus>();
+        known.put(node.id(), replica.getStatus());
+        replica.listPeers()
+                .forEach(peer -> known.computeIfAbsent(peer.nodeId(), peerId -> findStatus(peerId, replica)));
+        return known;
+    }
+
     /** Returns the holds in the peer's latest status, however old. */
     public List<PurgeHold> getReportedHolds(int peerId) {
         ReceivedStatus received = statuses.get(peerId);

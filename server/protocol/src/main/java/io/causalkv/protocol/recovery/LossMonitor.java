@@ -1,5 +1,6 @@
 package io.causalkv.protocol.recovery;
 
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.Member;
 import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.LogRecord;
@@ -11,12 +12,13 @@ import io.causalkv.protocol.node.PeerMonitor;
 import io.causalkv.protocol.state.Replica;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.IntPredicate;
 
 /** Maintains the {@link ShardLoss} of each replica: suspects and records losses, and adopts those of peers. */
 public final class LossMonitor {
     private final LocalNode node;
     private final PeerMonitor peers;
+    /** See {@link LostCopies#leavingIds()}. */
+    private final Map<Integer, NodeSet> leavingIdsByShardId = new HashMap<>();
     /** False while all replicas and their peers are healthy, so that {@link #updateLosses} has nothing to compute. */
     private boolean updateDue;
 
@@ -37,7 +39,10 @@ public final class LossMonitor {
     /** Must run after a commit, so that the records of its previous run have been applied. */
     public void updateLosses() {
         for (Replica replica : node.state().getReplicas()) {
-            if (updateDue || replica.isCollecting() || replica.getLoss().suspectedThrough() > 0) {
+            if (updateDue
+                    || replica.isCollecting()
+                    || replica.getLoss().suspectedThrough() > 0
+                    || leavingIdsByShardId.containsKey(replica.getShard().id())) {
                 updateLoss(replica);
             }
         }
@@ -66,12 +71,34 @@ public final class LossMonitor {
         stageLoss(replica, extendLoss(replica, endPosition));
     }
 
+    LostCopies findLostCopies(Replica replica, Map<Integer, ReplicaStatus> statuses) {
+        return new LostCopies(
+                node.getMap(),
+                replica,
+                statuses,
+                leavingIdsByShardId.getOrDefault(replica.getShard().id(), NodeSet.EMPTY));
+    }
+
     private static ShardLoss extendLoss(Replica replica, long endPosition) {
         return replica.getLoss().recordRange(replica.isInitialized() ? replica.getMinComplete() : 0, endPosition);
     }
 
+    private void trackLeavingMembers(Replica replica) {
+        int shardId = replica.getShard().id();
+        if (!replica.getPhase().mayLackAcknowledgedWrites()) {
+            leavingIdsByShardId.remove(shardId);
+            return;
+        }
+        for (Member peer : replica.listPeers()) {
+            if (peer.role() == Member.Role.LEAVING) {
+                leavingIdsByShardId.merge(shardId, NodeSet.of(peer.nodeId()), NodeSet::uniteWith);
+            }
+        }
+    }
+
     private void updateLoss(Replica replica) {
-        Map<Integer, ReplicaStatus> statuses = collectStatuses(replica, _ -> true);
+        trackLeavingMembers(replica);
+        Map<Integer, ReplicaStatus> statuses = peers.collectKnownStatuses(replica);
         ShardLoss loss = replica.getLoss();
         for (ReplicaStatus status : statuses.values()) {
             loss = loss.uniteWith(status.loss());
@@ -82,26 +109,15 @@ public final class LossMonitor {
     private long computeSuspectedThrough(Replica replica, Map<Integer, ReplicaStatus> statuses) {
         long previous = replica.getLoss().suspectedThrough();
         // A peer that has been silent since it reported a lost disk may have recovered long ago.
-        Map<Integer, ReplicaStatus> recentStatuses = collectStatuses(replica, peers::isResponsive);
-        if (!new LostCopies(node.getMap(), replica, recentStatuses).mayIncludeLastCopy()
+        var recentStatuses = new HashMap<>(statuses);
+        recentStatuses.keySet().removeIf(nodeId -> nodeId != node.id() && !peers.isResponsive(nodeId));
+        if (!findLostCopies(replica, recentStatuses).mayIncludeLastCopy()
                 && !ShardCreator.isCreationRefused(replica, statuses)) {
-            return new LostCopies(node.getMap(), replica, statuses).rulesOutLoss() ? 0 : previous;
+            return findLostCopies(replica, statuses).rulesOutLoss() ? 0 : previous;
         }
         long position = previous > 0 ? previous : node.clock().getTimeMicros();
         // An acceptance must reach this bound before the replica's own stream can continue.
         return replica.isCollecting() ? Math.max(position, StreamCollector.computeOwnPositionBound(node)) : position;
-    }
-
-    private Map<Integer, ReplicaStatus> collectStatuses(Replica replica, IntPredicate peerFilter) {
-        var statuses = new HashMap<Integer, ReplicaStatus>();
-        statuses.put(node.id(), replica.getStatus());
-        for (Member peer : replica.listPeers()) {
-            ReplicaStatus status = peers.findStatus(peer.nodeId(), replica);
-            if (status != null && peerFilter.test(peer.nodeId())) {
-                statuses.put(peer.nodeId(), status);
-            }
-        }
-        return statuses;
     }
 
     private void stageLoss(Replica replica, ShardLoss loss) {

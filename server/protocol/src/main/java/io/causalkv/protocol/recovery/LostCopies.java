@@ -1,5 +1,6 @@
 package io.causalkv.protocol.recovery;
 
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
 import io.causalkv.protocol.message.ReplicaStatus;
@@ -13,8 +14,11 @@ import java.util.function.Predicate;
  * sites, so they do unless members at two sites have lost their copies.
  *
  * @param statuses those that are known, by node id, including that of {@code replica}
+ * @param leavingIds the members that were LEAVING after {@code replica} lost its disk. They seal their own streams,
+ *     which proves nothing about the writes that they acknowledged
  */
-record LostCopies(ClusterMap map, Replica replica, Map<Integer, ReplicaStatus> statuses) {
+record LostCopies(ClusterMap map, Replica replica, Map<Integer, ReplicaStatus> statuses, NodeSet leavingIds) {
+
     /** Returns whether the known statuses show that a write may have no copy left. */
     boolean mayIncludeLastCopy() {
         return spansTwoSites(this::hasLostCopy);
@@ -32,7 +36,7 @@ record LostCopies(ClusterMap map, Replica replica, Map<Integer, ReplicaStatus> s
     }
 
     private boolean hasLostCopy(Member member) {
-        return member.isParticipant() ? hasLostDisk(member) : !isSealed(member);
+        return member.isParticipant() ? hasLostDisk(member) : !isSealed(member) || leavingIds.contains(member.nodeId());
     }
 
     private boolean hasLostDisk(Member member) {

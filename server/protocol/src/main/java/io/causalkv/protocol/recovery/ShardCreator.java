@@ -51,16 +51,18 @@ public final class ShardCreator {
 
     /** Rolled-back disks still have rows, so the shard starts from the replica that has copied all of them. */
     private boolean canInitialize(Replica replica) {
-        Map<Integer, ReplicaStatus> statuses = peers.findAllStatuses(replica);
-        if (statuses == null
-                || statuses.values().stream().anyMatch(ReplicaStatus::initialized)
+        Map<Integer, ReplicaStatus> statuses = peers.collectKnownStatuses(replica);
+        if (statuses.values().stream().anyMatch(ReplicaStatus::initialized)
                 || !replica.getStreams().stream()
                         .allMatch(stream -> StreamCollector.includesAll(stream, statuses.values()))) {
             return false;
         }
-        statuses.put(node.id(), replica.getStatus());
-        if (isCreationRefused(replica, statuses)) {
-            return replica.getLoss().recordedThrough() >= StreamCollector.computeOwnPositionBound(node);
+        // A member that is down need not answer: if it returns with a copy, this replica is merely behind it.
+        if (replica.getLoss().recordedThrough() >= StreamCollector.computeOwnPositionBound(node)) {
+            return true;
+        }
+        if (statuses.size() <= replica.listPeers().size() || isCreationRefused(replica, statuses)) {
+            return false;
         }
         // A member that has just started needs a moment to hear from the peers of its other shards; see hasRunBefore.
         long nowMicros = node.getMonotonicMicros();

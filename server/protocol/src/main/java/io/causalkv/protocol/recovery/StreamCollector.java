@@ -140,7 +140,7 @@ public final class StreamCollector {
 
     /** Returns whether no write up to {@code positionBound} can be lost, or every replica has recorded that it may be. */
     private boolean tryRecordLoss(Replica replica, Map<Integer, ReplicaStatus> statuses, long positionBound) {
-        var lostCopies = new LostCopies(node.getMap(), replica, statuses);
+        LostCopies lostCopies = losses.findLostCopies(replica, statuses);
         if (!lostCopies.mayIncludeLastCopy()) {
             return true;
         }

@@ -1,0 +1,211 @@
+package io.causalkv.simulator;
+
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
+import io.causalkv.core.KeyRange;
+import io.causalkv.core.Version;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Member;
+import io.causalkv.core.map.Shard;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+import io.causalkv.core.wire.Request.ReadMode;
+import io.causalkv.simulator.ScriptedCluster.Session;
+import io.causalkv.simulator.host.SimulatedNode;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Shard 0, on the nodes 0 to 2, loses two or three copies. The short version age lets tombstones be purged. */
+class ShardLossTest {
+    private static final List<Key> KEYS = ScriptedCluster.getKeys(0);
+    private static final Key MESSAGE = KEYS.get(0);
+    private static final Key UNCHANGED = KEYS.get(1);
+    private static final Key ABSENT = KEYS.get(2);
+    private static final Key LISTING = ScriptedCluster.getKeys(1).getFirst();
+
+    private final ScriptedCluster cluster =
+            ScriptedCluster.startCluster(ScriptedCluster.MAP, ScriptedCluster.createConfig(2 * SECOND, 1 << 16, 4));
+    private final Session writer = cluster.openSession(3);
+
+    @ParameterizedTest
+    @CsvSource({"0,1,2", "0,2,1", "1,0,2", "1,2,0", "2,0,1", "2,1,0"})
+    void refusesAShardWithoutVolumesAndServesEverythingOnceTheyReturn(int firstId, int secondId, int thirdId) {
+        Version version = writeWhileNode2IsDown();
+
+        restartNodes(SimulatedNode::unmountVolume, 0, 1, 2);
+        assertRefusedEverywhere(ErrorCode.RECOVERING, 0, 1, 2);
+        restartNodes(SimulatedNode::remountVolume, firstId);
+        assertRefusedEverywhere(ErrorCode.RECOVERING, 0, 1, 2);
+        restartNodes(SimulatedNode::remountVolume, secondId);
+
+        assertThat(cluster.getCount("event.rollback_detected")).isZero();
+        assertThat(writer.getValue(MESSAGE).version()).isEqualTo(version);
+        restartNodes(SimulatedNode::remountVolume, thirdId);
+        cluster.awaitConvergence();
+        assertThat(cluster.getCount("event.possible_data_loss")).isZero();
+    }
+
+    @Test
+    void refusesEveryShardIfNoNodeHasItsVolume() {
+        Version version = writeWhileNode2IsDown();
+
+        restartNodes(SimulatedNode::unmountVolume, 0, 1, 2, 3, 4, 5);
+
+        assertRefusedEverywhere(ErrorCode.RECOVERING, 0, 1, 2);
+        assertThat(writer.getRefusal(LISTING).code()).isEqualTo(ErrorCode.RECOVERING);
+        restartNodes(SimulatedNode::remountVolume, 0, 1, 2, 3, 4, 5);
+        cluster.awaitConvergence();
+        assertThat(writer.getValue(MESSAGE).version()).isEqualTo(version);
+    }
+
+    /** Only the peers of node 1 in shard 1 know that these hosts have run before. */
+    @Test
+    void refusesAShardWhoseHostsHaveAlsoLostTheRecordOfTheirFirstStart() {
+        writeWhileNode2IsDown();
+
+        restartNodes(SimulatedNode::rebuildHost, 0, 1, 2);
+
+        assertRefusedEverywhere(ErrorCode.RECOVERING, 0, 1, 2);
+    }
+
+    @Test
+    void servesAnEmptyShardOnlyAfterTheAcceptance() {
+        writeWhileNode2IsDown();
+        restartNodes(SimulatedNode::wipeDisk, 0, 1, 2);
+
+        declareLoss(1, false);
+        assertRefusedEverywhere(ErrorCode.DATA_LOST, 0, 1, 2);
+        Version restored = cluster.openSession(0).putValue(UNCHANGED);
+        declareLoss(2, true);
+
+        assertThat(cluster.openSession(0).getValue(UNCHANGED).version()).isEqualTo(restored);
+        assertThat(cluster.openSession(0).getValue(MESSAGE).isFound()).isFalse();
+        cluster.testbed.awaitRecovery();
+    }
+
+    @Test
+    void refusesOldKeysAfterTwoDisksAreWipedAndAgainAfterALaterLoss() {
+        writeWhileNode2IsDown();
+
+        restartNodes(SimulatedNode::wipeDisk, 0, 1);
+
+        assertRefusedEverywhere(ErrorCode.RECOVERING, 0, 1, 2);
+        Session session = cluster.openSession(2);
+        Version rewritten = session.putValue(KEYS.get(3));
+        assertThat(session.getValue(KEYS.get(3)).version()).isEqualTo(rewritten);
+        declareLoss(0, true);
+        cluster.testbed.awaitRecovery();
+        assertThat(cluster.openSession(1).getValue(UNCHANGED).isFound()).isTrue();
+        restartNodes(SimulatedNode::wipeDisk, 1, 2);
+        assertRefusedEverywhere(ErrorCode.RECOVERING, 0, 1, 2);
+    }
+
+    @Test
+    void refusesKeysThatWereNotRewrittenSinceAForcedRemoval() {
+        writeWhileNode2IsDown();
+        for (int nodeId : List.of(0, 1)) {
+            cluster.getNode(nodeId).cutPower();
+            cluster.getNode(nodeId).wipeDisk();
+        }
+        cluster.getNode(2).startNode();
+        Member survivor = Member.createFounder(2);
+        var joiner = new Member(5, Member.Role.JOINING, 1, 0);
+
+        changeMembers(markDead(0), markDead(1), survivor, joiner);
+
+        assertRefusedEverywhere(ErrorCode.DATA_LOST, 2);
+
+        changeMembers(
+                survivor,
+                new Member(5, Member.Role.ACTIVE, 1, cluster.getCluster().getTrueTimeMicros() + SECOND));
+        restartNodes(_ -> {}, 2, 5);
+        assertRefusedEverywhere(ErrorCode.DATA_LOST, 2, 5);
+        Version rewritten = writer.putValue(MESSAGE);
+        writer.deleteValue(ABSENT);
+        cluster.runFor(20 * SECOND);
+        assertThat(writer.getValue(MESSAGE).version()).isEqualTo(rewritten);
+        assertThat(writer.getValue(ABSENT).isFound()).isFalse();
+        declareLoss(5, true);
+        assertThat(cluster.sendGet(2, UNCHANGED, Context.EMPTY, ReadMode.LATEST))
+                .isInstanceOf(Reply.Value.class);
+    }
+
+    /** Leaves node 2 stopped, and returns the version of the message, which only the nodes 0 and 1 have. */
+    private Version writeWhileNode2IsDown() {
+        writer.putValue(MESSAGE);
+        writer.putValue(UNCHANGED);
+        cluster.awaitConvergence();
+        cluster.getNode(2).killNode();
+        cluster.runFor(3 * SECOND);
+        Version version = writer.putValue(MESSAGE);
+        writer.putValue(LISTING);
+        cluster.runFor(SECOND);
+        return version;
+    }
+
+    /** Restarts the nodes with changed disks, starts node 2 if it is stopped, and runs past the purge horizon. */
+    private void restartNodes(Consumer<SimulatedNode> changeDisk, int... nodeIds) {
+        List<SimulatedNode> nodes =
+                IntStream.of(nodeIds).mapToObj(cluster::getNode).toList();
+        nodes.forEach(SimulatedNode::killNode);
+        nodes.forEach(changeDisk);
+        cluster.runFor(SECOND);
+        nodes.forEach(SimulatedNode::startNode);
+        if (!cluster.getNode(2).isRunning()) {
+            cluster.getNode(2).startNode();
+        }
+        cluster.runFor(15 * SECOND);
+    }
+
+    private void declareLoss(int nodeId, boolean accepted) {
+        cluster.getNode(nodeId).runAction(protocol -> protocol.declareLoss(0, accepted));
+        cluster.runFor(3 * SECOND);
+    }
+
+    private static Member markDead(int nodeId) {
+        return new Member(
+                nodeId, Member.Role.DEAD, 0, Member.createFounder(nodeId).startPosition());
+    }
+
+    private void changeMembers(Member... members) {
+        ClusterMap map = cluster.getCluster().getMap();
+        List<Shard> shards = List.of(
+                new Shard(0, Shard.NO_PARENT, 0, List.of(members)),
+                map.getShards().get(1));
+        ClusterMap next =
+                map.createSuccessor(map.getSites(), map.getNodes(), map.getKeyspaces(), shards, map.getRings());
+        cluster.getCluster().commitMap(next);
+        cluster.getNode(2).runAction(protocol -> protocol.installMap(next));
+        cluster.runFor(8 * SECOND);
+    }
+
+    private void assertRefusedEverywhere(ErrorCode expected, int... nodeIds) {
+        assertThat(writer.getRefusal(MESSAGE).code()).isIn(expected, ErrorCode.REPLICA_BEHIND);
+        for (int nodeId : nodeIds) {
+            assertThat(cluster.getNode(nodeId)
+                            .getProtocol()
+                            .listShardConditions()
+                            .getFirst()
+                            .lost())
+                    .isTrue();
+            for (Request request : List.of(
+                    new Request.Get(0, MESSAGE, Context.EMPTY, ReadMode.LATEST, true),
+                    new Request.Get(0, ABSENT, Context.EMPTY, ReadMode.SNAPSHOT_REPEAT, true),
+                    new Request.Scan(0, new KeyRange(UNCHANGED, null), 10, Context.EMPTY, true))) {
+                assertThat(cluster.sendRequest(nodeId, request))
+                        .as("%s at node %s", request, nodeId)
+                        .isInstanceOfSatisfying(
+                                Reply.Failure.class,
+                                failure -> assertThat(failure.code()).isEqualTo(expected));
+            }
+        }
+    }
+}
