@@ -227,6 +227,8 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
     private void dispatchRequest(Request request, Principal principal, Consumer<Reply> onReply) {
         if (request instanceof Request.Admin admin) {
             adminCommands.handleRequest(admin, principal, onReply);
+        } else if (request instanceof Request.Hello && emulator == null) {
+            handleRequest(request, reply -> onReply.accept(((Reply.NodeState) reply).markSiteIndependent()));
         } else {
             handleRequest(request, onReply);
         }

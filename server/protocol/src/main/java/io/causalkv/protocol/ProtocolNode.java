@@ -35,6 +35,7 @@ import io.causalkv.protocol.recovery.StreamResumer;
 import io.causalkv.protocol.recovery.TransferSource;
 import io.causalkv.protocol.replication.SplitRouter;
 import io.causalkv.protocol.replication.Streams;
+import io.causalkv.protocol.request.ContextValidator;
 import io.causalkv.protocol.request.GetService;
 import io.causalkv.protocol.request.ParkedRequests;
 import io.causalkv.protocol.request.ReadAdmission;
@@ -173,6 +174,11 @@ public final class ProtocolNode {
 
     /** Serves any request but {@link Request.Admin}. {@code onReply} runs exactly once, possibly within this call. */
     public void handleRequest(Request request, Consumer<Reply> onReply) {
+        Reply refusal = ContextValidator.validateRequest(node, request);
+        if (refusal != null) {
+            onReply.accept(refusal);
+            return;
+        }
         switch (request) {
             case Request.Get get -> gets.handleGet(get, onReply);
             case Request.Write write -> writes.handleWrite(write, onReply);

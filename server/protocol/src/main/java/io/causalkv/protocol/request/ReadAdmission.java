@@ -64,7 +64,7 @@ public final class ReadAdmission {
     /** Returns why {@code replica} must not answer, leaving aside the context's dots, or null. */
     @Nullable
     Refusal checkReplica(Replica replica, Key key, Context context, boolean lastResort) {
-        Refusal refusal = Refusal.checkContext(node, context);
+        Refusal refusal = Refusal.checkEpoch(node, context);
         if (refusal != null) {
             return refusal;
         }

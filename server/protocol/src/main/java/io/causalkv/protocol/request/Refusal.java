@@ -18,15 +18,8 @@ public record Refusal(ErrorCode code, String message, boolean imminent) {
         return new Refusal(code, message, false);
     }
 
-    /** Returns the refusal for a context that no node can accept or that needs a newer map, or null. */
-    static @Nullable Refusal checkContext(LocalNode node, Context context) {
-        long aheadMicros = context.getMaxPosition() - node.clock().getTimeMicros();
-        if (aheadMicros > node.config().maxVersionAgeMicros() + node.config().maxClockAheadMicros()
-                && node.clock().isEstablished()) {
-            return of(
-                    ErrorCode.TOKEN_FROM_FUTURE,
-                    "the token is " + aheadMicros / 1000 + " ms ahead of the cluster's time");
-        }
+    /** Returns the refusal for a context that needs a newer map, or null. */
+    static @Nullable Refusal checkEpoch(LocalNode node, Context context) {
         if (context.getEpoch() > node.getMap().getEpoch()) {
             return new Refusal(
                     ErrorCode.REPLICA_BEHIND,
@@ -57,6 +50,6 @@ public record Refusal(ErrorCode code, String message, boolean imminent) {
     }
 
     Reply toReply(Request request) {
-        return new Reply.Failure(request.id(), code, message);
+        return new Reply.Failure(request.id(), code, message, imminent);
     }
 }

@@ -90,7 +90,7 @@ public final class WriteService {
             onReply.accept(Refusal.forMissingReplica(node, request.key()).toReply(request));
             return;
         }
-        Refusal refusal = Refusal.checkContext(node, request.context());
+        Refusal refusal = Refusal.checkEpoch(node, request.context());
         refusal = refusal != null ? refusal : checkOrigin(writer, request.version());
         if (refusal == null) {
             Context dependencies = compactor.compactDependencies(request.context(), request.key());

@@ -1,0 +1,48 @@
+package io.causalkv.protocol.request;
+
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Limits;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.node.LocalNode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses a context that no node can have issued. The requests of all ports pass it before any service sees them.
+ *
+ * <p>It cannot tell an invented dot from that of a write whose only copies are down. {@link
+ * io.causalkv.protocol.outage.ContextCompactor} therefore limits what a dot can do to other sessions.
+ */
+public final class ContextValidator {
+    private ContextValidator() {}
+
+    /** Returns the refusal of {@code request}, or null if its context is valid or it has none. */
+    public static @Nullable Reply validateRequest(LocalNode node, Request request) {
+        Refusal refusal = switch (request) {
+            case Request.Get get -> validateContext(node, get.context());
+            case Request.Write write -> validateContext(node, write.context());
+            case Request.Scan scan -> validateContext(node, scan.context());
+            case Request.Compact compact -> validateContext(node, compact.context());
+            default -> null;
+        };
+        return refusal == null ? null : refusal.toReply(request);
+    }
+
+    private static @Nullable Refusal validateContext(LocalNode node, Context context) {
+        if (context.getCapCount() > Limits.MAX_CONTEXT_CAPS || context.getDotCount() > Limits.MAX_CONTEXT_DOTS) {
+            return Refusal.of(
+                    ErrorCode.TOKEN_INVALID,
+                    "the token has " + context.getCapCount() + " caps and " + context.getDotCount()
+                            + " dots; the limits are " + Limits.MAX_CONTEXT_CAPS + " and " + Limits.MAX_CONTEXT_DOTS);
+        }
+        long aheadMicros = context.getMaxPosition() - node.clock().getTimeMicros();
+        if (aheadMicros > node.config().maxVersionAgeMicros() + node.config().maxClockAheadMicros()
+                && node.clock().isEstablished()) {
+            return Refusal.of(
+                    ErrorCode.TOKEN_FROM_FUTURE,
+                    "the token is " + aheadMicros / 1000 + " ms ahead of the cluster's time");
+        }
+        return null;
+    }
+}
