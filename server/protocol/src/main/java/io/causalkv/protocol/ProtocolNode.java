@@ -100,6 +100,7 @@ public final class ProtocolNode {
     private int knownEpoch = -1;
     private long tickCount;
     private boolean tickAwaitsCommit;
+    private boolean firstStart;
     private boolean shuttingDown;
     private @Nullable BackupSource backup;
 
@@ -131,7 +132,7 @@ public final class ProtocolNode {
         replaySettler = new Settler(node.state(), DotCoverage.createWithoutHandoffs(node.state()));
         checkpointer = new Checkpointer(node.state(), host.log(), host.store());
         compactor = new ContextCompactor(node, handoffRequester);
-        siteSession = new SiteSession(node, compactor, handoffRequester);
+        siteSession = new SiteSession(node, compactor, handoffRequester, verifier);
         parked = new ParkedRequests(node);
         readAdmission = new ReadAdmission(node, frontier, verifier, parked);
         gets = new GetService(node, readAdmission, compactor);
@@ -156,11 +157,15 @@ public final class ProtocolNode {
     public void declareFirstStart(Runnable onLogged) {
         if (!node.state().isMapLogged()) {
             node.commits().stageRecord(new LogRecord.FirstStarted());
+            firstStart = true;
         }
         node.commits().runAfterCommit(onLogged);
     }
 
     public void start() {
+        if (!firstStart && !node.state().isMapLogged()) {
+            node.commits().stageRecord(new LogRecord.SitePastsMarked(true));
+        }
         node.state().finishReplay();
         repair.start();
 

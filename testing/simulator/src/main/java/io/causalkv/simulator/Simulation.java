@@ -35,6 +35,8 @@ public final class Simulation {
     private static final long TINY_CHUNK_CONVERGENCE_MICROS = 180 * SECOND;
 
     private static final int SEEDS_PER_IMPORT = 2;
+    /** Every third block of this many seeds also has users without a token. */
+    private static final int SEED_BLOCK_SIZE = 300;
 
     private final Scenario scenario;
     private final EventQueue events;
@@ -67,7 +69,7 @@ public final class Simulation {
         environment.counters().incrementSum("scenario", scenario.kind());
         RuntimeException error = null;
         try {
-            new Simulation(scenario, environment, filter).runPhases(seed % SEEDS_PER_IMPORT == 0);
+            new Simulation(scenario, environment, filter).runPhases(seed % SEEDS_PER_IMPORT == 0, seed / SEED_BLOCK_SIZE % 3 == 1);
         } catch (RuntimeException exception) {
             error = exception;
             environment.traceOperation(() -> "FAILED: " + exception);
@@ -77,7 +79,7 @@ public final class Simulation {
         return new SeedResult(seed, scenario.kind(), environment.events().getDigest(), environment.counters(), error);
     }
 
-    private void runPhases(boolean hasImports) {
+    private void runPhases(boolean hasImports, boolean hasSiteUsers) {
         if (!scenario.startsCold()) {
             testbed.awaitRecovery();
             events.scheduleAfter(
@@ -87,6 +89,9 @@ public final class Simulation {
                 ? new LivenessChecker(cluster, testbed.ledger(), testbed.faults())
                 : OperationListener.NONE;
         var workload = new Workload(cluster, testbed.ledger(), listener, scenario.workload());
+        if (hasSiteUsers) {
+            workload.addSiteUsers(testbed.faults());
+        }
         if (hasTinyChunks()) {
             events.scheduleAfter(scenario.getHealMicros() + TINY_CHUNK_LOAD_MICROS, workload::stopUsers);
         }

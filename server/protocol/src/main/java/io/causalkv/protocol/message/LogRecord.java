@@ -11,6 +11,7 @@ public sealed interface LogRecord
                 PeerMessage.MapUpdate,
                 LogRecord.FrontierAdvanced,
                 LogRecord.SitePastAdvanced,
+                LogRecord.SitePastsMarked,
                 LogRecord.RowsReceived,
                 LogRecord.EntriesReceived,
                 LogRecord.TransferFinished,
@@ -39,6 +40,9 @@ public sealed interface LogRecord
 
     /** Replaces the causal past of the session of {@code siteId}, of which the node is a registrar. */
     record SitePastAdvanced(int siteId, Context past) implements LogRecord {}
+
+    /** Records whether the log may lack a {@link SitePastAdvanced} that the frontier does not cover. */
+    record SitePastsMarked(boolean lost) implements LogRecord {}
 
     /**
      * Settled versions from a peer.

@@ -44,6 +44,7 @@ public final class LogRecordCodec {
     private static final int PHASE_CHANGED = 41;
     private static final int LOSS_CHANGED = 42;
     private static final int SITE_PAST_ADVANCED = 60;
+    private static final int SITE_PASTS_MARKED = 61;
 
     private static final int GAPS_ADVANCED = 70;
     private static final int GAP_CLOSED = 71;
@@ -58,6 +59,7 @@ public final class LogRecordCodec {
                 writeContext(output.writeByte(FRONTIER_ADVANCED), advanced.frontier());
                 writeContext(output, advanced.settleFrontier());
             }
+            case LogRecord.SitePastsMarked marked -> output.writeByte(SITE_PASTS_MARKED).writeBoolean(marked.lost());
             case LogRecord.SitePastAdvanced advanced ->
                 writeContext(output.writeByte(SITE_PAST_ADVANCED).writeInt(advanced.siteId()), advanced.past());
             case LogRecord.GapsAdvanced advanced ->
@@ -131,6 +133,7 @@ public final class LogRecordCodec {
             case APPEND -> readAppend(input);
             case MAP_UPDATE -> new PeerMessage.MapUpdate(ClusterMapCodec.readMap(input));
             case FRONTIER_ADVANCED -> new LogRecord.FrontierAdvanced(readContext(input), readContext(input));
+            case SITE_PASTS_MARKED -> new LogRecord.SitePastsMarked(input.readBoolean());
             case SITE_PAST_ADVANCED -> new LogRecord.SitePastAdvanced(input.readInt(), readContext(input));
             case GAPS_ADVANCED -> new LogRecord.GapsAdvanced(GapFields.readTable(input));
             case GAP_CLOSED -> new LogRecord.GapClosed(input.readInt(), input.readUnsignedShort(), input.readLong());

@@ -36,8 +36,12 @@ public sealed interface SiteSessionMessage {
     /** From a recovering registrar: asks for what the addressee knows of the session. */
     record PastRequest(long requestId) implements SiteSessionMessage {}
 
-    /** The sender's copy of the session. No lease that it granted as one of other registrars is still valid. */
-    record PastReply(long requestId, Context past) implements SiteSessionMessage {}
+    /**
+     * The sender's copy of the session. No lease that it granted as one of other registrars is still valid.
+     *
+     * @param intact whether {@code past} covers everything that the sender has ever confirmed
+     */
+    record PastReply(long requestId, boolean intact, Context past) implements SiteSessionMessage {}
 
     static void writeMessage(ByteBuf output, SiteSessionMessage message) {
         switch (message) {
@@ -59,7 +63,7 @@ public sealed interface SiteSessionMessage {
                         grant.past);
             case Release _ -> output.writeByte(3);
             case PastRequest request -> output.writeByte(4).writeLong(request.requestId);
-            case PastReply reply -> writeContext(output.writeByte(5).writeLong(reply.requestId), reply.past);
+            case PastReply reply -> writeContext(output.writeByte(5).writeLong(reply.requestId).writeBoolean(reply.intact), reply.past);
         }
     }
 
@@ -72,7 +76,7 @@ public sealed interface SiteSessionMessage {
                 new Grant(input.readLong(), input.readLong(), input.readLong(), input.readLong(), readContext(input));
             case 3 -> new Release();
             case 4 -> new PastRequest(input.readLong());
-            case 5 -> new PastReply(input.readLong(), readContext(input));
+            case 5 -> new PastReply(input.readLong(), input.readBoolean(), readContext(input));
             default -> throw Fields.createMalformed("unknown site session message type " + type);
         };
     }

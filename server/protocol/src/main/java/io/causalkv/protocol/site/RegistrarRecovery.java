@@ -1,5 +1,6 @@
 package io.causalkv.protocol.site;
 
+import java.util.function.IntPredicate;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.protocol.message.SiteSessionMessage;
 import io.causalkv.protocol.node.LocalNode;
@@ -10,10 +11,10 @@ import java.util.List;
  * its disk or be new, and it has forgotten its leases. So it waits until:
  *
  * <ul>
- *   <li>all earlier leases have expired;
- *   <li>the frontier has passed every position that the session can have reached before; and
- *   <li>the other registrars, former ones too, have sent what the frontier cannot cover, which is the writes of capped
- *       origins. It stops waiting for those that are silent, unless they are a majority and so may still be serving.
+ *   <li>all earlier leases have expired, and no majority of former registrars can still be granting any;
+ *   <li>the frontier's timestamp has passed every position that the session can have reached before; and
+ *   <li>it has the past of an intact member of every majority, current or former. If those are lost, the frontier must
+ *       pass that position for the capped origins too, and then covers whatever they had.
  * </ul>
  */
 final class RegistrarRecovery {
@@ -21,9 +22,11 @@ final class RegistrarRecovery {
     private final LocalNode node;
     private final List<Registrars> history;
     private final long changedAtMicros;
-    private final long replyDeadlineMicros;
     private final long requestId;
+    /** The registrars in the map that have not replied. */
     private NodeSet silentIds;
+
+    private NodeSet intactIds = NodeSet.EMPTY;
     private long nextRequestMicros;
 
     /**
@@ -37,17 +40,14 @@ final class RegistrarRecovery {
         this.history = List.copyOf(history);
         this.changedAtMicros = changedAtMicros;
         node = environment.node();
-        replyDeadlineMicros = node.getMonotonicMicros() + node.getTimeoutMicros() / 2;
         requestId = node.host().random().nextLong();
-        silentIds = history.stream()
-                .map(Registrars::nodeIds)
-                .reduce(NodeSet.EMPTY, NodeSet::uniteWith)
-                .subtract(NodeSet.of(node.id()));
+        silentIds = listOtherIds();
     }
 
     void handleReply(int senderId, SiteSessionMessage.PastReply reply) {
         if (reply.requestId() == requestId) {
             silentIds = silentIds.subtract(NodeSet.of(senderId));
+            intactIds = reply.intact() ? intactIds.uniteWith(NodeSet.of(senderId)) : intactIds;
         }
     }
 
@@ -56,23 +56,28 @@ final class RegistrarRecovery {
         long nowMicros = node.getMonotonicMicros();
         if (nowMicros >= nextRequestMicros) {
             nextRequestMicros = nowMicros + environment.getResendIntervalMicros();
-            silentIds = NodeSet.of(silentIds.stream()
-                    .filter(id -> node.getMap().findNode(id) != null)
-                    .toArray());
+            NodeSet otherIds = listOtherIds();
+            silentIds = silentIds.intersectWith(otherIds);
             var request = new SiteSessionMessage.PastRequest(requestId);
-            silentIds.stream().forEach(id -> environment.sendMessage(id, history.getLast(), request));
+            otherIds.subtract(intactIds).stream().forEach(id -> environment.sendMessage(id, history.getLast(), request));
         }
-        long elapsedMicros = nowMicros - changedAtMicros;
-        long maxEarlierPosition =
-                node.clock().getTimeMicros() - elapsedMicros + node.config().maxClockAheadMicros();
-        return elapsedMicros >= environment.getGrantedLeaseMicros()
-                && node.clock().isEstablished()
+        long maxEarlierPosition = environment.getMaxPositionAt(changedAtMicros);
+        NodeSet knownIds = environment.isLogIntact() ? intactIds.uniteWith(NodeSet.of(node.id())) : intactIds;
+        return nowMicros - changedAtMicros >= environment.getGrantedLeaseMicros()
+                && !hasMajority(silentIds::contains)
                 && node.state().getFrontier().getTimestamp() >= maxEarlierPosition
-                && (silentIds.isEmpty() || nowMicros >= replyDeadlineMicros)
-                && history.stream().noneMatch(this::hasSilentMajority);
+                && (!hasMajority(id -> !knownIds.contains(id)) || environment.isCoveredByFrontier(maxEarlierPosition));
     }
 
-    private boolean hasSilentMajority(Registrars registrars) {
-        return registrars.nodeIds().intersectWith(silentIds).stream().count() >= registrars.getMajorityCount();
+    /** Returns whether {@code condition} holds for a majority of the current registrars, or of any former ones. */
+    private boolean hasMajority(IntPredicate condition) {
+        return history.stream().anyMatch(registrars -> registrars.nodeIds().stream().filter(condition).count() >= registrars.getMajorityCount());
+    }
+
+    private NodeSet listOtherIds() {
+        return NodeSet.of(history.stream()
+                .flatMapToInt(registrars -> registrars.nodeIds().stream())
+                .filter(id -> id != node.id() && node.getMap().findNode(id) != null)
+                .toArray());
     }
 }

@@ -1,5 +1,7 @@
 package io.causalkv.protocol.site;
 
+import io.causalkv.protocol.state.Replica;
+import io.causalkv.protocol.recovery.DiskVerifier;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.protocol.message.LogRecord;
@@ -16,11 +18,27 @@ import java.util.stream.Stream;
  * @param localMessages the messages from this node to itself, which are queued so that handlers never nest
  * @param localDelivery delivers {@code localMessages}
  */
-record SiteEnvironment(
-        LocalNode node,
-        ContextCompactor compactor,
-        Queue<PeerMessage.SiteSession> localMessages,
-        Runnable localDelivery) {
+record SiteEnvironment(LocalNode node, ContextCompactor compactor, DiskVerifier verifier, Queue<PeerMessage.SiteSession> localMessages, Runnable localDelivery) {
+    /** Returns whether the logged pasts and the frontier cover everything that this node has ever confirmed. */
+    boolean isLogIntact() {
+        return verifier.isVerified()
+                && !node.state().areSitePastsLost()
+                && node.state().getReplicas().stream().noneMatch(Replica::isSuspended);
+    }
+
+    /** Returns a bound on the positions that existed at the given monotonic time, or none if there is no cluster time. */
+    long getMaxPositionAt(long monotonicMicros) {
+        long elapsedMicros = node.getMonotonicMicros() - monotonicMicros;
+        return node.clock().isEstablished()
+                ? node.clock().getTimeMicros() - elapsedMicros + node.config().maxClockAheadMicros()
+                : Long.MAX_VALUE;
+    }
+
+    /** Returns whether the frontier covers the writes of all origins up to {@code position}. */
+    boolean isCoveredByFrontier(long position) {
+        return node.state().getFrontier().containsLimits(Context.of(0, position));
+    }
+
     /** Returns for how long after it sent a report a holder may use the lease. */
     long getLeaseMicros() {
         return node.getTimeoutMicros();

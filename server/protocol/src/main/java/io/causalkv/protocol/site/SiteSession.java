@@ -1,5 +1,7 @@
 package io.causalkv.protocol.site;
 
+import io.causalkv.protocol.message.LogRecord;
+import io.causalkv.protocol.recovery.DiskVerifier;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
@@ -39,6 +41,8 @@ public final class SiteSession {
      */
     private record History(List<Registrars> entries, long changedAtMicros) {}
 
+    private static final long NEVER = -1;
+
     private final LocalNode node;
     private final SiteEnvironment environment;
     private final DotCoverage coverage;
@@ -48,11 +52,13 @@ public final class SiteSession {
     private @Nullable SiteCommands commands;
 
     private @Nullable ClusterMap knownMap;
+    /** When this start of the node learned that its log lacks records, or NEVER. */
+    private long lossFoundAtMicros = NEVER;
 
-    public SiteSession(LocalNode node, ContextCompactor compactor, DotCoverage coverage) {
+    public SiteSession(LocalNode node, ContextCompactor compactor, DotCoverage coverage, DiskVerifier verifier) {
         this.node = node;
         this.coverage = coverage;
-        environment = new SiteEnvironment(node, compactor, new ArrayDeque<>(), this::deliverLocalMessages);
+        environment = new SiteEnvironment(node, compactor, verifier, new ArrayDeque<>(), this::deliverLocalMessages);
     }
 
     /**
@@ -92,6 +98,7 @@ public final class SiteSession {
     }
 
     public void handleTick() {
+        followLoss();
         registrarsBySiteId.values().forEach(Registrar::handleTick);
         if (commands != null) {
             commands.handleTick();
@@ -123,6 +130,21 @@ public final class SiteSession {
                     commands.replaceRegistrars(registrars);
                 }
             }
+        }
+    }
+
+    /** Discards the registrars when the disk turns out to be old, and ends the loss once the frontier has passed it. */
+    private void followLoss() {
+        if (!node.state().areSitePastsLost()) {
+            lossFoundAtMicros = NEVER;
+        } else if (lossFoundAtMicros == NEVER) {
+            lossFoundAtMicros = node.getMonotonicMicros();
+            registrarsBySiteId.values().forEach(Registrar::stopRegistrar);
+            registrarsBySiteId.clear();
+            historiesBySiteId.replaceAll((_, history) -> new History(history.entries, lossFoundAtMicros));
+        } else if (environment.isCoveredByFrontier(environment.getMaxPositionAt(lossFoundAtMicros))
+                && node.commits().getBatchAgeMicros() < node.config().tickMicros()) {
+            node.commits().stageRecord(new LogRecord.SitePastsMarked(false));
         }
     }
 
@@ -160,7 +182,7 @@ public final class SiteSession {
                     environment.sendMessage(
                             senderId,
                             history.entries.getLast(),
-                            new SiteSessionMessage.PastReply(request.requestId(), getKnownPast(siteId)));
+                            new SiteSessionMessage.PastReply(request.requestId(), environment.isLogIntact(), getKnownPast(siteId).uniteWith(node.state().getFrontier())));
                 }
             }
             case SiteSessionMessage.Grant grant -> {

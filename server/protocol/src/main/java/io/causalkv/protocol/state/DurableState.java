@@ -49,6 +49,7 @@ public final class DurableState {
     private final RowWatchers rowWatchers = new RowWatchers();
     private ClusterMap map;
     private boolean mapLogged;
+    private boolean sitePastsLost;
     private boolean firstStart;
     private List<Replica> replicas = List.of();
     private @Nullable Replica[] replicasByShardId = {};
@@ -120,6 +121,11 @@ public final class DurableState {
 
     public HoldTable getHolds() {
         return holds;
+    }
+
+    /** Returns whether the node has lost records of {@link #getSitePast}, with its disk or by a rollback. */
+    public boolean areSitePastsLost() {
+        return sitePastsLost;
     }
 
     /** Returns the causal past that this node has logged as a registrar of the session of {@code siteId}. */
@@ -206,6 +212,7 @@ public final class DurableState {
             }
             case PeerMessage.MapUpdate update -> applyMap(update.map());
             case LogRecord.FrontierAdvanced advanced -> raiseFrontiers(advanced.frontier(), advanced.settleFrontier());
+            case LogRecord.SitePastsMarked marked -> sitePastsLost = marked.lost();
             case LogRecord.SitePastAdvanced advanced -> pastsBySiteId.put(advanced.siteId(), advanced.past());
             case LogRecord.GapsAdvanced advanced ->
                 gaps = gaps.uniteWith(advanced.table().listOriginGaps());
@@ -236,6 +243,7 @@ public final class DurableState {
             case LogRecord.RecordsLost _ -> recordsLost = true;
             case LogRecord.ShardCleared cleared -> clearShard(cleared);
             case LogRecord.ReplicaMarked marked -> {
+                sitePastsLost |= !marked.initialized();
                 Replica replica = findReplica(marked.shardId());
                 if (replica != null) {
                     replica.restorePhase(ReplicaPhase.fromFlags(marked.initialized(), marked.collecting()));
@@ -275,6 +283,9 @@ public final class DurableState {
             records.add(new LogRecord.GapsAdvanced(gaps));
         }
         records.add(new LogRecord.FrontierAdvanced(frontier, settleFrontier));
+        if (sitePastsLost) {
+            records.add(new LogRecord.SitePastsMarked(true));
+        }
         pastsBySiteId.forEach((siteId, past) -> records.add(new LogRecord.SitePastAdvanced(siteId, past)));
         holds.listHolds().forEach(hold -> records.add(new LogRecord.HoldChanged(hold)));
         for (Replica replica : replicas) {

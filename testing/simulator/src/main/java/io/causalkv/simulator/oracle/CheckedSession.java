@@ -32,7 +32,7 @@ public final class CheckedSession {
     private final ReadChecker readChecker;
     private final OperationListener listener;
     private final TokenCodec tokenCodec;
-    private final SessionState state = new SessionState();
+    private final SessionState state;
     private final CausalPast past;
     private SimulatedClient client;
 
@@ -42,6 +42,19 @@ public final class CheckedSession {
             WriteLedger ledger,
             OperationListener listener,
             SimulatedClient client) {
+        this(name, cluster, ledger, listener, client, new SessionState(), ledger.createEmptyPast());
+    }
+
+    CheckedSession(
+            String name,
+            SimulatedCluster cluster,
+            WriteLedger ledger,
+            OperationListener listener,
+            SimulatedClient client,
+            SessionState state,
+            CausalPast past) {
+        this.state = state;
+        this.past = past;
         this.name = name;
         this.cluster = cluster;
         this.ledger = ledger;
@@ -50,7 +63,6 @@ public final class CheckedSession {
         environment = cluster.getEnvironment();
         readChecker = new ReadChecker(ledger);
         tokenCodec = new TokenCodec(cluster.getMap().getClusterId(), List.of());
-        past = ledger.createEmptyPast();
     }
 
     public SessionState getState() {

@@ -1,5 +1,8 @@
 package io.causalkv.simulator.scenario;
 
+import io.causalkv.simulator.oracle.FaultHistory;
+import io.causalkv.simulator.oracle.CheckedSiteSession;
+import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.client.engine.Callback;
 import io.causalkv.client.engine.EngineConfig;
 import io.causalkv.core.Key;
@@ -23,6 +26,7 @@ public final class Workload {
     /** More writes, with their hedges, would overflow the smallest unsettled table. */
     private static final int PROBE_WRITE_COUNT = 8;
 
+    private static final int SITE_USER_COUNT = 6;
     private static final int HOT_KEY_COUNT = 3;
     private static final double HOT_FRACTION = 0.4;
     /** Reads of recently written keys are the ones that replicas disagree about. */
@@ -32,6 +36,8 @@ public final class Workload {
     private static final double TOKEN_MERGE_FRACTION = 0.02;
     private static final double BATCH_FRACTION = 0.05;
     private static final byte[] SORT_KEY_BOUND = {'c'};
+
+    private record SiteUsers(int siteId, CheckedSiteSession session, SimulatedClient client) {}
 
     private final SimulatedCluster cluster;
     private final Environment environment;
@@ -44,6 +50,7 @@ public final class Workload {
 
     private final List<Key> writtenKeys = new ArrayList<>();
 
+    private final List<SiteUsers> siteUsers = new ArrayList<>();
     private int sessionCount;
     private int activeUserCount;
     private boolean stopping;
@@ -64,6 +71,19 @@ public final class Workload {
             sessionsByUser.add(createSession());
             activeUserCount++;
             scheduleOperation(user);
+        }
+    }
+
+    /** Adds users without a token at one site. Each of their commands goes to a random node of it. */
+    public void addSiteUsers(FaultHistory faults) {
+        int siteId = random.drawElement(cluster.getNodes()).getEndpoint().siteId();
+        var client = new SimulatedClient(
+                cluster, cluster.getMap().getSites().get(siteId), EngineConfig.DEFAULT.withTimeoutMicros(profile.timeoutMicros()).withRebindEnabled(false));
+        var users = new SiteUsers(siteId, new CheckedSiteSession(cluster, ledger, listener, faults), client);
+        siteUsers.add(users);
+        for (int user = 0; user < SITE_USER_COUNT; user++) {
+            activeUserCount++;
+            scheduleSiteCommand(users);
         }
     }
 
@@ -89,6 +109,26 @@ public final class Workload {
             long delayMicros = activeUserCount++ * PROBE_WINDOW_MICROS / sessionsByUser.size();
             environment.events().scheduleAfter(delayMicros, () -> session.getValue(drawKey(), expectSuccess(onRead)));
         }
+        siteUsers.forEach(users -> probeSiteSession(users, probeClients.get(users.siteId)));
+    }
+
+    private void probeSiteSession(SiteUsers users, SimulatedClient client) {
+        for (SimulatedNode node : listNodes(users.siteId)) {
+            activeUserCount++;
+            users.session.runCommand(
+                    node,
+                    client,
+                    EngineConfig.DEFAULT.timeoutMicros(),
+                    (session, onDone) -> session.getValue(drawKey(), expectSuccess(onDone)),
+                    refusal -> {
+                        if (refusal != null) {
+                            throw new Violation(
+                                    Violation.Kind.UNAVAILABLE,
+                                    "the site's session failed at %s after the recovery: %s".formatted(node, refusal));
+                        }
+                        activeUserCount--;
+                    });
+        }
     }
 
     private static <T> Callback<T> expectSuccess(Runnable onSuccess) {
@@ -113,14 +153,38 @@ public final class Workload {
                 activeUserCount--;
                 return;
             }
-            CheckedSession session = selectSession(user);
-            Runnable onDone = () -> scheduleOperation(user);
-            if (random.drawChance(profile.writeFraction())) {
-                startWrite(session, onDone);
-            } else {
-                startRead(session, onDone);
-            }
+            startOperation(selectSession(user), () -> scheduleOperation(user));
         });
+    }
+
+    private void scheduleSiteCommand(SiteUsers users) {
+        environment.events().scheduleAfter(random.drawBetween(1, profile.maxThinkMicros()), () -> {
+            List<SimulatedNode> nodes = listNodes(users.siteId);
+            if (stopping || nodes.isEmpty()) {
+                activeUserCount--;
+                return;
+            }
+            users.session.runCommand(
+                    random.drawElement(nodes),
+                    users.client,
+                    profile.timeoutMicros(),
+                    this::startOperation,
+                    _ -> scheduleSiteCommand(users));
+        });
+    }
+
+    private List<SimulatedNode> listNodes(int siteId) {
+        return cluster.getNodes().stream()
+                .filter(node -> node.getEndpoint().siteId() == siteId)
+                .toList();
+    }
+
+    private void startOperation(CheckedSession session, Runnable onDone) {
+        if (random.drawChance(profile.writeFraction())) {
+            startWrite(session, onDone);
+        } else {
+            startRead(session, onDone);
+        }
     }
 
     private CheckedSession selectSession(int user) {

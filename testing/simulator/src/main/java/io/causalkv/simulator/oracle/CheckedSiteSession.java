@@ -1,0 +1,190 @@
+package io.causalkv.simulator.oracle;
+
+import io.causalkv.protocol.site.Registrars;
+import io.causalkv.client.model.Failure;
+import io.causalkv.core.Key;
+import java.util.List;
+import io.causalkv.client.engine.SessionState;
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.context.Context;
+import io.causalkv.protocol.ProtocolNode;
+import io.causalkv.protocol.request.Refusal;
+import io.causalkv.protocol.site.SiteSession;
+import io.causalkv.simulator.host.SimulatedClient;
+import io.causalkv.simulator.host.SimulatedCluster;
+import io.causalkv.simulator.host.SimulatedNode;
+import io.causalkv.simulator.runtime.Environment;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The session of one site together with its true causal past, which is that of all answered commands. A command takes
+ * the steps of {@link SiteSession} at one node, and is checked against the past at the time when its client sent it.
+ */
+public final class CheckedSiteSession {
+    private static final Refusal NO_ANSWER = new Refusal(ErrorCode.UNREACHABLE, "the node has not answered", false);
+
+    private final SimulatedCluster cluster;
+    private final Environment environment;
+    private final WriteLedger ledger;
+    private final OperationListener listener;
+    private final FaultHistory faults;
+    private final CausalPast sitePast;
+    private int commandCount;
+
+    /** Availability is judged at healthy nodes, unless {@code listener} is {@link OperationListener#NONE}. */
+    public CheckedSiteSession(SimulatedCluster cluster, WriteLedger ledger, OperationListener listener, FaultHistory faults) {
+        this.faults = faults;
+        this.cluster = cluster;
+        this.ledger = ledger;
+        this.listener = listener;
+        environment = cluster.getEnvironment();
+        sitePast = ledger.createEmptyPast();
+    }
+
+    /**
+     * Sends a command to {@code node}, which executes it with the engine of {@code client}.
+     *
+     * @param timeoutMicros how long the sender waits for the node, before and after the operation
+     * @param operation starts an operation, and calls its second argument at the end
+     * @param onAnswer gets null if the operation's outcome was passed on, whether that is a success or not
+     */
+    public void runCommand(
+            SimulatedNode node,
+            SimulatedClient client,
+            long timeoutMicros,
+            BiConsumer<CheckedSession, Runnable> operation,
+            SiteSession.Listener onAnswer) {
+        new Command(node, client, timeoutMicros, operation, onAnswer).sendCommand();
+    }
+
+    private enum Phase {
+        LEASING,
+        EXECUTING,
+        SHARING,
+        ENDED
+    }
+
+    private final class Command implements OperationListener {
+        private final SimulatedNode node;
+        private final SimulatedClient client;
+        private final long timeoutMicros;
+        private final BiConsumer<CheckedSession, Runnable> operation;
+        private final SiteSession.Listener onAnswer;
+        private final CausalPast past = sitePast.copyPast();
+        private final long startMicros = environment.getNowMicros();
+        private final String name;
+        private final @Nullable ProtocolNode process;
+        private Phase phase = Phase.LEASING;
+
+        Command(
+                SimulatedNode node,
+                SimulatedClient client,
+                long timeoutMicros,
+                BiConsumer<CheckedSession, Runnable> operation,
+                SiteSession.Listener onAnswer) {
+            this.node = node;
+            this.client = client;
+            this.timeoutMicros = timeoutMicros;
+            this.operation = operation;
+            this.onAnswer = onAnswer;
+            name = "site-command" + commandCount++ + "/" + node;
+            process = node.isRunning() ? node.getProtocol() : null;
+        }
+
+        @Override
+        public void handleReadFailed(long readStartMicros, List<Key> keys, CausalPast readPast, Failure failure) {
+            if (faults.isHealthy(node)) {
+                listener.handleReadFailed(readStartMicros, keys, readPast, failure);
+            }
+        }
+
+        @Override
+        public void handleWriteFailed(long writeStartMicros, WriteRecord write, Failure failure) {
+            if (faults.isHealthy(node)) {
+                listener.handleWriteFailed(writeStartMicros, write, failure);
+            }
+        }
+
+        @Override
+        public void handleWriteAcknowledged(WriteRecord write) {
+            listener.handleWriteAcknowledged(write);
+        }
+
+        void sendCommand() {
+            awaitNode(Phase.LEASING, this::startOperation);
+        }
+
+        private void startOperation(SiteSession session) {
+            if (phase == Phase.ENDED) {
+                return;
+            }
+            Context context = session.findPast();
+            if (context == null) {
+                session.awaitLease(refusal -> environment.events().scheduleAfter(0, () -> {
+                    if (refusal == null) {
+                        runAtNode(this::startOperation);
+                    } else {
+                        endCommand(refusal);
+                    }
+                }));
+                return;
+            }
+            phase = Phase.EXECUTING;
+            environment.counters().recordSample("site_session.dots", context.getDotCount());
+            var state = SessionState.createStable(context, 0);
+            operation.accept(
+                    new CheckedSession(name, cluster, ledger, this, client, state, past),
+                    () -> awaitNode(Phase.SHARING, current -> shareResult(current, state)));
+        }
+
+        private void shareResult(SiteSession session, SessionState state) {
+            session.shareResult(state.getInherited(), state.getVersionFloor(), refusal -> {
+                if (refusal == null) {
+                    sitePast.uniteWith(past);
+                }
+                environment.events().scheduleAfter(0, () -> endCommand(refusal));
+            });
+        }
+
+        private void awaitNode(Phase newPhase, Consumer<SiteSession> step) {
+            phase = newPhase;
+            environment.events().scheduleAfter(timeoutMicros, () -> {
+                if (phase == newPhase) {
+                    endCommand(NO_ANSWER);
+                }
+            });
+            runAtNode(step);
+        }
+
+        /** A connection ends with the process that accepted it. */
+        private void runAtNode(Consumer<SiteSession> step) {
+            node.runAction(protocol -> {
+                if (protocol == process) {
+                    step.accept(protocol.getSiteSession());
+                }
+            });
+        }
+
+        private void endCommand(@Nullable Refusal refusal) {
+            if (phase != Phase.ENDED) {
+                phase = Phase.ENDED;
+                environment.traceOperation(() -> name + (refusal == null ? " is answered" : " fails: " + refusal));
+                environment.counters().incrementSum(refusal == null ? "site_session.answered" : "site_session.failed");
+                if (refusal != null && listener != OperationListener.NONE && mustBeAnswered()) {
+                    throw new Violation(Violation.Kind.UNAVAILABLE, name + " failed avoidably: " + refusal);
+                }
+                onAnswer.handleOutcome(refusal);
+            }
+        }
+
+        private boolean mustBeAnswered() {
+            Registrars registrars = Registrars.selectFor(cluster.getMap(), node.getEndpoint().siteId());
+            long healthyCount = registrars.nodeIds().stream().mapToObj(cluster::getNode).filter(faults::isHealthy).count();
+            return startMicros - faults.getLastChangeMicros() >= LivenessChecker.TRANSITION_MICROS
+                    && faults.isHealthy(node)
+                    && healthyCount >= registrars.getMajorityCount();
+        }
+    }
+}

@@ -1,0 +1,340 @@
+package io.causalkv.simulator;
+
+import io.causalkv.simulator.runtime.Trace;
+import io.causalkv.simulator.scenario.ScenarioGenerator;
+import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.client.engine.Callback;
+import io.causalkv.client.engine.EngineConfig;
+import io.causalkv.client.model.ReadResult;
+import io.causalkv.core.Key;
+import io.causalkv.core.Version;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Node;
+import io.causalkv.core.map.Site;
+import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.site.Registrars;
+import io.causalkv.simulator.host.MessageFilter;
+import io.causalkv.simulator.host.SimulatedClient;
+import io.causalkv.simulator.oracle.CheckedSession;
+import io.causalkv.simulator.oracle.CheckedSiteSession;
+import io.causalkv.simulator.oracle.OperationListener;
+import io.causalkv.simulator.scenario.Fault.Direction;
+import io.causalkv.simulator.scenario.Fault.LinkAction;
+import io.causalkv.simulator.scenario.Fault.NodeAction;
+import io.causalkv.simulator.scenario.MapGenerator;
+import io.causalkv.simulator.scenario.Scope;
+import io.causalkv.topology.Topology;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Commands without a token at site 5, whose nodes have the ids from 5 and no replica. The oracle checks each one. */
+class SiteSessionTest {
+    private static final Site SITE = ScriptedCluster.MAP.getSites().get(5);
+    private static final int FIRST_NODE = 5;
+    private static final int SECOND_NODE = 6;
+    private static final Key MESSAGE = ScriptedCluster.getKeys(0).getFirst();
+    private static final Key LISTING = ScriptedCluster.getKeys(1).getFirst();
+
+    private ScriptedCluster cluster;
+    private CheckedSiteSession session;
+    private SimulatedClient client;
+    private int[] siteNodeIds;
+    private int messageCount;
+    private int maxRequestDotCount;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 7})
+    void readsEachWriteAtTheNextNode(int nodeCount) {
+        startSite(nodeCount);
+        for (int index = 0; index < 40; index++) {
+            Version written = putValue(FIRST_NODE + index % nodeCount, MESSAGE).orElseThrow();
+            assertThat(getVersion(FIRST_NODE + (index + 1) % nodeCount, MESSAGE)).contains(written);
+        }
+    }
+
+    @Test
+    void findsNoViolationInSeedsWithUsersWithoutAToken() {
+        SimulationReport report = SeedRunner.runSeeds(300, 60, 2,
+                seed -> Simulation.runScenario(seed, ScenarioGenerator.drawScenario(seed, null), Trace.NONE, MessageFilter.NONE), _ -> {});
+
+        assertThat(report.violations()).isEmpty();
+        assertThat(report.coverage()).containsKeys("site_session.answered", "site_session.failed");
+    }
+
+    @Test
+    void servesALargeSiteWithDeadNodesAndFourDeadRegistrars() {
+        startSite(84);
+        int[] registrarIds = Registrars.selectFor(cluster.getCluster().getMap(), SITE.id()).nodeIds().stream().toArray();
+        cluster.injectFault(NodeAction.POWER_LOSS, 600 * SECOND, IntStream.of(registrarIds).limit(4).toArray());
+        int[] otherIds = IntStream.of(siteNodeIds).filter(id -> IntStream.of(registrarIds).noneMatch(other -> other == id)).toArray();
+        cluster.injectFault(NodeAction.POWER_LOSS, 600 * SECOND, IntStream.of(otherIds).limit(4).toArray());
+        cluster.runFor(3 * SECOND);
+
+        for (int index = 4; index + 1 < otherIds.length; index += 2) {
+            Version written = putValue(otherIds[index], MESSAGE).orElseThrow();
+            assertThat(getVersion(otherIds[index + 1], MESSAGE)).contains(written);
+        }
+    }
+
+    @Test
+    void sendsNothingBeforeTheFirstCommandOrLongAfterTheLast() {
+        startSite(3);
+        cluster.startWorkload(ScriptedCluster.KEYS, 5);
+        cluster.injectFault(NodeAction.KILL, SECOND, FIRST_NODE);
+        cluster.runFor(6 * SECOND);
+        assertThat(messageCount).isZero();
+
+        assertThat(putValue(FIRST_NODE, MESSAGE)).isPresent();
+        cluster.runFor(7 * SECOND);
+        messageCount = 0;
+        cluster.runFor(5 * SECOND);
+        assertThat(messageCount).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2,PAUSE", "2,KILL", "2,WIPE", "3,PAUSE", "3,POWER_LOSS", "3,DISK_STALL"})
+    void writesWithoutAFailedNodeWhichThenReadsTheWrite(int nodeCount, NodeAction action) {
+        startSite(nodeCount);
+        assertThat(putValue(SECOND_NODE, MESSAGE)).isPresent();
+        cluster.injectFault(action, 4 * SECOND, SECOND_NODE);
+
+        Version written = putValue(FIRST_NODE, MESSAGE).orElseThrow();
+
+        cluster.runFor(4 * SECOND);
+        assertThat(getVersion(SECOND_NODE, MESSAGE)).contains(written);
+    }
+
+    @Test
+    void usesNoLeaseThatExpiredDuringAPause() {
+        startSite(3);
+        assertThat(putValue(SECOND_NODE, MESSAGE)).isPresent();
+        cluster.getNode(SECOND_NODE).pauseNode();
+        cluster.runFor(3 * SECOND);
+        Version written = putValue(FIRST_NODE, MESSAGE).orElseThrow();
+
+        cluster.getNode(SECOND_NODE).resumeNode();
+
+        assertThat(getVersion(SECOND_NODE, MESSAGE)).contains(written);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BOTH", "INBOUND", "OUTBOUND"})
+    void refusesAtANodeThatIsCutOffAndStopsWaitingForIt(Direction direction) {
+        startSite(2);
+        assertThat(putValue(SECOND_NODE, MESSAGE)).isPresent();
+        cutSessionMessages(direction, 30 * SECOND, SECOND_NODE);
+        assertThat(putValue(FIRST_NODE, MESSAGE)).isPresent();
+
+        assertThat(getValue(SECOND_NODE, MESSAGE)).isEmpty();
+
+        assertThat(measureMicros(() -> assertThat(putValue(FIRST_NODE, MESSAGE)).isPresent())).isLessThan(300 * MILLISECOND);
+        assertThat(measureMicros(() -> assertThat(getValue(SECOND_NODE, MESSAGE)).isEmpty())).isLessThan(250 * MILLISECOND);
+    }
+
+    @Test
+    void readsAtASiteThatReachesNoOtherRegistrar() {
+        startSite(2);
+        Version written = putValue(FIRST_NODE, MESSAGE).orElseThrow();
+        cutSessionMessages(Direction.BOTH, 30 * SECOND, 0, 1, 2, 3, 4);
+        cluster.runFor(10 * SECOND);
+
+        assertThat(getVersion(SECOND_NODE, MESSAGE)).contains(written);
+    }
+
+    @Test
+    void refusesAStrandedDependencyAtAnotherNode() {
+        startSite(2);
+        readListingWithStrandedDependency();
+
+        assertThat(getValue(SECOND_NODE, MESSAGE)).isEmpty();
+        assertThat(putValue(SECOND_NODE, LISTING)).isPresent();
+
+        cluster.runFor(40 * SECOND);
+        cluster.awaitConvergence();
+        assertThat(getVersion(SECOND_NODE, MESSAGE)).isPresent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void refusesAStrandedDependencyAfterTheWholeSiteHasLostPower(int nodeCount) {
+        startSite(nodeCount);
+        readListingWithStrandedDependency();
+
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND, siteNodeIds);
+        cluster.runFor(5 * SECOND);
+
+        assertThat(getValue(FIRST_NODE, MESSAGE)).isEmpty();
+        assertThat(getVersion(FIRST_NODE, LISTING)).isPresent();
+    }
+
+    @Test
+    void recoversAStrandedDependencyFromTheOnlyIntactMemberOfItsMajority() {
+        startSite(9);
+        int[] uninformedIds = {10, 11, 12, 13};
+        cutSessionMessages(Direction.BOTH, 8 * SECOND, uninformedIds);
+        readListingWithStrandedDependency();
+
+        cluster.injectFault(NodeAction.WIPE, SECOND, 5, 6, 7, 8);
+        cutSessionMessages(Direction.BOTH, 7 * SECOND, 9);
+        cluster.runFor(5 * SECOND);
+
+        assertThat(getValue(FIRST_NODE, MESSAGE)).isEmpty();
+        assertThat(getVersion(FIRST_NODE, LISTING)).isPresent();
+    }
+
+    @Test
+    void refusesUntilTheHealIfTheOnlyNodeLosesItsDiskInAnOutage() {
+        startSite(1);
+        readListingWithStrandedDependency();
+
+        cluster.injectFault(NodeAction.WIPE, SECOND, FIRST_NODE);
+        cluster.runFor(5 * SECOND);
+        assertThat(getValue(FIRST_NODE, MESSAGE)).isEmpty();
+        cluster.injectFault(NodeAction.KILL, SECOND, FIRST_NODE);
+        cluster.runFor(5 * SECOND);
+        assertThat(getValue(FIRST_NODE, MESSAGE)).isEmpty();
+
+        cluster.runFor(40 * SECOND);
+        assertThat(getVersion(FIRST_NODE, MESSAGE)).isPresent();
+    }
+
+    @Test
+    void readsAWriteRightAfterTheOnlyNodeHasLostItsDisk() {
+        startSite(1);
+        Version written = putValue(FIRST_NODE, MESSAGE).orElseThrow();
+
+        cluster.injectFault(NodeAction.WIPE, MILLISECOND, FIRST_NODE);
+        // The frontier stays below the write for longer than a lease.
+        cluster.injectFault(LinkAction.dropMessages(Scope.EVERYTHING, Direction.BOTH).restrictToType(PeerMessage.class), 3 * SECOND, 0, 1, 2, 3, 4);
+        cluster.runFor(2 * MILLISECOND);
+
+        assertThat(getVersion(FIRST_NODE, MESSAGE).or(() -> getVersion(FIRST_NODE, MESSAGE))).contains(written);
+    }
+
+    @Test
+    void keepsFewDotsAndDelaysNoReadOfAnOldKeyUnderAHeavyWriteLoad() {
+        startSite(3);
+        assertThat(putValue(FIRST_NODE, LISTING)).isPresent();
+        // The frontier of this node stops, so it cannot compact the dots that it is sent.
+        cluster.injectFault(NodeAction.DISK_STALL, 60 * SECOND, 7);
+        cluster.runFor(3 * SECOND);
+        List<Key> keys = ScriptedCluster.getKeys(0);
+
+        for (int index = 0; index < 200; index++) {
+            for (int count = index < 100 ? 1 : 20; count > 0; count--) {
+                Key key = keys.get((index + count) % keys.size());
+                this.<Version>startCommand(FIRST_NODE + index % 2, (checked, callback) -> checked.putValue(key, 0, callback));
+            }
+            long latencyMicros = measureMicros(() -> assertThat(getValue(7, LISTING)).isPresent());
+            assertThat(latencyMicros).isLessThan((index < 5 ? 1000 : 50) * MILLISECOND);
+        }
+
+        cluster.runFor(2 * SECOND);
+        assertThat(cluster.getCount("write.acknowledged")).isEqualTo(2101);
+        assertThat(cluster.getCount("site_session.failed")).isZero();
+        assertThat(maxRequestDotCount).isBetween(1, 40);
+    }
+
+    /** Leaves MESSAGE only on the failed nodes 0 and 1, while its third replica is live and knows nothing of it. */
+    private void readListingWithStrandedDependency() {
+        assertThat(getValue(FIRST_NODE, LISTING)).isPresent();
+        ScriptedCluster.Session writer = cluster.openSession(3);
+        writer.getValue(MESSAGE);
+        cluster.cutLinks(40 * SECOND, 2, 0, 1);
+        writer.putValue(MESSAGE);
+        cluster.injectFault(NodeAction.POWER_LOSS, 40 * SECOND, 0, 1);
+        Version listing = writer.putValue(LISTING);
+        cluster.runFor(6 * SECOND);
+        assertThat(getValue(FIRST_NODE, MESSAGE).orElseThrow().isFound()).isFalse();
+        assertThat(getVersion(FIRST_NODE, LISTING)).contains(listing);
+    }
+
+    private void startSite(int nodeCount) {
+        siteNodeIds = IntStream.range(FIRST_NODE, FIRST_NODE + nodeCount).toArray();
+        List<Node> nodes = new ArrayList<>(ScriptedCluster.MAP.getNodes());
+        for (int id = FIRST_NODE + 1; id < FIRST_NODE + nodeCount; id++) {
+            nodes.add(SimulatedClient.ADDRESSES.allocateAddress(id, SITE, id - FIRST_NODE).toNode(id, SITE.id(), id - FIRST_NODE));
+        }
+        ClusterMap map = MapGenerator.assembleMap(Topology.fromMap(ScriptedCluster.MAP), nodes, ScriptedCluster.MAP.getShards());
+        cluster = ScriptedCluster.startCluster(map, ProtocolConfig.DEFAULT);
+        cluster.getCluster().setFilter(new MessageFilter() {
+            @Override
+            public PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
+                messageCount += message instanceof PeerMessage.SiteSession ? 1 : 0;
+                return message;
+            }
+
+            @Override
+            public Request filterRequest(int nodeId, Request request) {
+                if (request instanceof Request.Get get) {
+                    maxRequestDotCount = Math.max(maxRequestDotCount, get.context().getDotCount());
+                }
+                return request;
+            }
+        });
+        session = new CheckedSiteSession(cluster.getCluster(), cluster.testbed.ledger(), OperationListener.NONE, cluster.testbed.faults());
+        client = new SimulatedClient(cluster.getCluster(), SITE, EngineConfig.DEFAULT.withRebindEnabled(false));
+    }
+
+    private void cutSessionMessages(Direction direction, long durationMicros, int... nodeIds) {
+        cluster.injectFault(
+                LinkAction.dropMessages(Scope.EVERYTHING, direction).restrictToType(PeerMessage.SiteSession.class),
+                durationMicros,
+                nodeIds);
+    }
+
+    private long measureMicros(Runnable action) {
+        long startMicros = cluster.getCluster().getTrueTimeMicros();
+        action.run();
+        return cluster.getCluster().getTrueTimeMicros() - startMicros;
+    }
+
+    private Optional<Version> putValue(int nodeId, Key key) {
+        return runCommand(nodeId, (checked, callback) -> checked.putValue(key, 0, callback));
+    }
+
+    private Optional<Version> getVersion(int nodeId, Key key) {
+        return getValue(nodeId, key).map(ReadResult::version);
+    }
+
+    private Optional<ReadResult> getValue(int nodeId, Key key) {
+        return runCommand(nodeId, (checked, callback) -> checked.getValue(key, callback));
+    }
+
+    /** Returns the result, or nothing if the command got an error. */
+    private <T> Optional<T> runCommand(int nodeId, BiConsumer<CheckedSession, Callback<T>> operation) {
+        List<Optional<T>> answers = startCommand(nodeId, operation);
+        cluster.runUntil(() -> !answers.isEmpty(), 20 * SECOND);
+        return answers.getFirst();
+    }
+
+    /** Returns a list to which the answer will be added. */
+    private <T> List<Optional<T>> startCommand(int nodeId, BiConsumer<CheckedSession, Callback<T>> operation) {
+        var results = new ArrayList<T>();
+        var answers = new ArrayList<Optional<T>>();
+        session.runCommand(
+                cluster.getNode(nodeId),
+                client,
+                6 * SECOND,
+                (checked, onDone) -> operation.accept(checked, Callback.of(
+                        result -> {
+                            results.add(result);
+                            onDone.run();
+                        },
+                        _ -> onDone.run())),
+                refusal -> answers.add(refusal == null ? results.stream().findFirst() : Optional.empty()));
+        return answers;
+    }
+}
