@@ -14,24 +14,21 @@ class Browser:
     """A user's browser, which holds nothing but a cookie."""
 
     def __init__(self):
-        self.cookie = None
+        self.cookie = ""
 
     def send_request(self, client, *commands):
-        """Runs commands in this user's session, on any pooled connection of client, and returns their replies."""
-        pipeline = client.pipeline(transaction=False)
-        pipeline.execute_command("SESSION", "RESET")
-        if self.cookie:
-            pipeline.execute_command("SESSION", "IMPORT", self.cookie)
-        for command in commands:
-            pipeline.execute_command(*command)
-        pipeline.execute_command("SESSION", "EXPORT")
-        *replies, token = pipeline.execute(raise_on_error=False)
-        if not isinstance(token, Exception):
-            self.cookie = token  # Also after a failure: the token records an indeterminate write.
-        for reply in (*replies, token):
-            if isinstance(reply, Exception):
-                raise reply
-        return replies[-len(commands) :]
+        """Runs commands in this user's session and returns their replies, or raises the error at which they stopped."""
+        arguments = [argument for command in commands for argument in (len(command), *command)]
+        # The cookie is also updated after a failure: the token records the earlier commands and an indeterminate write.
+        self.cookie, replies = client.execute_command("SESSION", "RUN", self.cookie, *arguments)
+        if isinstance(replies[-1], Exception):
+            raise replies[-1]
+        return replies
+
+
+def check_out(buyer, site, cart, order):
+    """Places the order, and empties the cart only if that has succeeded."""
+    buyer.send_request(site, ("HSET", order, "0001-placed", "bicycle ordered"), ("DEL", cart))
 
 
 def run_sale(seller_site, buyer_site):
@@ -56,7 +53,7 @@ def run_sale(seller_site, buyer_site):
 
     # The buyer's next requests reach the other site, and the cookie brings the cart along.
     print("cart:", buyer.send_request(seller_site, ("HGETALL", cart)))
-    buyer.send_request(seller_site, ("HSET", order, "0001-placed", "bicycle ordered"), ("DEL", cart))
+    check_out(buyer, seller_site, cart, order)
     print("order:", buyer.send_request(buyer_site, ("HVALS", order)))
 
 

@@ -1,7 +1,9 @@
-"""Usage: redis_py.py URL"""
+"""Usage: PYTHONPATH=examples redis_py.py URL"""
 
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
+import marketplace
 import redis
 
 client = redis.Redis.from_url(sys.argv[1], decode_responses=True)
@@ -19,3 +21,23 @@ try:
 except redis.ResponseError as error:
     assert "not supported" in str(error), error
 assert client.get("carts/py1") is None
+
+
+def verify_reads_own_writes(thread_index):
+    key = f"carts/py-pool-{thread_index}"
+    for value in map(str, range(8)):
+        client.set(key, value)
+        assert client.get(key) == value
+
+
+with ThreadPoolExecutor(16) as threads:
+    list(threads.map(verify_reads_own_writes, range(16)))
+
+buyer = marketplace.Browser()
+buyer.send_request(client, ("HSET", "carts/py-buyer", "bicycle", 1))
+try:
+    marketplace.check_out(buyer, client, "carts/py-buyer", "orders@nowhere/1")
+    sys.exit("an order with an unknown home was accepted")
+except redis.ResponseError as error:
+    assert "UNKNOWN_HOME" in str(error), error
+assert buyer.send_request(client, ("HGETALL", "carts/py-buyer")) == [["bicycle", "1"]]

@@ -2,25 +2,41 @@ package io.causalkv.resp;
 
 import java.util.List;
 
-/** A command that has been received and waits for its turn. */
-record Call(String name, Command command, List<byte[]> arguments, long byteCount) {
-    static Call createRefused(String error) {
-        return new Call("", CommandTable.createRefusal(error), List.of(), 0);
+/**
+ * A command with its arguments.
+ *
+ * @param name in upper case; that of a subcommand has the form {@code CLIENT|ID}
+ */
+record Call(String name, Command command, List<byte[]> arguments) {
+    /** An estimate of the memory for one argument, beyond its bytes. */
+    static final int ARGUMENT_OVERHEAD_BYTES = 24;
+
+    static Call createRefused(RespValue.ErrorReply error) {
+        return new Call("", new Command.Refused(error), List.of());
     }
 
     static Call of(RespParser.Frame frame) {
-        if (frame.refusal() != null) {
-            return createRefused(frame.refusal());
+        if (frame.refusal() == null) {
+            return CommandTable.createCall(frame.arguments());
         }
-        String name = CommandTable.toName(frame.arguments().getFirst());
-        return new Call(name, CommandTable.findCommand(name, frame.arguments()), frame.arguments(), frame.byteCount());
+        // The name of a skipped SESSION IMPORT or MULTI decides what happens to the commands behind it.
+        String name = frame.arguments().isEmpty() ? "" : CommandTable.createCall(frame.arguments()).name;
+        return new Call(name, new Command.Refused(frame.refusal()), List.of());
     }
 
-    /** A skipped command, which has no name, only reports why. */
+    long getByteCount() {
+        long byteCount = 0;
+        for (byte[] argument : arguments) {
+            byteCount += argument.length + ARGUMENT_OVERHEAD_BYTES;
+        }
+        return byteCount;
+    }
+
+    /** A refused command only reports why. */
     boolean needsAuthentication() {
         return switch (name) {
-            case "", "AUTH", "HELLO", "QUIT", "RESET" -> false;
-            default -> true;
+            case "AUTH", "HELLO", "QUIT", "RESET" -> false;
+            default -> !(command instanceof Command.Refused);
         };
     }
 }

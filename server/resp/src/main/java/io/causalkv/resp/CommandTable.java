@@ -1,109 +1,200 @@
 package io.causalkv.resp;
 
-import java.nio.charset.StandardCharsets;
+import io.causalkv.client.model.ReadResult;
+import io.causalkv.core.Key;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The supported commands, and the reasons why others are not. */
 final class CommandTable {
-    private static final int UNLIMITED = Integer.MAX_VALUE;
-    private static final int MAX_NAME_BYTES = 32;
-    private static final Map<String, Entry> ENTRIES = new HashMap<>();
+    private static final Set<String> NAMES_WITH_SUBCOMMANDS = Set.of("SESSION", "CLIENT", "COMMAND", "CONFIG");
+    private static final Map<String, Entry> ENTRIES = new LinkedHashMap<>();
     private static final Map<String, String> REFUSAL_REASONS = new HashMap<>();
 
-    /** The argument counts include the name. */
-    private record Entry(int minCount, int maxCount, int countStep, Command command) {}
+    /** The arguments that are keys. A {@code lastIndex} of -1 is the last argument. */
+    enum Keys {
+        NONE(0, 0, 0),
+        FIRST(1, 1, 1),
+        ALL(1, -1, 1),
+        PAIRS(1, -1, 2);
+
+        final int firstIndex;
+        final int lastIndex;
+        final int step;
+
+        Keys(int firstIndex, int lastIndex, int step) {
+            this.firstIndex = firstIndex;
+            this.lastIndex = lastIndex;
+            this.step = step;
+        }
+    }
+
+    /** As in Redis, {@code arity} is the number of arguments including the name, and is negated if it is a minimum. */
+    record Entry(String name, int arity, Keys keys, Command command) {}
 
     static {
-        addCommand("GET", 2, 2, 1, new Command.Read(ReadCommands::listStringKeys, ReadCommands::writeValue));
-        addCommand("MGET", 2, UNLIMITED, 1, new Command.Read(ReadCommands::listStringKeys, ReadCommands::writeValues));
-        addCommand("STRLEN", 2, 2, 1, new Command.Read(ReadCommands::listStringKeys, ReadCommands::writeLength));
-        addCommand("HGET", 3, 3, 1, new Command.Read(ReadCommands::listFieldKeys, ReadCommands::writeValue));
-        addCommand("HMGET", 3, UNLIMITED, 1, new Command.Read(ReadCommands::listFieldKeys, ReadCommands::writeValues));
-        addCommand("HEXISTS", 3, 3, 1, new Command.Read(ReadCommands::listFieldKeys, ReadCommands::writePresence));
-        addCommand("EXISTS", 2, UNLIMITED, 1, new Command.Deferred(ScanCommands::runExists));
-        addCommand("TYPE", 2, 2, 1, new Command.Deferred(ScanCommands::runType));
-        addCommand("HGETALL", 2, 2, 1, new Command.Deferred(ScanCommands::runHgetall));
-        addCommand("HKEYS", 2, 2, 1, new Command.Deferred(ScanCommands::runHkeys));
-        addCommand("HVALS", 2, 2, 1, new Command.Deferred(ScanCommands::runHvals));
-        addCommand("HLEN", 2, 2, 1, new Command.Deferred(ScanCommands::runHlen));
-        addCommand("HSCAN", 3, UNLIMITED, 1, new Command.Deferred(HashScan::runHscan));
-        addCommand("SET", 3, UNLIMITED, 1, new Command.Deferred(WriteCommands::runSet));
-        addCommand("MSET", 3, UNLIMITED, 2, new Command.Deferred(WriteCommands::runMset));
-        addCommand("DEL", 2, UNLIMITED, 1, new Command.Deferred(WriteCommands::runDel));
-        addCommand("UNLINK", 2, UNLIMITED, 1, new Command.Deferred(WriteCommands::runDel));
-        addCommand("HSET", 4, UNLIMITED, 2, new Command.Deferred(WriteCommands::runHset));
-        addCommand("HMSET", 4, UNLIMITED, 2, new Command.Deferred(WriteCommands::runHmset));
-        addCommand("HDEL", 3, UNLIMITED, 1, new Command.Deferred(WriteCommands::runHdel));
-        addCommand("SESSION", 2, 3, 1, new Command.Immediate(ConnectionCommands::runSession));
-        addCommand("AUTH", 2, 3, 1, new Command.Immediate(ConnectionCommands::runAuth));
-        addCommand("HELLO", 1, 7, 1, new Command.Immediate(ConnectionCommands::runHello));
-        addCommand("PING", 1, 2, 1, new Command.Immediate(ConnectionCommands::runPing));
-        addCommand("ECHO", 2, 2, 1, new Command.Immediate(ConnectionCommands::runPing));
-        addCommand("SELECT", 2, 2, 1, new Command.Immediate(ConnectionCommands::runSelect));
-        addCommand("CLIENT", 2, UNLIMITED, 1, new Command.Immediate(ConnectionCommands::runClient));
-        addCommand("INFO", 1, UNLIMITED, 1, new Command.Immediate(ConnectionCommands::runInfo));
-        addCommand("COMMAND", 1, UNLIMITED, 1, new Command.Immediate(ConnectionCommands::runCommand));
-        addCommand("CONFIG", 2, UNLIMITED, 1, new Command.Immediate(ConnectionCommands::runConfig));
-        addCommand("RESET", 1, 1, 1, new Command.Immediate(ConnectionCommands::runReset));
-        addCommand("QUIT", 1, UNLIMITED, 1, new Command.Immediate(ConnectionCommands::runQuit));
+        addRead("GET", 2, Keys.FIRST, ReadCommands::listStringKeys, ReadCommands::toValue);
+        addRead("MGET", -2, Keys.ALL, ReadCommands::listStringKeys, ReadCommands::toValues);
+        addRead("STRLEN", 2, Keys.FIRST, ReadCommands::listStringKeys, ReadCommands::toLength);
+        addRead("HGET", 3, Keys.FIRST, ReadCommands::listFieldKeys, ReadCommands::toValue);
+        addRead("HMGET", -3, Keys.FIRST, ReadCommands::listFieldKeys, ReadCommands::toValues);
+        addRead("HEXISTS", 3, Keys.FIRST, ReadCommands::listFieldKeys, ReadCommands::toPresence);
+        addRead("HSTRLEN", 3, Keys.FIRST, ReadCommands::listFieldKeys, ReadCommands::toLength);
+        addCommand(
+                "GETRANGE SUBSTR", 4, Keys.FIRST, new Command.Read(ReadCommands::listRangeKey, ReadCommands::toRange));
+        addCommand("EXISTS TOUCH", -2, Keys.ALL, new Command.Query(ScanCommands::runExists));
+        addCommand("TYPE", 2, Keys.FIRST, new Command.Query(ScanCommands::runType));
+        addCommand("TTL PTTL EXPIRETIME PEXPIRETIME", 2, Keys.FIRST, new Command.Query(ScanCommands::runTtl));
+        addCommand("PERSIST", 2, Keys.FIRST, new Command.Query(WriteCommands::runPersist));
+        addCommand("HGETALL", 2, Keys.FIRST, new Command.Query(ScanCommands::runHgetall));
+        addCommand("HKEYS", 2, Keys.FIRST, new Command.Query(ScanCommands::runHkeys));
+        addCommand("HVALS", 2, Keys.FIRST, new Command.Query(ScanCommands::runHvals));
+        addCommand("HLEN", 2, Keys.FIRST, new Command.Query(ScanCommands::runHlen));
+        addCommand("HSCAN", -3, Keys.FIRST, new Command.Query(HashScan::runHscan));
+        addCommand("SET", -3, Keys.FIRST, new Command.Write(WriteCommands::runSet));
+        addCommand("MSET", -3, Keys.PAIRS, new Command.Write(WriteCommands::runMset));
+        addCommand("DEL UNLINK", -2, Keys.ALL, new Command.Write(WriteCommands::runDel));
+        addCommand("HSET", -4, Keys.FIRST, new Command.Write(WriteCommands::runHset));
+        addCommand("HMSET", -4, Keys.FIRST, new Command.Write(WriteCommands::runHmset));
+        addCommand("HDEL", -3, Keys.FIRST, new Command.Write(WriteCommands::runHdel));
+
+        addCommand("SESSION|RUN", -5, Keys.NONE, new Command.Run());
+        addCommand("SESSION|EXPORT", 2, Keys.NONE, new Command.Query(SessionCommands::runExport));
+        addLocal("SESSION|IMPORT", 3, SessionCommands::runImport);
+        addLocal("SESSION|RESET", 2, SessionCommands::runReset);
+
+        addLocal("AUTH", -2, ConnectionCommands::runAuth);
+        addLocal("HELLO", -1, ConnectionCommands::runHello);
+        addLocal("PING", -1, ConnectionCommands::runPing);
+        addLocal("ECHO", 2, ConnectionCommands::runPing);
+        addLocal("SELECT", 2, ConnectionCommands::runSelect);
+        addLocal("RESET", 1, ConnectionCommands::runReset);
+        addLocal("QUIT", -1, ConnectionCommands::runQuit);
+        addLocal("EXEC DISCARD", 1, ConnectionCommands::endTransaction);
+        addLocal("UNWATCH", 1, (_, _) -> RespValue.Status.OK);
+        addLocal("CLIENT|ID", 2, (client, _) -> new RespValue.Numeric(client.getId()));
+        addLocal("CLIENT|GETNAME", 2, (client, _) -> new RespValue.Bulk(client.getName()));
+        addLocal("CLIENT|SETNAME", 3, ConnectionCommands::runSetName);
+        addLocal("CLIENT|SETINFO", 4, (_, _) -> RespValue.Status.OK);
+
+        addLocal("INFO", -1, ServerCommands::runInfo);
+        addLocal("TIME", 1, ServerCommands::runTime);
+        addLocal("ROLE", 1, ServerCommands::runRole);
+        addLocal("CONFIG|GET", -3, ServerCommands::runConfigGet);
+        addLocal("COMMAND", -1, ServerCommands::runCommandInfo);
+        addLocal("COMMAND|INFO", -2, ServerCommands::runCommandInfo);
+        addLocal("COMMAND|LIST", -2, ServerCommands::runCommandList);
+        addLocal("COMMAND|COUNT", 2, ServerCommands::runCommandCount);
+        addLocal("COMMAND|DOCS", -2, (_, _) -> RespValue.ofMap(List.of()));
 
         addRefusals(
                 "an atomic read-modify-write needs agreement between sites, and two sites could each apply theirs",
                 "INCR INCRBY INCRBYFLOAT DECR DECRBY APPEND SETNX MSETNX GETSET GETDEL SETRANGE SETBIT RENAME RENAMENX COPY HSETNX HINCRBY HINCRBYFLOAT HGETDEL");
+        addRefusals("there are no transactions; this connection writes nothing until EXEC or DISCARD", "MULTI");
         addRefusals(
                 "there are no transactions; a session's commands are causally ordered but not atomic",
-                "MULTI EXEC DISCARD WATCH UNWATCH EVAL EVALSHA SCRIPT FUNCTION FCALL");
-        addRefusals(
-                "keys do not expire",
-                "EXPIRE PEXPIRE EXPIREAT PEXPIREAT TTL PTTL PERSIST SETEX PSETEX GETEX HEXPIRE HSETEX HGETEX");
+                "WATCH EVAL EVALSHA SCRIPT FUNCTION FCALL");
+        addRefusals("keys do not expire", "EXPIRE PEXPIRE EXPIREAT PEXPIREAT SETEX PSETEX GETEX HEXPIRE HSETEX HGETEX");
         addRefusals(
                 "keys are spread over many nodes, and only a partition can be listed; use a hash and HSCAN",
                 "KEYS SCAN DBSIZE RANDOMKEY FLUSHDB FLUSHALL");
         addRefusals(
                 "only strings and hashes exist; a hash with ordered fields can model a list or a set",
                 "LPUSH RPUSH LPOP RPOP LRANGE LLEN SADD SREM SPOP SMEMBERS SISMEMBER ZADD ZRANGE ZREM ZPOPMIN XADD XREAD");
-        addRefusals("there is no publish/subscribe", "PUBLISH SUBSCRIBE PSUBSCRIBE MONITOR");
+        addRefusals("there is no publish/subscribe", "PUBLISH SUBSCRIBE PSUBSCRIBE MONITOR CLIENT|TRACKING");
         addRefusals(
                 "every node serves every key, so use the client's standalone mode",
                 "CLUSTER SENTINEL READONLY READWRITE");
         addRefusals("every acknowledged write is already on disk at two sites", "WAIT WAITAOF SAVE BGSAVE");
+        addRefusals("any write can fail, and only its reply says so", "CLIENT|REPLY");
+        addRefusals(
+                "a node is administered through its configuration file and the causalkv command",
+                "SHUTDOWN ACL REPLICAOF CONFIG|SET CONFIG|REWRITE CONFIG|RESETSTAT CLIENT|INFO CLIENT|LIST CLIENT|KILL CLIENT|PAUSE");
     }
 
     private CommandTable() {}
 
-    /** Returns a command, subcommand or option name in upper case. */
-    static String toName(byte[] argument) {
-        return new String(argument, 0, Math.min(argument.length, MAX_NAME_BYTES), StandardCharsets.ISO_8859_1)
-                .toUpperCase(Locale.ROOT);
+    static Collection<Entry> getEntries() {
+        return ENTRIES.values();
     }
 
-    /** Returns the command, or one that replies with the error if the name or the argument count is invalid. */
-    static Command findCommand(String name, List<byte[]> arguments) {
-        Entry entry = ENTRIES.get(name);
-        if (entry == null) {
-            String reason = REFUSAL_REASONS.get(name);
-            return createRefusal(
-                    reason == null
-                            ? "ERR unknown command " + RespErrors.quoteArgument(arguments.getFirst())
-                            : "ERR %s is not supported: %s".formatted(name, reason));
-        }
+    static @Nullable Entry findEntry(String name) {
+        return ENTRIES.get(name);
+    }
+
+    /** Returns the call for nonempty {@code arguments}. It is refused if their name or their count is invalid. */
+    static Call createCall(List<byte[]> arguments) {
+        String name = Arguments.toName(arguments.getFirst());
         int count = arguments.size();
-        return count >= entry.minCount && count <= entry.maxCount && (count - entry.minCount) % entry.countStep == 0
-                ? entry.command
-                : createRefusal(
-                        "ERR wrong number of arguments for '%s' command".formatted(name.toLowerCase(Locale.ROOT)));
+        boolean hasSubcommands = NAMES_WITH_SUBCOMMANDS.contains(name);
+        if (hasSubcommands && count > 1) {
+            name += "|" + Arguments.toName(arguments.get(1));
+        } else if (name.contains("|")) {
+            return Call.createRefused(RespValue.ofError(describeUnknownCommand(arguments)));
+        }
+        Entry entry = ENTRIES.get(name);
+        if (entry != null && (entry.arity < 0 ? count >= -entry.arity : count == entry.arity)) {
+            return new Call(name, entry.command, arguments);
+        }
+        String error;
+        if (entry != null || (hasSubcommands && count == 1)) {
+            error = "ERR " + describeWrongCount(name);
+        } else if (REFUSAL_REASONS.containsKey(name)) {
+            error = "ERR %s is not supported: %s".formatted(name.replace('|', ' '), REFUSAL_REASONS.get(name));
+        } else {
+            error = hasSubcommands ? describeUnknownSubcommand(arguments) : describeUnknownCommand(arguments);
+        }
+        return new Call(name, new Command.Refused(RespValue.ofError(error)), arguments);
     }
 
-    static Command createRefusal(String error) {
-        return new Command.Immediate((connection, _) -> connection.getWriter().writeError(error));
+    static String describeWrongCount(String name) {
+        return "wrong number of arguments for '%s' command".formatted(name.toLowerCase(Locale.ROOT));
     }
 
-    private static void addCommand(String name, int minCount, int maxCount, int countStep, Command command) {
-        ENTRIES.put(name, new Entry(minCount, maxCount, countStep, command));
+    private static String describeUnknownSubcommand(List<byte[]> arguments) {
+        String prefix = Arguments.toName(arguments.getFirst()) + "|";
+        List<String> subcommands = ENTRIES.keySet().stream()
+                .filter(name -> name.startsWith(prefix))
+                .map(name -> name.substring(prefix.length()))
+                .toList();
+        return "ERR unknown subcommand %s. Try one of %s."
+                .formatted(RespErrors.quoteArgument(arguments.get(1)), String.join(", ", subcommands));
+    }
+
+    private static String describeUnknownCommand(List<byte[]> arguments) {
+        var quoted = new StringBuilder();
+        for (int index = 1; index < arguments.size() && quoted.length() < RespErrors.MAX_QUOTED_BYTES; index++) {
+            quoted.append(RespErrors.quoteArgument(arguments.get(index), RespErrors.MAX_QUOTED_BYTES - quoted.length()))
+                    .append(' ');
+        }
+        return "ERR unknown command %s, with args beginning with: %s"
+                .formatted(RespErrors.quoteArgument(arguments.getFirst()), quoted);
+    }
+
+    private static void addRead(
+            String names,
+            int arity,
+            Keys keys,
+            Function<List<byte[]>, List<Key>> keyLister,
+            Function<List<ReadResult>, RespValue> replyBuilder) {
+        addCommand(names, arity, keys, new Command.Read(keyLister, (_, results) -> replyBuilder.apply(results)));
+    }
+
+    private static void addLocal(String names, int arity, BiFunction<ClientState, List<byte[]>, RespValue> handler) {
+        addCommand(names, arity, Keys.NONE, new Command.Local(handler));
+    }
+
+    private static void addCommand(String names, int arity, Keys keys, Command command) {
+        Stream.of(names.split(" ", -1)).forEach(name -> ENTRIES.put(name, new Entry(name, arity, keys, command)));
     }
 
     private static void addRefusals(String reason, String names) {

@@ -1,213 +1,134 @@
 package io.causalkv.resp;
 
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.wire.Fields;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** SESSION, and the commands that stock clients send when they connect. */
+/** The commands that read or change the state of their connection. Errors have Redis's text, which clients match. */
 final class ConnectionCommands {
-    /** Clients choose their handshake by this version. */
-    private static final String REDIS_VERSION = "7.0.0";
-
     private static final int MAX_CLIENT_NAME_BYTES = 256;
-    private static final Map<String, String> SETTINGS =
-            Map.of("APPENDONLY", "yes", "APPENDFSYNC", "always", "SAVE", "", "DATABASES", "1");
+    private static final String DEFAULT_USER = "default";
+    private static final RespValue WRONG_PASSWORD = new RespValue.ErrorReply(
+            "WRONGPASS invalid username-password pair or user is disabled.", ErrorCode.UNAUTHENTICATED);
 
     private ConnectionCommands() {}
 
-    static void runSession(RespConnection connection, List<byte[]> arguments) {
-        RespWriter writer = connection.getWriter();
-        String subcommand = CommandTable.toName(arguments.get(1));
-        if (subcommand.equals("EXPORT") && arguments.size() == 2) {
-            writer.writeText(connection.getServer().createTokenCodec().encodeText(connection.getSession()));
-        } else if (subcommand.equals("IMPORT") && arguments.size() == 3) {
-            long clusterTimeMicros = connection.getEngine().getClusterTimeMicros();
-            connection
-                    .getSession()
-                    .mergeState(connection
-                            .getServer()
-                            .createTokenCodec()
-                            .decodeText(toText(arguments.get(2)), clusterTimeMicros));
-            writer.writeOk();
-        } else if (subcommand.equals("RESET") && arguments.size() == 2) {
-            connection.resetSession();
-            writer.writeOk();
-        } else {
-            throw Fields.createMalformed("expected SESSION EXPORT, SESSION IMPORT token or SESSION RESET");
+    static RespValue runAuth(ClientState client, List<byte[]> arguments) {
+        if (arguments.size() > 3) {
+            throw Fields.createMalformed(Arguments.SYNTAX_ERROR);
         }
+        if (arguments.size() == 2 && !client.getServer().getSecurity().isEnabled()) {
+            throw Fields.createMalformed("AUTH <password> called without any password configured for the default user."
+                    + " Are you sure your configuration is correct?");
+        }
+        String user = arguments.size() == 3 ? Arguments.toText(arguments.get(1)) : DEFAULT_USER;
+        return authenticateUser(client, user, arguments.getLast()) ? RespValue.Status.OK : WRONG_PASSWORD;
     }
 
-    static void runAuth(RespConnection connection, List<byte[]> arguments) {
-        if (authenticateUser(
-                connection, arguments.size() == 3 ? toText(arguments.get(1)) : "default", arguments.getLast())) {
-            connection.getWriter().writeOk();
+    static RespValue runHello(ClientState client, List<byte[]> arguments) {
+        long version = arguments.size() == 1
+                ? client.getProtocolVersion()
+                : Arguments.parseInteger(arguments.get(1), "Protocol version is not an integer or out of range");
+        if (version != 2 && version != 3) {
+            return RespValue.ofError("NOPROTO unsupported protocol version");
         }
-    }
-
-    static void runHello(RespConnection connection, List<byte[]> arguments) {
-        RespWriter writer = connection.getWriter();
-        String version = arguments.size() == 1
-                ? String.valueOf(writer.getProtocolVersion())
-                : CommandTable.toName(arguments.get(1));
-        if (!version.equals("2") && !version.equals("3")) {
-            writer.writeError("NOPROTO unsupported protocol version");
-            return;
-        }
-        byte[] clientName = connection.getClientName();
+        byte[] name = client.getName();
+        List<byte[]> credentials = List.of();
         int index = 2;
         while (index < arguments.size()) {
-            String option = CommandTable.toName(arguments.get(index));
+            String option = Arguments.toName(arguments.get(index));
             if (option.equals("AUTH") && index + 2 < arguments.size()) {
-                if (!authenticateUser(connection, toText(arguments.get(index + 1)), arguments.get(index + 2))) {
-                    return;
-                }
+                credentials = arguments.subList(index + 1, index + 3);
                 index += 3;
             } else if (option.equals("SETNAME") && index + 1 < arguments.size()) {
-                clientName = checkClientName(arguments.get(index + 1));
+                name = parseClientName(arguments.get(index + 1));
                 index += 2;
             } else {
-                throw Fields.createMalformed("expected HELLO [version [AUTH user password] [SETNAME name]]");
+                throw Fields.createMalformed(
+                        "Syntax error in HELLO option " + RespErrors.quoteArgument(arguments.get(index)));
             }
         }
-        if (!connection.isAuthenticated()) {
-            writer.writeError("NOAUTH HELLO needs the AUTH option, or an earlier AUTH command");
-            return;
+        if (!credentials.isEmpty()
+                && !authenticateUser(client, Arguments.toText(credentials.getFirst()), credentials.getLast())) {
+            return WRONG_PASSWORD;
         }
-        connection.setClientName(clientName);
-        writer.setProtocolVersion(Integer.parseInt(version));
-        writeHelloReply(writer, connection.getId());
-    }
-
-    static void runPing(RespConnection connection, List<byte[]> arguments) {
-        if (arguments.size() == 1) {
-            connection.getWriter().writeStatus("PONG");
-        } else {
-            connection.getWriter().writeBulk(arguments.get(1));
+        if (!client.isAuthenticated()) {
+            return RespErrors.createError(
+                    ErrorCode.UNAUTHENTICATED, "HELLO needs the AUTH option, or an earlier AUTH command");
         }
+        client.setName(name);
+        client.setProtocolVersion((int) version);
+        return ServerCommands.describeServer(client);
     }
 
-    static void runSelect(RespConnection connection, List<byte[]> arguments) {
-        if (!CommandTable.toName(arguments.get(1)).equals("0")) {
-            throw Fields.createMalformed("only database 0 exists; name a keyspace in the key, as in carts/alice");
+    static RespValue runPing(ClientState client, List<byte[]> arguments) {
+        if (arguments.size() > 2) {
+            throw Fields.createMalformed(CommandTable.describeWrongCount("PING"));
         }
-        connection.getWriter().writeOk();
+        return arguments.size() == 1 ? new RespValue.Status("PONG") : new RespValue.Bulk(arguments.get(1));
     }
 
-    static void runClient(RespConnection connection, List<byte[]> arguments) {
-        RespWriter writer = connection.getWriter();
-        switch (CommandTable.toName(arguments.get(1))) {
-            case "ID" -> writer.writeInteger(connection.getId());
-            case "GETNAME" -> writer.writeBulk(connection.getClientName());
-            case "SETINFO" -> writer.writeOk();
-            case "SETNAME" -> {
-                if (arguments.size() != 3) {
-                    throw Fields.createMalformed("expected CLIENT SETNAME name");
-                }
-                connection.setClientName(checkClientName(arguments.get(2)));
-                writer.writeOk();
-            }
-            default -> throw Fields.createMalformed("unknown subcommand " + RespErrors.quoteArgument(arguments.get(1)));
+    static RespValue runSelect(ClientState client, List<byte[]> arguments) {
+        if (Arguments.parseInteger(arguments.get(1)) != 0) {
+            throw Fields.createMalformed(
+                    "DB index is out of range: only database 0 exists; name a keyspace in the key, as in carts/alice");
         }
+        return RespValue.Status.OK;
     }
 
-    static void runInfo(RespConnection connection, List<byte[]> arguments) {
-        RespServer server = connection.getServer();
-        connection
-                .getWriter()
-                .writeText(String.join(
-                        "\r\n",
-                        "# Server",
-                        "redis_version:" + REDIS_VERSION,
-                        "redis_mode:standalone",
-                        "server_name:causalkv",
-                        "site:" + server.getSiteName(),
-                        "",
-                        "# Clients",
-                        "connected_clients:" + server.getConnectionCount(),
-                        "",
-                        "# Persistence",
-                        "loading:0",
-                        "",
-                        "# Replication",
-                        "role:master",
-                        "",
-                        "# Cluster",
-                        "cluster_enabled:0",
-                        ""));
+    static RespValue runSetName(ClientState client, List<byte[]> arguments) {
+        client.setName(parseClientName(arguments.get(2)));
+        return RespValue.Status.OK;
     }
 
-    /** Clients read the command table only for hints and for cluster routing, and accept an empty one. */
-    static void runCommand(RespConnection connection, List<byte[]> arguments) {
-        switch (arguments.size() == 1 ? "INFO" : CommandTable.toName(arguments.get(1))) {
-            case "DOCS" -> connection.getWriter().startMap(0);
-            case "INFO", "LIST" -> connection.getWriter().startArray(0);
-            case "COUNT" -> connection.getWriter().writeInteger(0);
-            default -> throw Fields.createMalformed("unknown subcommand " + RespErrors.quoteArgument(arguments.get(1)));
+    static RespValue runReset(ClientState client, List<byte[]> arguments) {
+        client.resetState();
+        return new RespValue.Status("RESET");
+    }
+
+    static RespValue runQuit(ClientState client, List<byte[]> arguments) {
+        client.beginQuitting();
+        return RespValue.Status.OK;
+    }
+
+    /** Runs EXEC or DISCARD. */
+    static RespValue endTransaction(ClientState client, List<byte[]> arguments) {
+        String name = Arguments.toName(arguments.getFirst());
+        if (!client.isInTransaction()) {
+            throw Fields.createMalformed(name + " without MULTI");
         }
+        client.setInTransaction(false);
+        return name.equals("DISCARD")
+                ? RespValue.Status.OK
+                : RespValue.ofError("ERR EXEC is not supported: there are no transactions, and nothing was written");
     }
 
-    static void runConfig(RespConnection connection, List<byte[]> arguments) {
-        if (!CommandTable.toName(arguments.get(1)).equals("GET")) {
-            throw Fields.createMalformed("only CONFIG GET is supported: a node is configured by its file");
+    /** A cluster without security has only the default user, so that no client takes it for a secured one. */
+    private static boolean authenticateUser(ClientState client, String user, byte[] password) {
+        if (!client.getServer().getSecurity().isEnabled()) {
+            return user.equals(DEFAULT_USER);
         }
-        List<String> names = arguments.stream()
-                .skip(2)
-                .map(CommandTable::toName)
-                .filter(SETTINGS::containsKey)
-                .distinct()
-                .toList();
-        RespWriter writer = connection.getWriter();
-        writer.startMap(names.size());
-        for (String name : names) {
-            writer.writeText(name.toLowerCase(Locale.ROOT));
-            writer.writeText(SETTINGS.get(name));
-        }
-    }
-
-    static void runReset(RespConnection connection, List<byte[]> arguments) {
-        connection.resetConnection();
-        connection.getWriter().writeStatus("RESET");
-    }
-
-    static void runQuit(RespConnection connection, List<byte[]> arguments) {
-        connection.getWriter().writeOk();
-        var _ = connection.closeAfterCommand();
-    }
-
-    /** Returns false after writing the error reply. */
-    private static boolean authenticateUser(RespConnection connection, String user, byte[] password) {
         try {
-            connection.setPrincipal(connection.getServer().getSecurity().authenticate(user, toText(password)));
+            client.setPrincipal(client.getServer().getSecurity().authenticate(user, Arguments.toText(password)));
             return true;
         } catch (InvalidInputException e) {
-            connection.getWriter().writeError("WRONGPASS invalid username-password pair");
             return false;
         }
     }
 
-    private static void writeHelloReply(RespWriter writer, long connectionId) {
-        writer.startMap(7);
-        Stream.of("server", "causalkv", "version", REDIS_VERSION, "proto").forEach(writer::writeText);
-        writer.writeInteger(writer.getProtocolVersion());
-        writer.writeText("id");
-        writer.writeInteger(connectionId);
-        Stream.of("mode", "standalone", "role", "master", "modules").forEach(writer::writeText);
-        writer.startArray(0);
-    }
-
-    private static byte[] checkClientName(byte[] name) {
+    /** Returns null for the empty name, which removes the name. */
+    private static byte @Nullable [] parseClientName(byte[] name) {
         if (name.length > MAX_CLIENT_NAME_BYTES) {
             throw Fields.createMalformed(
-                    "client name has %d bytes; the limit is %d".formatted(name.length, MAX_CLIENT_NAME_BYTES));
+                    "client name has " + name.length + " bytes; the limit is " + MAX_CLIENT_NAME_BYTES);
         }
-        return name;
-    }
-
-    private static String toText(byte[] argument) {
-        return new String(argument, StandardCharsets.UTF_8);
+        for (byte character : name) {
+            if (character < '!' || character > '~') {
+                throw Fields.createMalformed("Client names cannot contain spaces, newlines or special characters.");
+            }
+        }
+        return name.length == 0 ? null : name;
     }
 }

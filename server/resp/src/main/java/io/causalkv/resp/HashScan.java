@@ -16,24 +16,24 @@ import org.jspecify.annotations.Nullable;
 final class HashScan {
     private static final int DEFAULT_SCAN_COUNT = 100;
 
-    private final RespConnection connection;
+    private final Execution execution;
     private final ScanCursors cursors;
     private final KeyRange allFields;
     private final ScanOptions options;
 
-    private HashScan(RespConnection connection, List<byte[]> arguments) {
-        this.connection = connection;
-        cursors = connection.getServer().getScanCursors();
+    private HashScan(Execution execution, List<byte[]> arguments) {
+        this.execution = execution;
+        cursors = execution.getServer().getScanCursors();
         allFields = RedisKeys.toFieldRange(arguments.get(1));
         options = ScanOptions.parseOptions(arguments);
     }
 
-    static void runHscan(RespConnection connection, List<byte[]> arguments) {
-        new HashScan(connection, arguments).startScan(ScanCursors.parseCursor(arguments.get(2)));
+    static void runHscan(Execution execution, List<byte[]> arguments) {
+        new HashScan(execution, arguments).startScan(ScanCursors.parseCursor(arguments.get(2)));
     }
 
     private void startScan(long cursor) {
-        connection.checkRight(allFields.start(), Right.READ);
+        execution.checkRight(allFields.start(), Right.READ);
         Key lastField = cursors.findField(allFields.start(), cursor);
         if (lastField != null || cursor == ScanCursors.NONE) {
             readFieldsAfter(lastField);
@@ -83,21 +83,19 @@ final class HashScan {
     }
 
     private void scanPage(KeyRange range, int limit, Consumer<ScanPage> step) {
-        connection.getEngine().scanRange(connection.getSession(), range, limit, connection.continueWith(step));
+        execution.getEngine().scanRange(execution.getSession(), range, limit, execution.continueWith(step));
     }
 
     private void writeReply(long nextCursor, List<ReadResult> items) {
-        connection.checkReplyMemory(ReadCommands.countValueBytes(items));
         List<ReadResult> matches = items.stream()
                 .filter(item ->
                         Glob.matchesPattern(options.pattern(), item.key().getSortKey()))
                 .toList();
-        connection.finishWith(writer -> {
-            writer.startArray(2);
-            writer.writeText(Long.toString(nextCursor));
-            writer.startArray(matches.size() * (options.withValues() ? 2 : 1));
-            ScanCommands.writeFields(writer, matches, options.withValues());
-        });
+        RespValue reply = RespValue.ofArray(List.of(
+                RespValue.ofText(Long.toString(nextCursor)),
+                RespValue.ofArray(ScanCommands.listFields(matches, options.withValues()))));
+        execution.reserveMemory(reply.getByteCount());
+        execution.finishWith(reply);
     }
 
     private record ScanOptions(byte[] pattern, int count, boolean withValues) {
@@ -109,8 +107,7 @@ final class HashScan {
             boolean withValues = true;
             Iterator<byte[]> options = arguments.listIterator(3);
             while (options.hasNext()) {
-                byte[] option = options.next();
-                String name = CommandTable.toName(option);
+                String name = Arguments.toName(options.next());
                 if (name.equals("NOVALUES")) {
                     withValues = false;
                 } else if (name.equals("MATCH") && options.hasNext()) {
@@ -118,7 +115,7 @@ final class HashScan {
                 } else if (name.equals("COUNT") && options.hasNext()) {
                     count = parseCount(options.next());
                 } else {
-                    throw Fields.createMalformed("syntax error at " + RespErrors.quoteArgument(option));
+                    throw Fields.createMalformed(Arguments.SYNTAX_ERROR);
                 }
             }
             if (pattern.length > MAX_PATTERN_BYTES) {
@@ -129,12 +126,11 @@ final class HashScan {
         }
 
         private static int parseCount(byte[] argument) {
-            String digits = CommandTable.toName(argument);
-            if (!digits.matches("[1-9][0-9]{0,17}")) {
-                throw Fields.createMalformed(
-                        "COUNT " + RespErrors.quoteArgument(argument) + " is not a positive integer");
+            long count = Arguments.parseInteger(argument);
+            if (count < 1) {
+                throw Fields.createMalformed(Arguments.SYNTAX_ERROR);
             }
-            return Math.clamp(Long.parseLong(digits), 1, Limits.MAX_SCAN_ITEMS);
+            return Math.clamp(count, 1, Limits.MAX_SCAN_ITEMS);
         }
     }
 }

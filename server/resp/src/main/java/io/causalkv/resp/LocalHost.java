@@ -4,23 +4,30 @@ import io.causalkv.client.engine.Connection;
 import io.causalkv.client.engine.ConnectionListener;
 import io.causalkv.client.model.Address;
 import io.causalkv.client.transport.NettyHost;
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.server.NodeContext;
+import io.causalkv.server.admission.RequestScheduler;
 import io.netty.handler.ssl.SslContext;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Connects an engine to its own node by method calls, and to the other nodes with the node's certificate. */
+/**
+ * Connects an engine to the other nodes with the node's certificate, and to its own node by method calls, which are
+ * admitted and counted like the requests of any client.
+ */
 final class LocalHost extends NettyHost {
     private final NodeContext node;
     private final Address localAddress;
+    private final RequestScheduler scheduler;
 
     LocalHost(NodeContext node, Address localAddress) {
         super(node.getEventLoop(), null);
         this.node = node;
         this.localAddress = localAddress;
+        scheduler = node.getAdmission().scheduler();
     }
 
     @Override
@@ -31,6 +38,10 @@ final class LocalHost extends NettyHost {
     @Override
     protected @Nullable SslContext getSslContext() {
         return node.getSecurity().getNodeClientContext();
+    }
+
+    private static boolean isDataRequest(Request request) {
+        return request instanceof Request.Get || request instanceof Request.Scan || request instanceof Request.Write;
     }
 
     /** Never calls the listener from inside the protocol, which a further request would then enter recursively. */
@@ -51,7 +62,13 @@ final class LocalHost extends NettyHost {
         @Override
         public void sendRequest(Request request) {
             currentRequest = request;
-            node.handleRequest(request, this);
+            long nowNanos = scheduler.readTime();
+            String overloadCause = isDataRequest(request) ? scheduler.findOverloadCause(0, nowNanos) : null;
+            if (overloadCause == null) {
+                node.handleRequest(request, scheduler.startRequest(request, nowNanos, this));
+            } else {
+                immediateReply = new Reply.Failure(request.id(), ErrorCode.OVERLOADED, overloadCause);
+            }
             currentRequest = null;
             Reply reply = immediateReply;
             if (reply != null) {
@@ -62,6 +79,7 @@ final class LocalHost extends NettyHost {
 
         @Override
         public void accept(Reply reply) {
+            scheduler.finishRequest();
             if (currentRequest != null && currentRequest.id() == reply.id()) {
                 immediateReply = reply;
                 return;

@@ -2,9 +2,10 @@ package io.causalkv.resp;
 
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.Key;
+import java.util.Arrays;
 import java.util.List;
 
-/** The keys and replies of GET, MGET, STRLEN, HGET, HMGET and HEXISTS. */
+/** The keys and replies of the commands that read given keys. */
 final class ReadCommands {
     private ReadCommands() {}
 
@@ -23,21 +24,43 @@ final class ReadCommands {
                         .toList();
     }
 
-    static void writeValue(RespWriter writer, List<ReadResult> results) {
-        writer.writeBulk(results.getFirst().value());
+    /** Returns the key of GETRANGE, and checks its offsets. */
+    static List<Key> listRangeKey(List<byte[]> arguments) {
+        arguments.subList(2, 4).forEach(Arguments::parseInteger);
+        return listStringKeys(arguments.subList(0, 2));
     }
 
-    static void writeValues(RespWriter writer, List<ReadResult> results) {
-        writer.startArray(results.size());
-        results.forEach(result -> writer.writeBulk(result.value()));
+    static RespValue toValue(List<ReadResult> results) {
+        return new RespValue.Bulk(results.getFirst().value());
     }
 
-    static void writeLength(RespWriter writer, List<ReadResult> results) {
-        writer.writeInteger(countValueBytes(results));
+    static RespValue toValues(List<ReadResult> results) {
+        return RespValue.ofArray(results.stream()
+                .<RespValue>map(result -> new RespValue.Bulk(result.value()))
+                .toList());
     }
 
-    static void writePresence(RespWriter writer, List<ReadResult> results) {
-        writer.writeInteger(results.getFirst().isFound() ? 1 : 0);
+    static RespValue toLength(List<ReadResult> results) {
+        return new RespValue.Numeric(countValueBytes(results));
+    }
+
+    static RespValue toPresence(List<ReadResult> results) {
+        return new RespValue.Numeric(results.getFirst().isFound() ? 1 : 0);
+    }
+
+    /** Both offsets are inclusive, and a negative one counts from the end. */
+    static RespValue toRange(List<byte[]> arguments, List<ReadResult> results) {
+        byte[] value = results.getFirst().value();
+        long first = Arguments.parseInteger(arguments.get(2));
+        long last = Arguments.parseInteger(arguments.get(3));
+        if (value == null || (first < 0 && last < first)) {
+            return RespValue.ofText("");
+        }
+        long firstIndex = first < 0 ? Math.max(0, value.length + first) : first;
+        long lastIndex = Math.min(last < 0 ? Math.max(0, value.length + last) : last, value.length - 1L);
+        return firstIndex > lastIndex
+                ? RespValue.ofText("")
+                : new RespValue.Bulk(Arrays.copyOfRange(value, (int) firstIndex, (int) lastIndex + 1));
     }
 
     static long countValueBytes(List<ReadResult> results) {

@@ -1,239 +1,137 @@
 package io.causalkv.resp;
 
-import io.causalkv.client.engine.Callback;
-import io.causalkv.client.engine.ClientEngine;
-import io.causalkv.client.engine.SessionState;
-import io.causalkv.client.model.Failure;
-import io.causalkv.client.transport.FrameWriter;
-import io.causalkv.client.transport.StreamDecoder;
 import io.causalkv.core.ErrorCode;
-import io.causalkv.core.InvalidInputException;
-import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
-import io.causalkv.server.security.Principal;
-import io.causalkv.server.security.Right;
+import io.causalkv.resp.RespValue.ErrorReply;
+import io.causalkv.server.admission.MemoryAccount;
+import io.causalkv.server.admission.RequestScheduler;
+import io.causalkv.server.metrics.ServerMetrics.Counter;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One client connection, which is one session. Commands run in order, one at a time. Memory is bounded: reading stops
- * while many commands wait, and commands stop while the client is slow to read replies.
+ * The flow of one client's commands and replies. All of its memory is charged to the node's account: reading stops
+ * while commands wait, and commands stop while replies wait. The commands that have been received still run after the
+ * client has ended its input, as in Redis.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing a channel cannot fail in a way that matters.
-final class RespConnection extends StreamDecoder {
+final class RespConnection extends ChannelInboundHandlerAdapter
+        implements RequestScheduler.RequestSource, MemoryAccount.Holder {
     private static final Logger LOGGER = LoggerFactory.getLogger(RespConnection.class);
-    private static final int MAX_QUEUED_CALLS = 1024;
-    private static final int MAX_QUEUED_BYTES = 1 << 20;
+    private static final int TURN_COMMAND_COUNT = 128;
+    private static final int TURN_REPLY_BYTES = 256 << 10;
+    private static final int MAX_UNANSWERED_COMMANDS = 4096;
+    private static final int MAX_WAITING_INPUT_BYTES = 32 << 10;
     private static final int MAX_UNAUTHENTICATED_BYTES = 4 << 10;
 
     /** Generous, because many clients send a whole pipeline before they read any reply. */
     private static final int MAX_UNSENT_BYTES = 32 << 20;
 
-    private final RespServer server;
-    private final Channel channel;
-    private final long id;
-    private final FrameWriter output;
-    private final RespWriter writer;
-    private final RespParser parser = new RespParser(this::findRefusal);
-    private final ArrayDeque<Call> queue = new ArrayDeque<>();
-    private final ReadPipeline reads = new ReadPipeline(this, queue);
-    private final CompletableFuture<Void> closed = new CompletableFuture<>();
+    /** The limit on connections allows for a session of this size, so that an idle connection has no charge. */
+    private static final int UNCHARGED_SESSION_BYTES = 2 << 10;
 
-    private SessionState session = new SessionState();
-    private @Nullable Principal principal;
-    private byte @Nullable [] clientName;
-    private boolean busy;
-    private boolean running;
-    private boolean closing;
-    private boolean inputBroken;
-    private boolean inputIncomplete;
-    private boolean inRefusedTransaction;
-    private long queuedBytes;
-    private long currentCallBytes;
-    private long accountedBytes;
-    private int stalledCheckCount;
+    /** For how long after a disconnection its commands may start. Later ones could overwrite the client's retries. */
+    private static final long DISCONNECTED_RUN_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** What a connection needs before it can start its next command. */
+    private enum Wait {
+        /** A turn is scheduled or running. */
+        TURN,
+        INPUT,
+        /** The end of a command, the sending of replies, or free memory. */
+        CAPACITY
+    }
+
+    private final Channel channel;
+    private final RequestScheduler scheduler;
+    private final MemoryAccount memory;
+    private final MemoryAccount.Charge charge;
+    private final ClientState client;
+    private final CommandInput input = new CommandInput(this::findRefusal);
+    private final RespOutput output;
+    private final ReplyQueue replies;
+    private final CommandRunner runner;
+
+    private Wait wait = Wait.INPUT;
+    private boolean inputShutDown;
+    /** The reads from the socket in this iteration of the loop. Only forced reads exceed one. */
+    private int socketReadCount;
+
+    private long readySinceNanos;
+    private long restrictedSinceNanos = NEVER;
+    private long incompleteSinceNanos = NEVER;
+    private long unsentSinceNanos = NEVER;
+    private long closedAtNanos = NEVER;
 
     RespConnection(RespServer server, Channel channel, long id) {
-        this.server = server;
         this.channel = channel;
-        this.id = id;
-        output = new FrameWriter(channel, this::handleSent);
-        writer = new RespWriter(output);
-        resetConnection();
-        channel.closeFuture().addListener(_ -> {
-            closing = true;
-            updateAccounting();
-            closed.complete(null);
+        scheduler = server.getScheduler();
+        memory = server.getMemory();
+        charge = memory.createCharge(this);
+        client = new ClientState(server, id);
+        output = new RespOutput(channel, scheduler, this::handleSent);
+        replies = new ReplyQueue(output, memory, charge, this::handleProgress);
+        runner = new CommandRunner(client, input, replies, this::handleProgress);
+        updateCharge();
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        // First in the pipeline, because TLS turns one read into any number of chunks.
+        context.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext first, Object message) {
+                socketReadCount++;
+                first.fireChannelRead(message);
+            }
         });
     }
 
-    long getId() {
-        return id;
-    }
-
-    RespServer getServer() {
-        return server;
-    }
-
-    ClientEngine getEngine() {
-        return server.getEngine();
-    }
-
-    RespWriter getWriter() {
-        return writer;
-    }
-
-    SessionState getSession() {
-        return session;
-    }
-
-    void resetSession() {
-        session = new SessionState();
-    }
-
-    void resetConnection() {
-        resetSession();
-        principal = server.getSecurity().isEnabled() ? null : Principal.UNRESTRICTED;
-        clientName = null;
-        writer.setProtocolVersion(2);
-    }
-
-    byte @Nullable [] getClientName() {
-        return clientName;
-    }
-
-    void setClientName(byte @Nullable [] name) {
-        clientName = name;
-    }
-
-    boolean isAuthenticated() {
-        return principal != null;
-    }
-
-    void setPrincipal(Principal authenticated) {
-        principal = authenticated;
-    }
-
-    void checkRight(Key key, Right right) {
-        Objects.requireNonNull(principal).checkRight(key, right);
-    }
-
-    /** Returns whether a command has started and not finished. */
-    boolean isBusy() {
-        return busy;
-    }
-
-    /** Returns a callback that ends the current command. {@code replyWriter} may throw only before it writes. */
-    <T> Callback<T> replyWith(BiConsumer<RespWriter, T> replyWriter) {
-        return new Callback<>() {
-            @Override
-            public void handleSuccess(T result) {
-                try {
-                    replyWriter.accept(writer, result);
-                } catch (RuntimeException e) {
-                    reportException(e);
-                }
-                finishCall();
-            }
-
-            @Override
-            public void handleFailure(Failure failure) {
-                failCall(failure);
-            }
-        };
-    }
-
-    /** Returns a callback that runs the next step of the current command as a task, so steps never nest. */
-    <T> Callback<T> continueWith(Consumer<T> step) {
-        return Callback.of(
-                result -> channel.eventLoop().execute(() -> {
-                    try {
-                        step.accept(result);
-                    } catch (RuntimeException e) {
-                        reportException(e);
-                        finishCall();
-                    }
-                }),
-                this::failCall);
-    }
-
-    /** Ends the current command with the reply that {@code replyWriter} writes. */
-    void finishWith(Consumer<RespWriter> replyWriter) {
-        replyWriter.accept(writer);
-        finishCall();
-    }
-
-    /** Puts the current command back at the head of the queue. */
-    void repeatCall(Call call) {
-        queue.addFirst(call);
-        queuedBytes += call.byteCount();
-        finishCall();
-    }
-
-    /** Accounts for a command that has left the queue. */
-    void releaseCall(Call call) {
-        queuedBytes -= call.byteCount();
-    }
-
-    void checkReplyMemory(long byteCount) {
-        if (!server.hasMemoryFor(byteCount)) {
-            throw new InvalidInputException(ErrorCode.OVERLOADED, "the node has no memory for the reply");
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        var chunk = (ByteBuf) message;
+        scheduler.addCount(Counter.CLIENT_RECEIVED_BYTES, chunk.readableBytes());
+        // Once the client has closed its side, Netty reads the socket to its end, even if reading is paused.
+        if (socketReadCount > 1 && !charge.canAdd(chunk.capacity())) {
+            input.truncateInput(RespErrors.createError(
+                    ErrorCode.OVERLOADED, "the node has no memory for this command and all later ones"));
         }
+        input.addChunk(chunk);
+        updateCharge();
+        scheduleTurn();
     }
 
-    /** Charges memory to the current command until it ends. */
-    void reserveMemory(long byteCount) {
-        checkReplyMemory(byteCount);
-        currentCallBytes += byteCount;
-        updateAccounting();
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        socketReadCount = 0;
+        updateReading();
     }
 
-    CompletableFuture<Void> closeAfterCommand() {
-        closing = true;
-        runCalls();
-        return closed;
-    }
-
-    /** Called periodically. Closes a connection that has held resources for {@code maxCheckCount} calls in a row. */
-    void closeIfStalled(long maxCheckCount) {
-        boolean holding = principal == null || output.getUnsentBytes() > 0 || (inputIncomplete && !busy);
-        stalledCheckCount = holding ? stalledCheckCount + 1 : 0;
-        if (stalledCheckCount > maxCheckCount) {
-            channel.close();
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            inputShutDown = true;
+            input.endInput();
+            scheduleTurn();
         }
     }
 
     @Override
-    protected boolean decodeMessage(ByteBuf input) {
-        RespParser.Frame frame = null;
-        try {
-            frame = closing || inputBroken ? null : parser.parseFrame(input);
-        } catch (InvalidInputException e) {
-            inputBroken = true;
-            queue.add(Call.createRefused("ERR Protocol error: " + e.getMessage()));
-        }
-        if (frame != null && (frame.refusal() != null || !frame.arguments().isEmpty())) {
-            queue.add(Call.of(frame));
-            queuedBytes += frame.byteCount();
-        }
-        inputIncomplete = frame == null || input.isReadable();
-        // Before authentication, the outcome of one command determines the size limit of the next.
-        if (frame == null || !input.isReadable() || principal == null || isQueueFull()) {
-            runCalls();
-        }
-        return frame != null;
+    public void channelInactive(ChannelHandlerContext context) {
+        closedAtNanos = scheduler.readTime();
+        input.endInput();
+        scheduleTurn();
     }
 
     @Override
@@ -244,128 +142,145 @@ final class RespConnection extends StreamDecoder {
         channel.close();
     }
 
-    private void runCalls() {
-        if (running) {
-            return;
+    /** Starts no further command, and closes the connection once the started ones have been answered. */
+    void closeAfterReplies() {
+        input.discardInput();
+        scheduleTurn();
+    }
+
+    @Override
+    public void serveRequests() {
+        if (scheduler.readTime() - closedAtNanos > DISCONNECTED_RUN_NANOS) {
+            input.discardInput();
         }
-        running = true;
-        while (!busy && !closing && !queue.isEmpty() && !isOutputFull()) {
-            startCall(queue.remove());
+        Wait next = startCommands();
+        wait = next == Wait.INPUT ? Wait.INPUT : Wait.CAPACITY;
+        boolean isIncomplete = next == Wait.INPUT && !input.isEmpty() && !input.hasEnded();
+        incompleteSinceNanos = isIncomplete ? Math.min(incompleteSinceNanos, scheduler.readTime()) : NEVER;
+        if (next == Wait.TURN) {
+            scheduleTurn();
+        } else if (next == Wait.INPUT && input.hasEnded()) {
+            input.discardInput();
         }
-        if (!busy && (closing || (inputBroken && queue.isEmpty())) && output.getUnsentBytes() == 0) {
+        output.flushUnlessBlocked();
+        updateCharge();
+        updateReading();
+        closeIfFinished();
+    }
+
+    @Override
+    public void closeIfStalled(long timeoutNanos) {
+        long nowNanos = scheduler.readTime();
+        unsentSinceNanos = output.getUnsentBytes() == 0 ? NEVER : Math.min(unsentSinceNanos, nowNanos);
+        restrictedSinceNanos = isRestricted() ? Math.min(restrictedSinceNanos, nowNanos) : NEVER;
+        long stalledSinceNanos = Math.min(restrictedSinceNanos, Math.min(incompleteSinceNanos, unsentSinceNanos));
+        if (nowNanos - stalledSinceNanos > timeoutNanos && channel.isOpen()) {
+            scheduler.addCount(Counter.STALLED_CONNECTIONS, 1);
+            input.discardInput();
             channel.close();
         }
-        running = false;
-        updateAccounting();
-        setReadingPaused(closing || inputBroken || isQueueFull());
+        // Other connections may have freed memory.
+        handleProgress();
     }
 
-    private void startCall(Call call) {
-        releaseCall(call);
-        currentCallBytes = call.byteCount();
-        busy = true;
-        try {
-            switch (selectCommand(call)) {
-                case Command.Read read -> reads.startRead(call, read);
-                case Command.Deferred deferred -> deferred.handler().accept(this, call.arguments());
-                case Command.Immediate immediate -> {
-                    immediate.handler().accept(this, call.arguments());
-                    finishCall();
-                }
+    private Wait startCommands() {
+        long initialUnsentBytes = output.getUnsentBytes();
+        for (int count = 0; count < TURN_COMMAND_COUNT; count++) {
+            if (runner.isBusy()) {
+                return Wait.CAPACITY;
             }
-        } catch (RuntimeException e) {
-            reportException(e);
-            finishCall();
-        }
-    }
-
-    /** Returns the call's command, or a refusal if the state of the connection does not allow it. */
-    private Command selectCommand(Call call) {
-        if (call.name().equals("POST") || call.name().equals("HOST:")) {
-            // A web page can make a browser send HTTP to this port, with commands in the body.
-            closing = true;
-            return CommandTable.createRefusal("ERR this port serves the Redis protocol, not HTTP");
-        }
-        if (call.needsAuthentication()) {
-            if (principal == null) {
-                return CommandTable.createRefusal(RespErrors.NO_AUTHENTICATION);
+            Call call = input.peekCall();
+            if (call == null) {
+                return Wait.INPUT;
+            } else if (!hasCapacityFor(call)) {
+                return Wait.CAPACITY;
+            } else if (output.getUnsentBytes() - initialUnsentBytes > TURN_REPLY_BYTES) {
+                break;
             }
-            principal.checkNotRevoked();
+            incompleteSinceNanos = NEVER;
+            runner.startNextCall(readySinceNanos);
+            restrictedSinceNanos = isRestricted() ? restrictedSinceNanos : NEVER;
         }
-        if (inRefusedTransaction) {
-            inRefusedTransaction = !Set.of("EXEC", "DISCARD", "RESET", "QUIT").contains(call.name());
-            if (inRefusedTransaction) {
-                return CommandTable.createRefusal("ERR not run, because it follows MULTI, which is not supported");
-            }
-        }
-        // A client that sent more without waiting for the refusal expects all of it to be atomic.
-        inRefusedTransaction = call.name().equals("MULTI") && (!queue.isEmpty() || inputIncomplete);
-        return call.command();
+        return Wait.TURN;
     }
 
-    private void failCall(Failure failure) {
-        writer.writeError(RespErrors.formatError(failure));
-        finishCall();
+    /** A command waits for memory only if the connection's earlier commands will free some. Otherwise it is refused. */
+    private boolean hasCapacityFor(Call call) {
+        long unsentBytes = output.getUnsentBytes();
+        return (replies.getSlotCount() == 0 && unsentBytes == 0)
+                || (replies.getSlotCount() < MAX_UNANSWERED_COMMANDS
+                        && unsentBytes + replies.getMemoryBytes()
+                                < (client.isAuthenticated() ? MAX_UNSENT_BYTES : MAX_UNAUTHENTICATED_BYTES)
+                        // The margin is for a reply of the usual size.
+                        && charge.canAdd(2 * CommandRunner.estimateMemory(call)));
     }
 
-    private void finishCall() {
-        busy = false;
-        currentCallBytes = 0;
-        runCalls();
-    }
-
-    private void reportException(RuntimeException exception) {
-        if (exception instanceof InvalidInputException invalid) {
-            writer.writeError(RespErrors.formatError(invalid.getCode(), String.valueOf(invalid.getMessage())));
-        } else {
-            LOGGER.error("event=resp_command_failed remote={}", channel.remoteAddress(), exception);
-            channel.close();
-        }
-    }
-
-    private @Nullable String findRefusal(long commandBytes, int argumentBytes) {
-        if (principal == null && commandBytes > MAX_UNAUTHENTICATED_BYTES) {
-            return RespErrors.NO_AUTHENTICATION;
-        } else if (argumentBytes > Limits.MAX_VALUE_BYTES) {
-            return RespErrors.formatError(
-                    ErrorCode.VALUE_TOO_LARGE,
-                    "argument has %d bytes; the limit is %d".formatted(argumentBytes, Limits.MAX_VALUE_BYTES));
-        } else if (commandBytes > Limits.MAX_FRAME_BYTES) {
-            return RespErrors.formatError(
-                    ErrorCode.FRAME_TOO_LARGE, "command has more than %d bytes".formatted(Limits.MAX_FRAME_BYTES));
-        }
-        return server.hasMemoryFor(commandBytes)
-                ? null
-                : RespErrors.formatError(ErrorCode.OVERLOADED, "the node has no memory for the command");
+    /**
+     * Returns whether the connection must not stay as it is. A client may never end a transaction whose MULTI was refused,
+     * and then gets a usable connection by reconnecting.
+     */
+    private boolean isRestricted() {
+        return !client.isAuthenticated() || client.isInTransaction();
     }
 
     private void handleSent() {
-        stalledCheckCount = principal == null ? stalledCheckCount : 0;
-        if (queue.isEmpty() && !closing && !inputBroken) {
-            updateAccounting();
-        } else {
-            // A task, because the writer may be in the middle of a reply.
-            channel.eventLoop().execute(this::runCalls);
+        unsentSinceNanos = NEVER;
+        handleProgress();
+    }
+
+    private void handleProgress() {
+        updateCharge();
+        if (wait == Wait.CAPACITY ? !runner.isBusy() : input.hasEnded() && channel.isOpen()) {
+            scheduleTurn();
         }
     }
 
-    private boolean isQueueFull() {
-        return queue.size() >= MAX_QUEUED_CALLS
-                || (queuedBytes > RespServer.GUARANTEED_BYTES
-                        && (queuedBytes >= MAX_QUEUED_BYTES || !server.hasMemoryFor(queuedBytes)));
+    private void closeIfFinished() {
+        if (wait == Wait.INPUT && input.hasEnded() && replies.getSlotCount() == 0 && output.getUnsentBytes() == 0) {
+            channel.close();
+        }
     }
 
-    private boolean isOutputFull() {
-        long unsentBytes = output.getUnsentBytes();
-        return unsentBytes > (principal == null ? RespServer.GUARANTEED_BYTES : MAX_UNSENT_BYTES)
-                || !server.hasMemoryFor(unsentBytes);
+    private void scheduleTurn() {
+        if (wait != Wait.TURN) {
+            wait = Wait.TURN;
+            readySinceNanos = scheduler.readTime();
+            scheduler.scheduleTurn(this);
+        }
     }
 
-    private void updateAccounting() {
-        long byteCount = channel.isOpen()
-                ? queuedBytes + currentCallBytes + parser.getPendingBytes() + output.getUnsentBytes()
-                : 0;
-        server.addBufferedBytes(byteCount - accountedBytes);
-        accountedBytes = byteCount;
+    private void updateCharge() {
+        // A restricted connection always has a charge, so that the account checks its progress.
+        long stateBytes = isRestricted() ? 1 : 0;
+        stateBytes += Math.max(0, client.getSession().getMemoryBytes() - UNCHARGED_SESSION_BYTES);
+        charge.setBytes(input.getMemoryBytes()
+                + replies.getMemoryBytes()
+                + output.getUnsentBytes()
+                + (channel.isOpen() ? stateBytes : 0));
+    }
+
+    private void updateReading() {
+        int maxWaitingBytes = memory.isExhausted() ? 1 : MAX_WAITING_INPUT_BYTES;
+        // Input that has ended is still read and dropped: closing a socket with unread bytes would lose the replies.
+        boolean reads = wait == Wait.INPUT || input.hasEnded() || input.getUnparsedBytes() < maxWaitingBytes;
+        if (!inputShutDown) {
+            channel.config().setAutoRead(reads);
+        }
+    }
+
+    private @Nullable ErrorReply findRefusal(long commandBytes, int argumentBytes) {
+        if (!client.isAuthenticated() && commandBytes > MAX_UNAUTHENTICATED_BYTES) {
+            return RespErrors.createError(ErrorCode.UNAUTHENTICATED, RespErrors.AUTHENTICATION_REQUIRED);
+        } else if (argumentBytes > Limits.MAX_VALUE_BYTES) {
+            return RespErrors.createError(
+                    ErrorCode.VALUE_TOO_LARGE,
+                    "argument has " + argumentBytes + " bytes; the limit is " + Limits.MAX_VALUE_BYTES);
+        } else if (commandBytes > Limits.MAX_FRAME_BYTES) {
+            return RespErrors.createError(
+                    ErrorCode.FRAME_TOO_LARGE, "command has more than " + Limits.MAX_FRAME_BYTES + " bytes");
+        }
+        return commandBytes > memory.getGuaranteedBytes() && memory.isExhausted()
+                ? RespErrors.createError(ErrorCode.OVERLOADED, "the node has no memory for the command")
+                : null;
     }
 }

@@ -2,37 +2,57 @@ package io.causalkv.resp;
 
 import io.causalkv.client.model.Failure;
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.InvalidInputException;
+import io.causalkv.resp.RespValue.ErrorReply;
 import java.nio.charset.StandardCharsets;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Formats error replies as {@code CODE (retryable|permanent[, indeterminate]) message}. */
+/** Creates error replies of the form {@code CODE (retryable|permanent[, indeterminate]) message}. */
 final class RespErrors {
-    static final String NO_AUTHENTICATION = "NOAUTH Authentication required.";
-    private static final int MAX_QUOTED_BYTES = 64;
+    static final String AUTHENTICATION_REQUIRED = "Authentication required.";
+    static final int MAX_QUOTED_BYTES = 128;
+    private static final Logger LOGGER = LoggerFactory.getLogger(RespErrors.class);
 
     private RespErrors() {}
 
-    static String formatError(ErrorCode code, String message) {
-        return formatError(new Failure(code, message));
+    static ErrorReply createError(ErrorCode code, String message) {
+        return createError(code, message, false);
     }
 
-    static String formatError(Failure failure) {
-        // Redis clients have exception types for these prefixes.
-        return switch (failure.code()) {
-            case UNAUTHENTICATED -> "NOAUTH " + failure.message();
-            case FORBIDDEN -> "NOPERM " + failure.message();
-            case INVALID_REQUEST -> "ERR " + failure.message();
+    static ErrorReply createError(Failure failure) {
+        return createError(failure.code(), failure.message(), failure.isIndeterminate());
+    }
+
+    /** Reports invalid input. Any other exception is a defect, which is logged and fails only its command. */
+    static ErrorReply createError(RuntimeException exception) {
+        if (exception instanceof InvalidInputException invalid) {
+            return createError(invalid.getCode(), String.valueOf(invalid.getMessage()));
+        }
+        LOGGER.error("event=resp_command_failed", exception);
+        return RespValue.ofError("ERR (permanent, indeterminate) internal error; see the node's log");
+    }
+
+    static ErrorReply createError(ErrorCode code, String message, boolean indeterminate) {
+        // Redis clients have exception types for the first three prefixes.
+        String prefix = switch (code) {
+            case UNAUTHENTICATED -> "NOAUTH";
+            case FORBIDDEN -> "NOPERM";
+            case INVALID_REQUEST -> "ERR";
             default ->
-                "%s (%s%s) %s"
-                        .formatted(
-                                failure.code(),
-                                failure.code().isRetryable() ? "retryable" : "permanent",
-                                failure.isIndeterminate() ? ", indeterminate" : "",
-                                failure.message());
+                code
+                        + (code.isRetryable() ? " (retryable" : " (permanent")
+                        + (indeterminate ? ", indeterminate)" : ")");
         };
+        return new ErrorReply(prefix + " " + message, code);
     }
 
     /** Returns the start of a client's argument, for an error message. */
     static String quoteArgument(byte[] argument) {
-        return "'" + new String(argument, 0, Math.min(argument.length, MAX_QUOTED_BYTES), StandardCharsets.UTF_8) + "'";
+        return quoteArgument(argument, MAX_QUOTED_BYTES);
+    }
+
+    static String quoteArgument(byte[] argument, int maxBytes) {
+        return "'" + new String(argument, 0, Math.min(argument.length, maxBytes), StandardCharsets.UTF_8) + "'";
     }
 }

@@ -3,21 +3,24 @@ package io.causalkv.resp;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.wire.Fields;
+import io.causalkv.resp.RespValue.ErrorReply;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses commands, which are arrays of bulk strings or inline lines. It keeps its position between calls. */
 final class RespParser {
-    static final int MAX_ARGUMENT_COUNT = 65_536;
-    private static final int MAX_INLINE_BYTES = 16 << 10;
-    private static final int MAX_HEADER_BYTES = 16;
+    private static final int MAX_ARGUMENT_COUNT = 65_536;
+    private static final int MAX_HEADER_DIGITS = 18;
 
-    /** An estimate of the memory for one argument, beyond its bytes. */
-    private static final int ARGUMENT_OVERHEAD_BYTES = 24;
+    // Redis's limits, beyond which it closes the connection.
+    private static final int MAX_INLINE_BYTES = 64 << 10;
+    private static final int MAX_BULK_BYTES = 512 << 20;
+
+    /** A command and its subcommand. */
+    private static final int NAME_ARGUMENT_COUNT = 2;
 
     private static final int NEEDS_INPUT = -1;
 
@@ -25,33 +28,35 @@ final class RespParser {
     interface Admission {
         /** Returns the error for a command that has reached {@code commandBytes}, or null to go on. */
         @Nullable
-        String findRefusal(long commandBytes, int argumentBytes);
+        ErrorReply findRefusal(long commandBytes, int argumentBytes);
     }
 
     /**
      * A parsed command.
      *
-     * @param refusal the error reply if the command was too large and has been skipped, or null
+     * @param refusal the error reply if the command was too large, or null; {@code arguments} then has at most its name
      */
-    record Frame(
-            List<byte[]> arguments,
-            long byteCount,
-            @Nullable String refusal) {}
+    record Frame(List<byte[]> arguments, @Nullable ErrorReply refusal) {}
 
     private final Admission admission;
     private List<byte[]> arguments = List.of();
     private int remainingCount;
     private int bulkLength = NEEDS_INPUT;
-    private long commandBytes;
-    private @Nullable String refusal;
+    private long argumentBytes;
+    private @Nullable ErrorReply refusal;
 
     RespParser(Admission admission) {
         this.admission = admission;
     }
 
-    /** Returns the memory that the incomplete command has announced. */
-    long getPendingBytes() {
-        return refusal == null ? commandBytes : 0;
+    /** Returns whether the parser has consumed the start of a command, and not its end. */
+    boolean isInsideCommand() {
+        return remainingCount > 0;
+    }
+
+    /** Returns a bound on the memory for the parsed arguments of the incomplete command. */
+    long getArgumentBytes() {
+        return argumentBytes;
     }
 
     /**
@@ -65,41 +70,39 @@ final class RespParser {
             if (input.getByte(input.readerIndex()) != '*') {
                 return parseInline(input);
             }
-            int count = parseHeader(input, '*');
+            int count = parseHeader(input, '*', Integer.MAX_VALUE);
             if (count == NEEDS_INPUT) {
                 return null;
             }
             remainingCount = count;
             arguments = new ArrayList<>(Math.min(count, 16));
-            if (count > MAX_ARGUMENT_COUNT) {
-                refusal = RespErrors.formatError(
-                        ErrorCode.FRAME_TOO_LARGE,
-                        "command has %d arguments; the limit is %d".formatted(count, MAX_ARGUMENT_COUNT));
-            }
         }
         for (; remainingCount > 0; remainingCount--) {
             if (!parseArgument(input)) {
                 return null;
             }
         }
-        var frame = new Frame(arguments, getPendingBytes(), refusal);
-        arguments = List.of();
-        commandBytes = 0;
-        refusal = null;
+        var frame = new Frame(arguments, refusal);
+        discardCommand();
         return frame;
     }
 
+    void discardCommand() {
+        arguments = List.of();
+        remainingCount = 0;
+        argumentBytes = 0;
+        refusal = null;
+    }
+
     private boolean parseArgument(ByteBuf input) {
+        bulkLength = bulkLength == NEEDS_INPUT ? parseHeader(input, '$', MAX_BULK_BYTES) : bulkLength;
         if (bulkLength == NEEDS_INPUT) {
-            bulkLength = parseHeader(input, '$');
-            if (bulkLength == NEEDS_INPUT) {
-                return false;
-            }
-            commandBytes += (long) bulkLength + ARGUMENT_OVERHEAD_BYTES;
-            refusal = refusal != null ? refusal : admission.findRefusal(commandBytes, bulkLength);
+            return false;
         }
+        // Other connections take memory while a large argument arrives, so each part of it is admitted again.
+        refusal = refusal != null ? refusal : findRefusal();
         if (refusal != null) {
-            arguments = List.of();
+            arguments = List.copyOf(arguments.subList(0, Math.min(arguments.size(), NAME_ARGUMENT_COUNT)));
             int skippedCount = Math.min(bulkLength, input.readableBytes());
             input.skipBytes(skippedCount);
             bulkLength -= skippedCount;
@@ -111,52 +114,59 @@ final class RespParser {
             byte[] argument = new byte[bulkLength];
             input.readBytes(argument);
             arguments.add(argument);
+            argumentBytes += bulkLength + Call.ARGUMENT_OVERHEAD_BYTES;
         }
-        if (input.readShort() != RespWriter.CRLF) {
+        if (input.readShort() != RespOutput.CRLF) {
             throw Fields.createMalformed("a bulk string does not end with CRLF");
         }
         bulkLength = NEEDS_INPUT;
         return true;
     }
 
-    private static int parseHeader(ByteBuf input, char type) {
+    private @Nullable ErrorReply findRefusal() {
+        int count = arguments.size() + remainingCount;
+        return count > MAX_ARGUMENT_COUNT && arguments.size() == NAME_ARGUMENT_COUNT
+                ? RespErrors.createError(
+                        ErrorCode.FRAME_TOO_LARGE,
+                        "command has " + count + " arguments; the limit is " + MAX_ARGUMENT_COUNT)
+                : admission.findRefusal(argumentBytes + bulkLength + Call.ARGUMENT_OVERHEAD_BYTES, bulkLength);
+    }
+
+    /** Returns the length after {@code type}. A negative length of an array is 0. */
+    private static int parseHeader(ByteBuf input, char type, int maxLength) {
         int start = input.readerIndex();
         if (input.isReadable() && input.getByte(start) != type) {
-            throw Fields.createMalformed("expected '%c', got byte 0x%02x".formatted(type, input.getByte(start)));
+            throw Fields.createMalformed("expected '" + type + "', got '" + (char) input.getUnsignedByte(start) + "'");
         }
+        boolean negative = type == '*' && input.isReadable(2) && input.getByte(start + 1) == '-';
+        int digitsStart = start + (negative ? 2 : 1);
         long value = 0;
-        for (int index = start + 1; index + 1 < input.writerIndex(); index++) {
+        for (int index = digitsStart; index + 1 < input.writerIndex(); index++) {
             int digit = input.getByte(index) - '0';
-            if (digit >= 0 && digit <= 9 && index - start < MAX_HEADER_BYTES) {
+            boolean hasLeadingZero = index > digitsStart && value == 0;
+            if (digit >= 0 && digit <= 9 && !hasLeadingZero && index - digitsStart < MAX_HEADER_DIGITS) {
                 value = 10 * value + digit;
-            } else if (index > start + 1 && value <= Integer.MAX_VALUE && input.getShort(index) == RespWriter.CRLF) {
+            } else if (index > digitsStart
+                    && (negative ? value > 0 : value <= maxLength)
+                    && input.getShort(index) == RespOutput.CRLF) {
                 input.readerIndex(index + 2);
-                return (int) value;
+                return negative ? 0 : (int) value;
             } else {
-                throw Fields.createMalformed("invalid length after '%c'".formatted(type));
+                throw Fields.createMalformed(type == '*' ? "invalid multibulk length" : "invalid bulk length");
             }
         }
         return NEEDS_INPUT;
     }
 
     private static @Nullable Frame parseInline(ByteBuf input) {
-        int length = input.bytesBefore(Math.min(input.readableBytes(), MAX_INLINE_BYTES), (byte) '\n');
+        int length = input.bytesBefore(Math.min(input.readableBytes(), MAX_INLINE_BYTES + 1), (byte) '\n');
         if (length < 0) {
-            if (input.readableBytes() >= MAX_INLINE_BYTES) {
-                throw Fields.createMalformed("inline command is longer than " + MAX_INLINE_BYTES + " bytes");
+            if (input.readableBytes() > MAX_INLINE_BYTES) {
+                throw Fields.createMalformed("too big inline request");
             }
             return null;
         }
-        String line =
-                input.readCharSequence(length + 1, StandardCharsets.ISO_8859_1).toString();
-        if (line.contains("\"") || line.contains("'")) {
-            return new Frame(
-                    List.of(), 0, "ERR quotes are not supported in inline commands; send an array of bulk strings");
-        }
-        List<byte[]> words = Stream.of(line.split("\\s+", -1))
-                .filter(word -> !word.isEmpty())
-                .map(word -> word.getBytes(StandardCharsets.ISO_8859_1))
-                .toList();
-        return new Frame(words, length + (long) words.size() * ARGUMENT_OVERHEAD_BYTES, null);
+        CharSequence line = input.readCharSequence(length + 1, StandardCharsets.ISO_8859_1);
+        return new Frame(InlineCommand.splitLine(line.toString()), null);
     }
 }

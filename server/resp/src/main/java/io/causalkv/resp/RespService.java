@@ -4,8 +4,8 @@ import io.causalkv.client.transport.Sockets;
 import io.causalkv.core.map.Node;
 import io.causalkv.server.NodeContext;
 import io.causalkv.server.NodeService;
+import io.causalkv.server.admission.ReadAllocator;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 /** Serves the Redis protocol on the node's {@code respPort}, unless that is 0. */
 public final class RespService implements NodeService {
     private static final long STOP_TIMEOUT_SECONDS = 2;
+    private static final int MAX_READ_BYTES = 64 << 10;
 
     @Override
     public Closeable start(NodeContext node) throws IOException {
@@ -32,7 +33,8 @@ public final class RespService implements NodeService {
                 // One read in each iteration, so that a deep pipeline does not hold up replication.
                 .childOption(
                         ChannelOption.RECVBUF_ALLOCATOR,
-                        new AdaptiveRecvByteBufAllocator(1 << 10, 4 << 10, 64 << 10).maxMessagesPerRead(1))
+                        new ReadAllocator(node.getAdmission().memory(), MAX_READ_BYTES, 1))
+                .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {

@@ -1,6 +1,5 @@
 package io.causalkv.resp;
 
-import io.causalkv.client.engine.ClientEngine;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
@@ -10,54 +9,52 @@ import io.causalkv.server.security.Right;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** The commands that read whole partitions. */
 final class ScanCommands {
-    private static final int ITEM_OVERHEAD_BYTES = 128;
+    /** How much of a range a command reads. All items of one range are read from one snapshot. */
+    enum Extent {
+        FIRST_ITEM,
+        ALL_ITEMS
+    }
 
     private ScanCommands() {}
 
-    static void runExists(RespConnection connection, List<byte[]> arguments) {
-        collectItems(
-                connection,
-                listPartitions(arguments),
-                1,
-                items -> connection.finishWith(writer -> writer.writeInteger(items.size())));
+    static void runExists(Execution execution, List<byte[]> arguments) {
+        replyWithFirstItems(execution, arguments, items -> new RespValue.Numeric(items.size()));
     }
 
-    static void runType(RespConnection connection, List<byte[]> arguments) {
-        collectItems(
-                connection,
-                listPartitions(arguments),
-                1,
-                items -> connection.finishWith(writer -> writer.writeStatus(
+    static void runType(Execution execution, List<byte[]> arguments) {
+        replyWithFirstItems(
+                execution,
+                arguments,
+                items -> new RespValue.Status(
                         items.isEmpty()
                                 ? "none"
-                                : items.getFirst().key().getSortKey().length == 0 ? "string" : "hash")));
+                                : items.getFirst().key().getSortKey().length == 0 ? "string" : "hash"));
     }
 
-    static void runHgetall(RespConnection connection, List<byte[]> arguments) {
-        replyWithHash(connection, arguments, (writer, items) -> {
-            writer.startMap(items.size());
-            writeFields(writer, items, true);
-        });
+    /** No key expires, which Redis reports as -1. An absent key is -2. */
+    static void runTtl(Execution execution, List<byte[]> arguments) {
+        replyWithFirstItems(execution, arguments, items -> new RespValue.Numeric(items.isEmpty() ? -2 : -1));
     }
 
-    static void runHkeys(RespConnection connection, List<byte[]> arguments) {
-        replyWithHash(connection, arguments, (writer, items) -> {
-            writer.startArray(items.size());
-            writeFields(writer, items, false);
-        });
+    static void runHgetall(Execution execution, List<byte[]> arguments) {
+        replyWithHash(execution, arguments, items -> RespValue.ofMap(listFields(items, true)));
     }
 
-    static void runHvals(RespConnection connection, List<byte[]> arguments) {
-        replyWithHash(connection, arguments, ReadCommands::writeValues);
+    static void runHkeys(Execution execution, List<byte[]> arguments) {
+        replyWithHash(execution, arguments, items -> RespValue.ofArray(listFields(items, false)));
     }
 
-    static void runHlen(RespConnection connection, List<byte[]> arguments) {
-        replyWithHash(connection, arguments, (writer, items) -> writer.writeInteger(items.size()));
+    static void runHvals(Execution execution, List<byte[]> arguments) {
+        replyWithHash(execution, arguments, ReadCommands::toValues);
+    }
+
+    static void runHlen(Execution execution, List<byte[]> arguments) {
+        replyWithHash(execution, arguments, items -> new RespValue.Numeric(items.size()));
     }
 
     /** Returns the whole partition of each argument after the command's name. */
@@ -67,94 +64,107 @@ final class ScanCommands {
                 .toList();
     }
 
-    /** Reads the ranges in order, and passes up to {@code limitPerRange} items of each to {@code continuation}. */
+    /** Reads the ranges in order, and passes the {@code extent} of each to {@code continuation}. */
     static void collectItems(
-            RespConnection connection,
-            List<KeyRange> ranges,
-            int limitPerRange,
-            Consumer<List<ReadResult>> continuation) {
-        ranges.forEach(range -> connection.checkRight(range.start(), Right.READ));
-        new Collector(connection, ranges.iterator(), limitPerRange, continuation).scanNextRange();
+            Execution execution, List<KeyRange> ranges, Extent extent, Consumer<List<ReadResult>> continuation) {
+        ranges.forEach(range -> execution.checkRight(range.start(), Right.READ));
+        new Collector(execution, ranges.iterator(), extent, continuation).scanNextRange();
+    }
+
+    static List<RespValue> listFields(List<ReadResult> items, boolean withValues) {
+        var elements = new ArrayList<RespValue>();
+        for (ReadResult item : items) {
+            elements.add(new RespValue.Bulk(item.key().getSortKey()));
+            if (withValues) {
+                elements.add(new RespValue.Bulk(item.value()));
+            }
+        }
+        return elements;
+    }
+
+    private static void replyWithFirstItems(
+            Execution execution, List<byte[]> arguments, Function<List<ReadResult>, RespValue> replyBuilder) {
+        collectItems(
+                execution,
+                listPartitions(arguments),
+                Extent.FIRST_ITEM,
+                items -> execution.finishWith(replyBuilder.apply(items)));
     }
 
     private static void replyWithHash(
-            RespConnection connection, List<byte[]> arguments, BiConsumer<RespWriter, List<ReadResult>> replyWriter) {
+            Execution execution, List<byte[]> arguments, Function<List<ReadResult>, RespValue> replyBuilder) {
         collectItems(
-                connection,
+                execution,
                 List.of(RedisKeys.toFieldRange(arguments.get(1))),
-                Integer.MAX_VALUE,
-                items -> connection.finishWith(writer -> replyWriter.accept(writer, items)));
-    }
-
-    static void writeFields(RespWriter writer, List<ReadResult> items, boolean withValues) {
-        for (ReadResult item : items) {
-            writer.writeBulk(item.key().getSortKey());
-            if (withValues) {
-                writer.writeBulk(item.value());
-            }
-        }
+                Extent.ALL_ITEMS,
+                items -> execution.finishWith(replyBuilder.apply(items)));
     }
 
     private static final class Collector {
-        private final RespConnection connection;
+        private final Execution execution;
         private final Iterator<KeyRange> ranges;
-        private final int limitPerRange;
+        private final Extent extent;
         private final Consumer<List<ReadResult>> continuation;
         private final List<ReadResult> items = new ArrayList<>();
         private long byteCount;
 
         Collector(
-                RespConnection connection,
+                Execution execution,
                 Iterator<KeyRange> ranges,
-                int limitPerRange,
+                Extent extent,
                 Consumer<List<ReadResult>> continuation) {
-            this.connection = connection;
+            this.execution = execution;
             this.ranges = ranges;
-            this.limitPerRange = limitPerRange;
+            this.extent = extent;
             this.continuation = continuation;
         }
 
         void scanNextRange() {
-            if (ranges.hasNext()) {
-                scanPage(ranges.next(), limitPerRange);
-            } else {
+            if (!ranges.hasNext()) {
                 continuation.accept(items);
+            } else if (extent == Extent.FIRST_ITEM) {
+                findFirstItem(ranges.next());
+            } else {
+                execution
+                        .getEngine()
+                        .readRange(
+                                execution.getSession(),
+                                ranges.next(),
+                                Limits.MAX_SCAN_ITEMS,
+                                page -> execution.reserveMemory(countBytes(page)),
+                                execution.continueWith(this::finishRange));
             }
         }
 
-        private void scanPage(KeyRange range, int limit) {
-            connection
-                    .getEngine()
-                    .scanRange(
-                            connection.getSession(),
-                            range,
-                            Math.min(limit, Limits.MAX_SCAN_ITEMS),
-                            connection.continueWith(page -> {
-                                addItems(page.items());
-                                if (page.remainingRange() == null
-                                        || page.items().size() >= limit) {
-                                    scanNextRange();
-                                } else {
-                                    scanPage(
-                                            page.remainingRange(),
-                                            limit - page.items().size());
-                                }
-                            }));
+        private void findFirstItem(KeyRange range) {
+            execution.getEngine().scanRange(execution.getSession(), range, 1, execution.continueWith(page -> {
+                if (page.items().isEmpty() && page.remainingRange() != null) {
+                    findFirstItem(page.remainingRange());
+                } else {
+                    // Only the key is needed, and the memory of the command's arguments covers it.
+                    finishRange(page.items().stream()
+                            .map(item -> new ReadResult(item.key(), item.version(), null))
+                            .toList());
+                }
+            }));
         }
 
-        private void addItems(List<ReadResult> added) {
-            long addedBytes = ReadCommands.countValueBytes(added)
-                    + added.stream()
-                            .mapToLong(item -> item.key().getEncoded().length + ITEM_OVERHEAD_BYTES)
-                            .sum();
-            byteCount += addedBytes;
-            if (byteCount > ClientEngine.MAX_MULTI_GET_BYTES) {
+        private void finishRange(List<ReadResult> added) {
+            byteCount += countBytes(added);
+            if (byteCount > Limits.MAX_RANGE_BYTES) {
                 throw new InvalidInputException(
-                        ErrorCode.FRAME_TOO_LARGE,
-                        "the command reads more than %d bytes; use HSCAN".formatted(ClientEngine.MAX_MULTI_GET_BYTES));
+                        ErrorCode.FRAME_TOO_LARGE, "the command reads more than " + Limits.MAX_RANGE_BYTES + " bytes");
             }
-            connection.reserveMemory(addedBytes);
             items.addAll(added);
+            scanNextRange();
+        }
+
+        private static long countBytes(List<ReadResult> items) {
+            return ReadCommands.countValueBytes(items)
+                    + items.stream()
+                            .mapToLong(
+                                    item -> Limits.computeItemBytes(item.key().getEncoded().length, 0))
+                            .sum();
         }
     }
 }

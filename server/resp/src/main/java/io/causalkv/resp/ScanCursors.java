@@ -33,7 +33,7 @@ final class ScanCursors {
     }
 
     static long parseCursor(byte[] argument) {
-        String digits = CommandTable.toName(argument);
+        String digits = Arguments.toName(argument);
         long cursor = digits.matches("[0-9]{1,18}") ? Long.parseLong(digits) : -1;
         if (cursor != NONE && Long.highestOneBit(cursor) != MARKER_BIT) {
             throw Fields.createMalformed("invalid cursor");

@@ -12,7 +12,6 @@ import io.causalkv.core.wire.Fields;
 import io.causalkv.server.security.Right;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -20,50 +19,60 @@ import java.util.stream.Stream;
 final class WriteCommands {
     private WriteCommands() {}
 
-    static void runSet(RespConnection connection, List<byte[]> arguments) {
-        if (arguments.size() > 3) {
-            throw Fields.createMalformed(
-                    switch (CommandTable.toName(arguments.get(3))) {
-                        case "EX", "PX", "EXAT", "PXAT", "KEEPTTL" ->
-                            "SET with an expiry is not supported: keys do not expire";
-                        case "NX", "XX", "GET", "IFEQ", "IFNE" ->
-                            "SET with a condition or GET is not supported: an atomic read-modify-write needs agreement between sites";
-                        default -> "syntax error at " + RespErrors.quoteArgument(arguments.get(3));
-                    });
+    static void runSet(Execution execution, List<byte[]> arguments) {
+        for (byte[] option : arguments.subList(3, arguments.size())) {
+            switch (Arguments.toName(option)) {
+                case "KEEPTTL" -> {}
+                case "EX", "PX", "EXAT", "PXAT" ->
+                    throw Fields.createMalformed("SET with an expiry is not supported: keys do not expire");
+                case "NX", "XX", "GET", "IFEQ", "IFNE" ->
+                    throw Fields.createMalformed("SET with a condition or GET is not supported: an atomic"
+                            + " read-modify-write needs agreement between sites");
+                default -> throw Fields.createMalformed(Arguments.SYNTAX_ERROR);
+            }
         }
-        runMset(connection, arguments);
+        applyMutations(
+                execution,
+                List.of(new Mutation(RedisKeys.toStringKey(arguments.get(1)), arguments.get(2))),
+                RespValue.Status.OK);
     }
 
-    static void runMset(RespConnection connection, List<byte[]> arguments) {
-        applyMutations(connection, listPuts(arguments, 1, RedisKeys::toStringKey), RespWriter::writeOk);
+    static void runMset(Execution execution, List<byte[]> arguments) {
+        applyMutations(execution, listPuts(arguments, 1, RedisKeys::toStringKey), RespValue.Status.OK);
     }
 
-    static void runHmset(RespConnection connection, List<byte[]> arguments) {
-        applyMutations(connection, listFieldPuts(arguments), RespWriter::writeOk);
+    static void runHmset(Execution execution, List<byte[]> arguments) {
+        applyMutations(execution, listFieldPuts(arguments), RespValue.Status.OK);
     }
 
-    static void runHset(RespConnection connection, List<byte[]> arguments) {
+    static void runHset(Execution execution, List<byte[]> arguments) {
         List<Mutation> puts = listFieldPuts(arguments);
-        applyMutations(connection, puts, writer -> writer.writeInteger(puts.size()));
+        applyMutations(execution, puts, new RespValue.Numeric(puts.size()));
     }
 
-    static void runHdel(RespConnection connection, List<byte[]> arguments) {
+    static void runHdel(Execution execution, List<byte[]> arguments) {
         List<Mutation> deletes = listDeletes(ReadCommands.listFieldKeys(arguments).stream());
-        applyMutations(connection, deletes, writer -> writer.writeInteger(deletes.size()));
+        applyMutations(execution, deletes, new RespValue.Numeric(deletes.size()));
+    }
+
+    /** No key has an expiry that PERSIST could remove. */
+    static void runPersist(Execution execution, List<byte[]> arguments) {
+        execution.checkRight(RedisKeys.toStringKey(arguments.get(1)), Right.WRITE);
+        execution.finishWith(new RespValue.Numeric(0));
     }
 
     /** Deletes the fields that the session can see, and the string even if it cannot: one may be on its way here. */
-    static void runDel(RespConnection connection, List<byte[]> arguments) {
+    static void runDel(Execution execution, List<byte[]> arguments) {
         List<KeyRange> partitions = ScanCommands.listPartitions(arguments);
-        partitions.forEach(partition -> connection.checkRight(partition.start(), Right.WRITE));
-        ScanCommands.collectItems(connection, partitions, Integer.MAX_VALUE, items -> {
+        partitions.forEach(partition -> execution.checkRight(partition.start(), Right.WRITE));
+        ScanCommands.collectItems(execution, partitions, ScanCommands.Extent.ALL_ITEMS, items -> {
             long existingCount = items.stream()
                     .map(item -> item.key().withSortKey(new byte[0]))
                     .distinct()
                     .count();
             Stream<Key> keys = Stream.concat(
                     partitions.stream().map(KeyRange::start), items.stream().map(ReadResult::key));
-            applyMutations(connection, listDeletes(keys), writer -> writer.writeInteger(existingCount));
+            applyMutations(execution, listDeletes(keys), new RespValue.Numeric(existingCount));
         });
     }
 
@@ -73,6 +82,9 @@ final class WriteCommands {
 
     /** Keeps the last value of a repeated key, as Redis does. */
     private static List<Mutation> listPuts(List<byte[]> arguments, int firstIndex, Function<byte[], Key> keyMapper) {
+        if ((arguments.size() - firstIndex) % 2 != 0) {
+            throw Fields.createMalformed(CommandTable.describeWrongCount(Arguments.toName(arguments.getFirst())));
+        }
         var puts = new LinkedHashMap<Key, Mutation>();
         for (int index = firstIndex; index < arguments.size(); index += 2) {
             Key key = keyMapper.apply(arguments.get(index));
@@ -85,33 +97,24 @@ final class WriteCommands {
         return keys.distinct().map(key -> new Mutation(key, null)).toList();
     }
 
-    private static void applyMutations(
-            RespConnection connection, List<Mutation> mutations, Consumer<RespWriter> successWriter) {
-        mutations.forEach(mutation -> connection.checkRight(mutation.key(), Right.WRITE));
-        ClientEngine engine = connection.getEngine();
+    private static void applyMutations(Execution execution, List<Mutation> mutations, RespValue successReply) {
+        mutations.forEach(mutation -> execution.checkRight(mutation.key(), Right.WRITE));
+        ClientEngine engine = execution.getEngine();
         Mutation first = mutations.getFirst();
         if (mutations.size() > 1) {
             engine.writeBatch(
-                    connection.getSession(),
+                    execution.getSession(),
                     mutations,
-                    connection.replyWith((writer, outcomes) -> writeBatchReply(writer, outcomes, successWriter)));
+                    execution.replyWith(outcomes -> toBatchReply(outcomes, successReply)));
         } else if (first.value() == null) {
-            engine.deleteValue(
-                    connection.getSession(),
-                    first.key(),
-                    connection.replyWith((writer, _) -> successWriter.accept(writer)));
+            engine.deleteValue(execution.getSession(), first.key(), execution.replyWith(_ -> successReply));
         } else {
-            engine.putValue(
-                    connection.getSession(),
-                    first.key(),
-                    first.value(),
-                    connection.replyWith((writer, _) -> successWriter.accept(writer)));
+            engine.putValue(execution.getSession(), first.key(), first.value(), execution.replyWith(_ -> successReply));
         }
     }
 
     /** A failed command is indeterminate unless all of its writes were rejected. */
-    private static void writeBatchReply(
-            RespWriter writer, List<WriteOutcome> outcomes, Consumer<RespWriter> successWriter) {
+    private static RespValue toBatchReply(List<WriteOutcome> outcomes, RespValue successReply) {
         Failure firstFailure = null;
         Version possibleVersion = null;
         int failedCount = 0;
@@ -125,11 +128,10 @@ final class WriteCommands {
             }
         }
         if (firstFailure == null) {
-            successWriter.accept(writer);
-        } else {
-            String message = "%d of %d writes failed, the first with: %s"
-                    .formatted(failedCount, outcomes.size(), firstFailure.message());
-            writer.writeError(RespErrors.formatError(new Failure(firstFailure.code(), message, possibleVersion)));
+            return successReply;
         }
+        String message =
+                failedCount + " of " + outcomes.size() + " writes failed, the first with: " + firstFailure.message();
+        return RespErrors.createError(firstFailure.code(), message, possibleVersion != null);
     }
 }

@@ -37,6 +37,15 @@ final class RawClient implements AutoCloseable {
         return readReply();
     }
 
+    /** Returns the first element of an array reply, which must not contain a comma. */
+    static String getFirstElement(String reply) {
+        return reply.substring(1, reply.indexOf(','));
+    }
+
+    String runLine(String command) throws IOException {
+        return runPipeline(List.of(command)).getFirst();
+    }
+
     /** Sends commands, whose arguments are separated by spaces, in one write. */
     List<String> runPipeline(List<String> commands) throws IOException {
         sendText(commands.stream()
@@ -51,6 +60,15 @@ final class RawClient implements AutoCloseable {
 
     void sendText(String text) throws IOException {
         socket.getOutputStream().write(text.getBytes(StandardCharsets.ISO_8859_1));
+    }
+
+    void shutdownOutput() throws IOException {
+        socket.shutdownOutput();
+    }
+
+    /** Returns the bytes that arrive until the server closes the connection. */
+    String readToEnd() throws IOException {
+        return new String(input.readAllBytes(), StandardCharsets.ISO_8859_1);
     }
 
     String readReply() throws IOException {

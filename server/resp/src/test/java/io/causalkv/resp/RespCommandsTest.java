@@ -3,7 +3,6 @@ package io.causalkv.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.client.CausalKvClient;
-import io.causalkv.cluster.LocalCluster;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
 import io.lettuce.core.ClientOptions;
@@ -16,30 +15,26 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.RedisProtocol;
 
 class RespCommandsTest {
-    private static LocalCluster cluster;
+    @RegisterExtension
+    static final SharedCluster CLUSTER = new SharedCluster();
+
     private static int port;
     private RawClient client;
 
     @BeforeAll
-    static void startCluster() throws IOException {
-        cluster = LocalCluster.startTemporary(TestClusters.createOptions().setWanDelay(false));
-        port = TestClusters.getPort(cluster, "a");
-    }
-
-    @AfterAll
-    static void stopCluster() throws IOException {
-        cluster.close();
+    static void findPort() throws IOException {
+        port = CLUSTER.getPort("a");
     }
 
     @BeforeEach
@@ -118,12 +113,32 @@ class RespCommandsTest {
 
         String firstPage = client.runCommand("HSCAN", "wide", "0", "COUNT", "2");
         assertThat(firstPage).endsWith("[f10000, v, f10001, v]]");
-        try (var other = new RawClient(TestClusters.getPort(cluster, "b"))) {
+        try (var other = new RawClient(CLUSTER.getPort("b"))) {
             other.runCommand("SESSION", "IMPORT", client.runCommand("SESSION", "EXPORT"));
-            String cursor = readCursor(firstPage);
+            String cursor = RawClient.getFirstElement(firstPage);
             assertThat(other.runCommand("HSCAN", "wide", cursor, "COUNT", "10", "MATCH", "*[0-2]", "NOVALUES"))
                     .endsWith("[f10002, f10010, f10011]]");
         }
+    }
+
+    @Test
+    void readsAHashOfSeveralPagesFromOneSnapshot() throws Exception {
+        client.runCommand("HSET", "thread", "1-message", "0", "2-large", "x".repeat(1 << 20), "3-reply", "0");
+        var writer = new FutureTask<>(() -> {
+            try (var other = new RawClient(port)) {
+                for (int index = 1; index <= 200; index++) {
+                    other.runPipeline(List.of("HSET thread 1-message " + index, "HSET thread 3-reply " + index));
+                }
+                return other.runCommand("HGET", "thread", "3-reply");
+            }
+        });
+        Thread.startVirtualThread(writer);
+        while (!writer.isDone()) {
+            String values = client.runCommand("HVALS", "thread");
+            int reply = Integer.parseInt(values.substring(values.lastIndexOf(' ') + 1, values.length() - 1));
+            assertThat(Integer.parseInt(RawClient.getFirstElement(values))).isGreaterThanOrEqualTo(reply);
+        }
+        assertThat(writer.get()).isEqualTo("200");
     }
 
     @Test
@@ -135,7 +150,7 @@ class RespCommandsTest {
         for (int index = 1; index <= 3; index++) {
             String page = client.runCommand("HSCAN", "long", cursor, "COUNT", "1", "NOVALUES");
             assertThat(page).endsWith(", [" + prefix + index + "]]");
-            cursor = readCursor(page);
+            cursor = RawClient.getFirstElement(page);
             assertThat(Long.parseLong(cursor)).isLessThan(1L << 53);
         }
         assertThat(cursor).isEqualTo("0");
@@ -144,11 +159,11 @@ class RespCommandsTest {
     @Test
     void skipsNoFieldIfTheCursorsFieldIsDeleted() throws IOException {
         client.runCommand("HSET", "shrinking", "a", "v", "b", "v", "c", "v");
-        String cursor = readCursor(client.runCommand("HSCAN", "shrinking", "0", "COUNT", "2"));
+        String cursor = RawClient.getFirstElement(client.runCommand("HSCAN", "shrinking", "0", "COUNT", "2"));
         client.runCommand("HDEL", "shrinking", "b");
 
         assertThat(client.runCommand("HSCAN", "shrinking", cursor, "NOVALUES")).isEqualTo("[0, [c]]");
-        try (var other = new RawClient(TestClusters.getPort(cluster, "b"))) {
+        try (var other = new RawClient(CLUSTER.getPort("b"))) {
             other.runCommand("SESSION", "IMPORT", client.runCommand("SESSION", "EXPORT"));
             assertThat(other.runCommand("HSCAN", "shrinking", cursor, "NOVALUES"))
                     .isEqualTo("[0, [a, c]]");
@@ -160,7 +175,7 @@ class RespCommandsTest {
         client.runCommand("HSET", "carts@b/alice", "bicycle", "1");
 
         try (CausalKvClient javaClient = CausalKvClient.createBuilder()
-                .setSeeds(cluster.getSeedAddresses().toArray(String[]::new))
+                .setSeeds(CLUSTER.getCluster().getSeedAddresses().toArray(String[]::new))
                 .connect()) {
             var session = javaClient.resumeSession(client.runCommand("SESSION", "EXPORT"));
             assertThat(session.getText(Key.of("carts", "b", "alice", "bicycle")))
@@ -188,7 +203,7 @@ class RespCommandsTest {
 
     @Test
     void neverShowsALaterWriteWithoutTheEarlierOneToPipelinedReads() throws Exception {
-        int otherPort = TestClusters.getPort(cluster, "b");
+        int otherPort = CLUSTER.getPort("b");
         List<String> writes = IntStream.range(0, 150)
                 .boxed()
                 .flatMap(index -> Stream.of("SET chain@a/first " + index, "SET chain@d/second " + index))
@@ -228,8 +243,7 @@ class RespCommandsTest {
         "MSET a 1 b,wrong number",
         "SELECT 1,only database 0",
         "HSCAN h 7,invalid cursor",
-        "HSET h  v,cannot be empty",
-        "SESSION IMPORT abc,TOKEN_INVALID"
+        "HSET h  v,cannot be empty"
     })
     void explainsARefusalAndKeepsTheConnection(String command, String expected) throws IOException {
         assertThat(client.runCommand(command.split(" ", -1))).startsWith("-").contains(expected);
@@ -272,7 +286,7 @@ class RespCommandsTest {
 
     @Test
     void keepsTheClientsTextOnTheErrorLine() throws IOException {
-        assertThat(client.runCommand("A\r\n+OK")).isEqualTo("-ERR unknown command 'A  +OK'");
+        assertThat(client.runCommand("A\r\n+OK")).isEqualTo("-ERR unknown command 'A  +OK', with args beginning with:");
     }
 
     @Test
@@ -280,7 +294,7 @@ class RespCommandsTest {
         client.sendText("SET inline 1\r\n\r\n*1\r\n$x\r\nPING\r\n");
 
         assertThat(List.of(client.readReply(), client.readReply(), client.readReply()))
-                .containsExactly("+OK", "-ERR Protocol error: invalid length after '$'", "closed");
+                .containsExactly("+OK", "-ERR Protocol error: invalid bulk length", "closed");
     }
 
     @Test
@@ -311,9 +325,5 @@ class RespCommandsTest {
         StockClients.verifyLettuce(
                 RedisURI.create("localhost", port),
                 ClientOptions.builder().protocolVersion(ProtocolVersion.RESP2).build());
-    }
-
-    private static String readCursor(String page) {
-        return page.substring(1, page.indexOf(','));
     }
 }

@@ -35,7 +35,7 @@ class RespParserTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "*-1\r\n",
+                "*1\r\n$-1\r\n",
                 "*\r\n",
                 "*1\r\n:1\r\n",
                 "*1\r\n$1\r\nxyz",
@@ -47,7 +47,7 @@ class RespParserTest {
     }
 
     private static List<String> parseStream(String stream, int chunkBytes) {
-        var parser = new RespParser((_, argumentBytes) -> argumentBytes > 50 ? "too large" : null);
+        var parser = new RespParser((_, argumentBytes) -> argumentBytes > 50 ? RespValue.ofError("too large") : null);
         ByteBuf input =
                 Unpooled.copiedBuffer(stream, StandardCharsets.ISO_8859_1).writerIndex(0);
         var commands = new ArrayList<String>();
@@ -58,7 +58,7 @@ class RespParserTest {
                 while (input.isReadable() && (frame = parser.parseFrame(input)) != null) {
                     commands.add(
                             frame.refusal() != null
-                                    ? frame.refusal()
+                                    ? frame.refusal().text()
                                     : frame.arguments().stream()
                                             .map(bytes -> new String(bytes, StandardCharsets.ISO_8859_1))
                                             .collect(Collectors.joining("|")));

@@ -64,6 +64,7 @@ class RespSecurityTest {
                             "SET carts/1 x",
                             "SET carts/1 " + "x".repeat(100_000),
                             "SESSION EXPORT",
+                            "SESSION RUN  2 GET carts/1",
                             "INFO",
                             "HELLO 3")))
                     .allMatch(reply -> reply.startsWith("-NOAUTH"));
@@ -72,7 +73,7 @@ class RespSecurityTest {
                     .startsWith("-WRONGPASS");
             assertThat(client.runPipeline(List.of(
                             "AUTH shop " + password, "SET carts/1 " + "x".repeat(100_000), "RESET", "GET carts/1")))
-                    .containsExactly("+OK", "+OK", "+RESET", "-" + RespErrors.NO_AUTHENTICATION);
+                    .containsExactly("+OK", "+OK", "+RESET", "-NOAUTH Authentication required.");
         }
     }
 
@@ -104,6 +105,8 @@ class RespSecurityTest {
                             List.of("GET listings@d/1", "GET listings@d/2", "GET orders/1", "GET carts/2")))
                     .extracting(reply -> reply.split(" ", -1)[0])
                     .containsExactly("nil", "nil", "-NOPERM", "nil");
+            assertThat(client.runPipeline(List.of("SESSION RUN  3 SET listings/1 x", "SESSION RUN  2 GET orders/1")))
+                    .allMatch(reply -> reply.contains(", [-NOPERM"));
         }
     }
 
@@ -129,10 +132,12 @@ class RespSecurityTest {
             token = client.runPipeline(List.of(
                             "AUTH shop private-password",
                             "AUTH shop " + password,
+                            "SESSION IMPORT private-token",
+                            "SESSION RESET",
                             "SET carts/private-key private-value",
                             "SET listings/private-key private-value",
                             "INCRBY carts/private-key private-value",
-                            "SESSION IMPORT private-token",
+                            "SESSION RUN private-token 2 GET carts/private-key",
                             "SESSION EXPORT"))
                     .getLast();
             assertThat(client.runPipeline(List.of("SESSION IMPORT " + token, "GET carts/private-key")))

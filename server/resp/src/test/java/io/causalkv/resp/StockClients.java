@@ -8,6 +8,13 @@ import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
 import io.lettuce.core.ScanArgs;
 import io.lettuce.core.ScanIterator;
+import io.lettuce.core.api.sync.RedisCommands;
+import io.lettuce.core.codec.StringCodec;
+import io.lettuce.core.output.NestedMultiOutput;
+import io.lettuce.core.protocol.CommandArgs;
+import io.lettuce.core.protocol.ProtocolKeyword;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
@@ -15,6 +22,15 @@ import redis.clients.jedis.JedisClientConfig;
 
 /** Writes and reads through unmodified Java clients. */
 final class StockClients {
+    private enum Keyword implements ProtocolKeyword {
+        SESSION;
+
+        @Override
+        public byte[] getBytes() {
+            return name().getBytes(StandardCharsets.US_ASCII);
+        }
+    }
+
     private StockClients() {}
 
     static void verifyJedis(int port, JedisClientConfig config) {
@@ -27,6 +43,14 @@ final class StockClients {
             assertThat(jedis.del("carts/jedis", "carts/jedis-hash")).isEqualTo(2);
             assertThat(jedis.get("carts/jedis")).isNull();
         }
+    }
+
+    /** Sends SESSION RUN through Lettuce, and returns the token and the replies. */
+    static List<Object> runInSession(RedisCommands<String, String> commands, String token, String... arguments) {
+        return commands.dispatch(
+                Keyword.SESSION,
+                new NestedMultiOutput<>(StringCodec.UTF8),
+                new CommandArgs<>(StringCodec.UTF8).add("RUN").add(token).addValues(arguments));
     }
 
     static void verifyLettuce(RedisURI uri, ClientOptions options) {

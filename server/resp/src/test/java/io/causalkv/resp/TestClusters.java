@@ -1,11 +1,17 @@
 package io.causalkv.resp;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.causalkv.cluster.ClusterOptions;
 import io.causalkv.cluster.LocalCluster;
+import io.causalkv.cluster.NodeInfo;
 import io.causalkv.topology.TopologyReader;
 import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 
-/** Starts clusters of four sites, so that each node lacks a quarter of the keys. */
+/** Starts small clusters. In the one with four sites, each node lacks a quarter of the keys. */
 final class TestClusters {
     private static final String TOPOLOGY = """
             name: test
@@ -17,19 +23,46 @@ final class TestClusters {
               c: {d: 200}
             """;
 
+    private static final String THREE_SITE_TOPOLOGY = """
+            name: test
+            sites: {a: {region: r}, b: {region: r}, c: {region: r}}
+            default_keyspace: {replicas: 3}
+            round_trip_ms:
+              a: {b: 10, c: 60}
+              b: {c: 60}
+            """;
+
     private TestClusters() {}
 
     static ClusterOptions createOptions() {
-        return new ClusterOptions(TopologyReader.parseText("test", TOPOLOGY))
+        return createSmallOptions(TOPOLOGY);
+    }
+
+    static ClusterOptions createThreeSiteOptions() {
+        return createSmallOptions(THREE_SITE_TOPOLOGY);
+    }
+
+    private static ClusterOptions createSmallOptions(String topology) {
+        return new ClusterOptions(TopologyReader.parseText("test", topology))
                 .setHeapBytes(512 << 20)
                 .setStorageMemoryBytes(64 << 20);
     }
 
     static int getPort(LocalCluster cluster, String site) throws IOException {
+        return listNodes(cluster, site).getFirst().respPort();
+    }
+
+    static List<NodeInfo> listNodes(LocalCluster cluster, String site) throws IOException {
         return cluster.listNodes().stream()
                 .filter(node -> node.site().equals(site))
-                .findFirst()
-                .orElseThrow()
-                .respPort();
+                .toList();
+    }
+
+    static void waitUntil(Callable<Boolean> condition) throws Exception {
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+        while (!condition.call()) {
+            assertThat(System.nanoTime()).as("the condition holds within 60 s").isLessThan(deadlineNanos);
+            Thread.sleep(20);
+        }
     }
 }

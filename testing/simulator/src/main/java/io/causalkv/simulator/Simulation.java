@@ -69,7 +69,8 @@ public final class Simulation {
         environment.counters().incrementSum("scenario", scenario.kind());
         RuntimeException error = null;
         try {
-            new Simulation(scenario, environment, filter).runPhases(seed % SEEDS_PER_IMPORT == 0, seed / SEED_BLOCK_SIZE % 3 == 1);
+            new Simulation(scenario, environment, filter)
+                    .runPhases(seed % SEEDS_PER_IMPORT == 0, seed / SEED_BLOCK_SIZE % 3 == 1);
         } catch (RuntimeException exception) {
             error = exception;
             environment.traceOperation(() -> "FAILED: " + exception);

@@ -1,7 +1,5 @@
 package io.causalkv.simulator;
 
-import io.causalkv.simulator.runtime.Trace;
-import io.causalkv.simulator.scenario.ScenarioGenerator;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,10 +21,12 @@ import io.causalkv.simulator.host.SimulatedClient;
 import io.causalkv.simulator.oracle.CheckedSession;
 import io.causalkv.simulator.oracle.CheckedSiteSession;
 import io.causalkv.simulator.oracle.OperationListener;
+import io.causalkv.simulator.runtime.Trace;
 import io.causalkv.simulator.scenario.Fault.Direction;
 import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.MapGenerator;
+import io.causalkv.simulator.scenario.ScenarioGenerator;
 import io.causalkv.simulator.scenario.Scope;
 import io.causalkv.topology.Topology;
 import java.util.ArrayList;
@@ -60,14 +60,20 @@ class SiteSessionTest {
         startSite(nodeCount);
         for (int index = 0; index < 40; index++) {
             Version written = putValue(FIRST_NODE + index % nodeCount, MESSAGE).orElseThrow();
-            assertThat(getVersion(FIRST_NODE + (index + 1) % nodeCount, MESSAGE)).contains(written);
+            assertThat(getVersion(FIRST_NODE + (index + 1) % nodeCount, MESSAGE))
+                    .contains(written);
         }
     }
 
     @Test
     void findsNoViolationInSeedsWithUsersWithoutAToken() {
-        SimulationReport report = SeedRunner.runSeeds(300, 60, 2,
-                seed -> Simulation.runScenario(seed, ScenarioGenerator.drawScenario(seed, null), Trace.NONE, MessageFilter.NONE), _ -> {});
+        SimulationReport report = SeedRunner.runSeeds(
+                300,
+                60,
+                2,
+                seed -> Simulation.runScenario(
+                        seed, ScenarioGenerator.drawScenario(seed, null), Trace.NONE, MessageFilter.NONE),
+                _ -> {});
 
         assertThat(report.violations()).isEmpty();
         assertThat(report.coverage()).containsKeys("site_session.answered", "site_session.failed");
@@ -76,10 +82,19 @@ class SiteSessionTest {
     @Test
     void servesALargeSiteWithDeadNodesAndFourDeadRegistrars() {
         startSite(84);
-        int[] registrarIds = Registrars.selectFor(cluster.getCluster().getMap(), SITE.id()).nodeIds().stream().toArray();
-        cluster.injectFault(NodeAction.POWER_LOSS, 600 * SECOND, IntStream.of(registrarIds).limit(4).toArray());
-        int[] otherIds = IntStream.of(siteNodeIds).filter(id -> IntStream.of(registrarIds).noneMatch(other -> other == id)).toArray();
-        cluster.injectFault(NodeAction.POWER_LOSS, 600 * SECOND, IntStream.of(otherIds).limit(4).toArray());
+        int[] registrarIds = Registrars.selectFor(cluster.getCluster().getMap(), SITE.id()).nodeIds().stream()
+                .toArray();
+        cluster.injectFault(
+                NodeAction.POWER_LOSS,
+                600 * SECOND,
+                IntStream.of(registrarIds).limit(4).toArray());
+        int[] otherIds = IntStream.of(siteNodeIds)
+                .filter(id -> IntStream.of(registrarIds).noneMatch(other -> other == id))
+                .toArray();
+        cluster.injectFault(
+                NodeAction.POWER_LOSS,
+                600 * SECOND,
+                IntStream.of(otherIds).limit(4).toArray());
         cluster.runFor(3 * SECOND);
 
         for (int index = 4; index + 1 < otherIds.length; index += 2) {
@@ -139,8 +154,11 @@ class SiteSessionTest {
 
         assertThat(getValue(SECOND_NODE, MESSAGE)).isEmpty();
 
-        assertThat(measureMicros(() -> assertThat(putValue(FIRST_NODE, MESSAGE)).isPresent())).isLessThan(300 * MILLISECOND);
-        assertThat(measureMicros(() -> assertThat(getValue(SECOND_NODE, MESSAGE)).isEmpty())).isLessThan(250 * MILLISECOND);
+        assertThat(measureMicros(() -> assertThat(putValue(FIRST_NODE, MESSAGE)).isPresent()))
+                .isLessThan(300 * MILLISECOND);
+        assertThat(measureMicros(
+                        () -> assertThat(getValue(SECOND_NODE, MESSAGE)).isEmpty()))
+                .isLessThan(250 * MILLISECOND);
     }
 
     @Test
@@ -217,10 +235,18 @@ class SiteSessionTest {
 
         cluster.injectFault(NodeAction.WIPE, MILLISECOND, FIRST_NODE);
         // The frontier stays below the write for longer than a lease.
-        cluster.injectFault(LinkAction.dropMessages(Scope.EVERYTHING, Direction.BOTH).restrictToType(PeerMessage.class), 3 * SECOND, 0, 1, 2, 3, 4);
+        cluster.injectFault(
+                LinkAction.dropMessages(Scope.EVERYTHING, Direction.BOTH).restrictToType(PeerMessage.class),
+                3 * SECOND,
+                0,
+                1,
+                2,
+                3,
+                4);
         cluster.runFor(2 * MILLISECOND);
 
-        assertThat(getVersion(FIRST_NODE, MESSAGE).or(() -> getVersion(FIRST_NODE, MESSAGE))).contains(written);
+        assertThat(getVersion(FIRST_NODE, MESSAGE).or(() -> getVersion(FIRST_NODE, MESSAGE)))
+                .contains(written);
     }
 
     @Test
@@ -235,9 +261,11 @@ class SiteSessionTest {
         for (int index = 0; index < 200; index++) {
             for (int count = index < 100 ? 1 : 20; count > 0; count--) {
                 Key key = keys.get((index + count) % keys.size());
-                this.<Version>startCommand(FIRST_NODE + index % 2, (checked, callback) -> checked.putValue(key, 0, callback));
+                this.<Version>startCommand(
+                        FIRST_NODE + index % 2, (checked, callback) -> checked.putValue(key, 0, callback));
             }
-            long latencyMicros = measureMicros(() -> assertThat(getValue(7, LISTING)).isPresent());
+            long latencyMicros =
+                    measureMicros(() -> assertThat(getValue(7, LISTING)).isPresent());
             assertThat(latencyMicros).isLessThan((index < 5 ? 1000 : 50) * MILLISECOND);
         }
 
@@ -265,9 +293,12 @@ class SiteSessionTest {
         siteNodeIds = IntStream.range(FIRST_NODE, FIRST_NODE + nodeCount).toArray();
         List<Node> nodes = new ArrayList<>(ScriptedCluster.MAP.getNodes());
         for (int id = FIRST_NODE + 1; id < FIRST_NODE + nodeCount; id++) {
-            nodes.add(SimulatedClient.ADDRESSES.allocateAddress(id, SITE, id - FIRST_NODE).toNode(id, SITE.id(), id - FIRST_NODE));
+            nodes.add(SimulatedClient.ADDRESSES
+                    .allocateAddress(id, SITE, id - FIRST_NODE)
+                    .toNode(id, SITE.id(), id - FIRST_NODE));
         }
-        ClusterMap map = MapGenerator.assembleMap(Topology.fromMap(ScriptedCluster.MAP), nodes, ScriptedCluster.MAP.getShards());
+        ClusterMap map =
+                MapGenerator.assembleMap(Topology.fromMap(ScriptedCluster.MAP), nodes, ScriptedCluster.MAP.getShards());
         cluster = ScriptedCluster.startCluster(map, ProtocolConfig.DEFAULT);
         cluster.getCluster().setFilter(new MessageFilter() {
             @Override
@@ -279,12 +310,14 @@ class SiteSessionTest {
             @Override
             public Request filterRequest(int nodeId, Request request) {
                 if (request instanceof Request.Get get) {
-                    maxRequestDotCount = Math.max(maxRequestDotCount, get.context().getDotCount());
+                    maxRequestDotCount =
+                            Math.max(maxRequestDotCount, get.context().getDotCount());
                 }
                 return request;
             }
         });
-        session = new CheckedSiteSession(cluster.getCluster(), cluster.testbed.ledger(), OperationListener.NONE, cluster.testbed.faults());
+        session = new CheckedSiteSession(
+                cluster.getCluster(), cluster.testbed.ledger(), OperationListener.NONE, cluster.testbed.faults());
         client = new SimulatedClient(cluster.getCluster(), SITE, EngineConfig.DEFAULT.withRebindEnabled(false));
     }
 
@@ -328,12 +361,14 @@ class SiteSessionTest {
                 cluster.getNode(nodeId),
                 client,
                 6 * SECOND,
-                (checked, onDone) -> operation.accept(checked, Callback.of(
-                        result -> {
-                            results.add(result);
-                            onDone.run();
-                        },
-                        _ -> onDone.run())),
+                (checked, onDone) -> operation.accept(
+                        checked,
+                        Callback.of(
+                                result -> {
+                                    results.add(result);
+                                    onDone.run();
+                                },
+                                _ -> onDone.run())),
                 refusal -> answers.add(refusal == null ? results.stream().findFirst() : Optional.empty()));
         return answers;
     }

@@ -59,7 +59,8 @@ public final class LogRecordCodec {
                 writeContext(output.writeByte(FRONTIER_ADVANCED), advanced.frontier());
                 writeContext(output, advanced.settleFrontier());
             }
-            case LogRecord.SitePastsMarked marked -> output.writeByte(SITE_PASTS_MARKED).writeBoolean(marked.lost());
+            case LogRecord.SitePastsMarked marked ->
+                output.writeByte(SITE_PASTS_MARKED).writeBoolean(marked.lost());
             case LogRecord.SitePastAdvanced advanced ->
                 writeContext(output.writeByte(SITE_PAST_ADVANCED).writeInt(advanced.siteId()), advanced.past());
             case LogRecord.GapsAdvanced advanced ->

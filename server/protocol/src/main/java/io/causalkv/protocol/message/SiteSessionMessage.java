@@ -63,7 +63,8 @@ public sealed interface SiteSessionMessage {
                         grant.past);
             case Release _ -> output.writeByte(3);
             case PastRequest request -> output.writeByte(4).writeLong(request.requestId);
-            case PastReply reply -> writeContext(output.writeByte(5).writeLong(reply.requestId).writeBoolean(reply.intact), reply.past);
+            case PastReply reply ->
+                writeContext(output.writeByte(5).writeLong(reply.requestId).writeBoolean(reply.intact), reply.past);
         }
     }
 

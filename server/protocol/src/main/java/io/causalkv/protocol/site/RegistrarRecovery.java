@@ -1,10 +1,10 @@
 package io.causalkv.protocol.site;
 
-import java.util.function.IntPredicate;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.protocol.message.SiteSessionMessage;
 import io.causalkv.protocol.node.LocalNode;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * Decides when a registrar may vote, after its node has started or the site's registrars have changed. It may have lost
@@ -59,7 +59,8 @@ final class RegistrarRecovery {
             NodeSet otherIds = listOtherIds();
             silentIds = silentIds.intersectWith(otherIds);
             var request = new SiteSessionMessage.PastRequest(requestId);
-            otherIds.subtract(intactIds).stream().forEach(id -> environment.sendMessage(id, history.getLast(), request));
+            otherIds.subtract(intactIds).stream()
+                    .forEach(id -> environment.sendMessage(id, history.getLast(), request));
         }
         long maxEarlierPosition = environment.getMaxPositionAt(changedAtMicros);
         NodeSet knownIds = environment.isLogIntact() ? intactIds.uniteWith(NodeSet.of(node.id())) : intactIds;
@@ -71,7 +72,9 @@ final class RegistrarRecovery {
 
     /** Returns whether {@code condition} holds for a majority of the current registrars, or of any former ones. */
     private boolean hasMajority(IntPredicate condition) {
-        return history.stream().anyMatch(registrars -> registrars.nodeIds().stream().filter(condition).count() >= registrars.getMajorityCount());
+        return history.stream()
+                .anyMatch(registrars ->
+                        registrars.nodeIds().stream().filter(condition).count() >= registrars.getMajorityCount());
     }
 
     private NodeSet listOtherIds() {

@@ -1,7 +1,5 @@
 package io.causalkv.protocol.site;
 
-import io.causalkv.protocol.state.Replica;
-import io.causalkv.protocol.recovery.DiskVerifier;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.protocol.message.LogRecord;
@@ -9,6 +7,8 @@ import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.SiteSessionMessage;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.outage.ContextCompactor;
+import io.causalkv.protocol.recovery.DiskVerifier;
+import io.causalkv.protocol.state.Replica;
 import java.util.Queue;
 import java.util.stream.Stream;
 
@@ -18,7 +18,12 @@ import java.util.stream.Stream;
  * @param localMessages the messages from this node to itself, which are queued so that handlers never nest
  * @param localDelivery delivers {@code localMessages}
  */
-record SiteEnvironment(LocalNode node, ContextCompactor compactor, DiskVerifier verifier, Queue<PeerMessage.SiteSession> localMessages, Runnable localDelivery) {
+record SiteEnvironment(
+        LocalNode node,
+        ContextCompactor compactor,
+        DiskVerifier verifier,
+        Queue<PeerMessage.SiteSession> localMessages,
+        Runnable localDelivery) {
     /** Returns whether the logged pasts and the frontier cover everything that this node has ever confirmed. */
     boolean isLogIntact() {
         return verifier.isVerified()

@@ -1,16 +1,16 @@
 package io.causalkv.protocol.site;
 
-import io.causalkv.protocol.message.LogRecord;
-import io.causalkv.protocol.recovery.DiskVerifier;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Site;
+import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.SiteSessionMessage;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.outage.ContextCompactor;
+import io.causalkv.protocol.recovery.DiskVerifier;
 import io.causalkv.protocol.request.Refusal;
 import io.causalkv.protocol.state.DotCoverage;
 import java.util.ArrayDeque;
@@ -182,7 +182,10 @@ public final class SiteSession {
                     environment.sendMessage(
                             senderId,
                             history.entries.getLast(),
-                            new SiteSessionMessage.PastReply(request.requestId(), environment.isLogIntact(), getKnownPast(siteId).uniteWith(node.state().getFrontier())));
+                            new SiteSessionMessage.PastReply(
+                                    request.requestId(),
+                                    environment.isLogIntact(),
+                                    getKnownPast(siteId).uniteWith(node.state().getFrontier())));
                 }
             }
             case SiteSessionMessage.Grant grant -> {

@@ -21,6 +21,7 @@ final class RecordedSession implements AutoCloseable {
     private final Map<String, CausalKvClient> clients;
     private final ClusterAccess access;
     private String site;
+    private int redisConnectionCount;
     private Driver driver;
 
     RecordedSession(Cohort cohort, int index, Map<String, CausalKvClient> clients, ClusterAccess access, String site) {
@@ -68,7 +69,11 @@ final class RecordedSession implements AutoCloseable {
     boolean moveToRedisPort(Node node, String nodeSite) {
         return moveToDriver(
                 new RedisDriver(
-                        cohort.dataset, access, node, createJavaDriver(site).exportToken()),
+                        cohort.dataset,
+                        access,
+                        node,
+                        createJavaDriver(site).exportToken(),
+                        redisConnectionCount++ % 2 == 0),
                 nodeSite);
     }
 

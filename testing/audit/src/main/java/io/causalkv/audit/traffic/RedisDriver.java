@@ -7,6 +7,7 @@ import io.causalkv.server.security.ClientCredentials;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -14,22 +15,28 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Connection;
 import redis.clients.jedis.exceptions.JedisConnectionException;
 import redis.clients.jedis.exceptions.JedisDataException;
 
-/** Uses Jedis, and pipelines {@code SESSION EXPORT} behind each command. It must not be used after a disconnection. */
+/**
+ * Uses Jedis, and either wraps each command in {@code SESSION RUN} or pipelines {@code SESSION EXPORT} behind it. It must
+ * not be used after a disconnection.
+ */
 final class RedisDriver implements Driver {
     /** Above the 5 s for which a node retries. */
     private static final int TIMEOUT_MILLIS = 7000;
 
     private final Dataset dataset;
     private final Connection connection;
+    private final boolean usesRun;
     private String token;
     private @Nullable ClientCredentials pendingLogin;
 
-    RedisDriver(Dataset dataset, ClusterAccess access, Node node, String emptyToken) {
+    RedisDriver(Dataset dataset, ClusterAccess access, Node node, String emptyToken, boolean usesRun) {
+        this.usesRun = usesRun;
         this.dataset = dataset;
         token = emptyToken;
         pendingLogin = access.credentials.user().isEmpty() ? null : access.credentials;
@@ -152,9 +159,7 @@ final class RedisDriver implements Driver {
         List<Object> replies;
         try {
             sendLogin();
-            connection.sendCommand(() -> encodeText(name), arguments.toArray(byte[][]::new));
-            connection.sendCommand(() -> encodeText("SESSION"), "EXPORT");
-            replies = connection.getMany(2);
+            replies = usesRun && !name.equals("SESSION") ? sendInRun(name, arguments) : sendWithExport(name, arguments);
         } catch (JedisConnectionException e) {
             return Response.createFailure(
                     requests, Item.Outcome.DISCONNECTED, Operation.DISCONNECTED + ": " + e.getMessage());
@@ -171,6 +176,31 @@ final class RedisDriver implements Driver {
                     failure.getMessage());
         }
         return new Response(replyParser.apply(replies.getFirst()), null);
+    }
+
+    /** Returns the command's reply and the token. */
+    private List<Object> sendWithExport(String name, List<byte[]> arguments) {
+        if (usesRun) {
+            // SESSION RUN has added nothing to the connection's session.
+            connection.sendCommand(() -> encodeText("SESSION"), "IMPORT", token);
+        }
+        connection.sendCommand(() -> encodeText(name), arguments.toArray(byte[][]::new));
+        connection.sendCommand(() -> encodeText("SESSION"), "EXPORT");
+        List<Object> replies = connection.getMany(usesRun ? 3 : 2);
+        return replies.subList(replies.size() - 2, replies.size());
+    }
+
+    /** Returns the command's reply and the token. */
+    private List<Object> sendInRun(String name, List<byte[]> arguments) {
+        Stream<byte[]> prefix = Stream.of("RUN", token, Integer.toString(arguments.size() + 1), name)
+                .map(RedisDriver::encodeText);
+        connection.sendCommand(
+                () -> encodeText("SESSION"),
+                Stream.concat(prefix, arguments.stream()).toArray(byte[][]::new));
+        Object reply = connection.getMany(1).getFirst();
+        return reply instanceof List<?> tokenAndReplies
+                ? Arrays.asList(((List<?>) tokenAndReplies.getLast()).getFirst(), tokenAndReplies.getFirst())
+                : List.of(reply, encodeText(token));
     }
 
     /** A refused login shows in the history as the permanent error of the next command. */

@@ -1,19 +1,19 @@
 package io.causalkv.simulator.oracle;
 
-import io.causalkv.protocol.site.Registrars;
-import io.causalkv.client.model.Failure;
-import io.causalkv.core.Key;
-import java.util.List;
 import io.causalkv.client.engine.SessionState;
+import io.causalkv.client.model.Failure;
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.request.Refusal;
+import io.causalkv.protocol.site.Registrars;
 import io.causalkv.protocol.site.SiteSession;
 import io.causalkv.simulator.host.SimulatedClient;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.runtime.Environment;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,8 @@ public final class CheckedSiteSession {
     private int commandCount;
 
     /** Availability is judged at healthy nodes, unless {@code listener} is {@link OperationListener#NONE}. */
-    public CheckedSiteSession(SimulatedCluster cluster, WriteLedger ledger, OperationListener listener, FaultHistory faults) {
+    public CheckedSiteSession(
+            SimulatedCluster cluster, WriteLedger ledger, OperationListener listener, FaultHistory faults) {
         this.faults = faults;
         this.cluster = cluster;
         this.ledger = ledger;
@@ -180,8 +181,12 @@ public final class CheckedSiteSession {
         }
 
         private boolean mustBeAnswered() {
-            Registrars registrars = Registrars.selectFor(cluster.getMap(), node.getEndpoint().siteId());
-            long healthyCount = registrars.nodeIds().stream().mapToObj(cluster::getNode).filter(faults::isHealthy).count();
+            Registrars registrars =
+                    Registrars.selectFor(cluster.getMap(), node.getEndpoint().siteId());
+            long healthyCount = registrars.nodeIds().stream()
+                    .mapToObj(cluster::getNode)
+                    .filter(faults::isHealthy)
+                    .count();
             return startMicros - faults.getLastChangeMicros() >= LivenessChecker.TRANSITION_MICROS
                     && faults.isHealthy(node)
                     && healthyCount >= registrars.getMajorityCount();

@@ -1,15 +1,15 @@
 package io.causalkv.simulator.scenario;
 
-import io.causalkv.simulator.oracle.FaultHistory;
-import io.causalkv.simulator.oracle.CheckedSiteSession;
-import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.client.engine.Callback;
 import io.causalkv.client.engine.EngineConfig;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.simulator.host.SimulatedClient;
 import io.causalkv.simulator.host.SimulatedCluster;
+import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.oracle.CheckedSession;
+import io.causalkv.simulator.oracle.CheckedSiteSession;
+import io.causalkv.simulator.oracle.FaultHistory;
 import io.causalkv.simulator.oracle.OperationListener;
 import io.causalkv.simulator.oracle.Violation;
 import io.causalkv.simulator.oracle.WriteLedger;
@@ -78,7 +78,9 @@ public final class Workload {
     public void addSiteUsers(FaultHistory faults) {
         int siteId = random.drawElement(cluster.getNodes()).getEndpoint().siteId();
         var client = new SimulatedClient(
-                cluster, cluster.getMap().getSites().get(siteId), EngineConfig.DEFAULT.withTimeoutMicros(profile.timeoutMicros()).withRebindEnabled(false));
+                cluster,
+                cluster.getMap().getSites().get(siteId),
+                EngineConfig.DEFAULT.withTimeoutMicros(profile.timeoutMicros()).withRebindEnabled(false));
         var users = new SiteUsers(siteId, new CheckedSiteSession(cluster, ledger, listener, faults), client);
         siteUsers.add(users);
         for (int user = 0; user < SITE_USER_COUNT; user++) {

@@ -1,0 +1,91 @@
+package io.causalkv.resp;
+
+import io.causalkv.server.security.Principal;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What the commands of one connection have set. */
+final class ClientState {
+    private final RespServer server;
+    private final long id;
+    private ConnectionSession session;
+    private @Nullable Principal principal;
+    private byte @Nullable [] name;
+    private int protocolVersion;
+    private boolean inTransaction;
+    private boolean quitting;
+
+    ClientState(RespServer server, long id) {
+        this.server = server;
+        this.id = id;
+        session = new ConnectionSession(server);
+        resetState();
+    }
+
+    /** Restores the state of a new connection. */
+    void resetState() {
+        session = new ConnectionSession(server);
+        principal = server.getSecurity().isEnabled() ? null : Principal.UNRESTRICTED;
+        name = null;
+        protocolVersion = 2;
+        inTransaction = false;
+    }
+
+    RespServer getServer() {
+        return server;
+    }
+
+    long getId() {
+        return id;
+    }
+
+    ConnectionSession getSession() {
+        return session;
+    }
+
+    boolean isAuthenticated() {
+        return principal != null;
+    }
+
+    Principal getPrincipal() {
+        return Objects.requireNonNull(principal);
+    }
+
+    void setPrincipal(Principal principal) {
+        this.principal = principal;
+    }
+
+    byte @Nullable [] getName() {
+        return name;
+    }
+
+    void setName(byte @Nullable [] name) {
+        this.name = name;
+    }
+
+    int getProtocolVersion() {
+        return protocolVersion;
+    }
+
+    void setProtocolVersion(int protocolVersion) {
+        this.protocolVersion = protocolVersion;
+    }
+
+    /** Returns whether the client has sent MULTI, and no EXEC or DISCARD since. It may not have read the refusal yet. */
+    boolean isInTransaction() {
+        return inTransaction;
+    }
+
+    void setInTransaction(boolean inTransaction) {
+        this.inTransaction = inTransaction;
+    }
+
+    boolean isQuitting() {
+        return quitting;
+    }
+
+    /** Makes the current command the connection's last. */
+    void beginQuitting() {
+        quitting = true;
+    }
+}

@@ -1,0 +1,126 @@
+package io.causalkv.resp;
+
+import io.causalkv.core.InvalidInputException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The commands that a connection has received. They stay encoded, which is their smallest form, until their turn. */
+final class CommandInput {
+    private final RespParser parser;
+    private final ArrayDeque<Call> parsedCalls = new ArrayDeque<>(1);
+    private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
+    private long parsedBytes;
+    private boolean ended;
+    private RespValue.@Nullable ErrorReply finalError;
+
+    CommandInput(RespParser.Admission admission) {
+        parser = new RespParser(admission);
+    }
+
+    /** Takes ownership of {@code chunk}. */
+    void addChunk(ByteBuf chunk) {
+        if (ended) {
+            chunk.release();
+        } else {
+            buffer = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(chunk.alloc(), buffer.discardSomeReadBytes(), chunk);
+        }
+    }
+
+    /** Accepts no more input. The received commands remain. */
+    void endInput() {
+        ended = true;
+    }
+
+    /** Ends the input. {@code error} is the reply that follows those to the complete commands. */
+    void truncateInput(RespValue.ErrorReply error) {
+        finalError = ended ? finalError : error;
+        ended = true;
+    }
+
+    /** Ends the input, and drops the commands that have not started. */
+    void discardInput() {
+        ended = true;
+        finalError = null;
+        parsedCalls.clear();
+        parsedBytes = 0;
+        parser.discardCommand();
+        releaseBuffer();
+    }
+
+    boolean hasEnded() {
+        return ended;
+    }
+
+    /** Returns the next command, or null if it is incomplete. */
+    @Nullable
+    Call peekCall() {
+        if (parsedCalls.isEmpty()) {
+            Call call = parseCall();
+            if (call != null) {
+                restoreCalls(List.of(call));
+            }
+        }
+        return parsedCalls.peek();
+    }
+
+    /** Removes the result of {@link #peekCall}. */
+    Call removeCall() {
+        Call call = parsedCalls.remove();
+        parsedBytes -= call.getByteCount();
+        if (call == null && finalError != null) {
+            call = Call.createRefused(finalError);
+            finalError = null;
+        }
+        return call;
+    }
+
+    /** Makes {@code calls} the next commands. */
+    void restoreCalls(List<Call> calls) {
+        for (int index = calls.size() - 1; index >= 0; index--) {
+            parsedCalls.addFirst(calls.get(index));
+            parsedBytes += calls.get(index).getByteCount();
+        }
+    }
+
+    /** Returns whether there is no command, and no part of one. */
+    boolean isEmpty() {
+        return parsedCalls.isEmpty() && !buffer.isReadable() && !parser.isInsideCommand();
+    }
+
+    int getUnparsedBytes() {
+        return buffer.readableBytes();
+    }
+
+    long getMemoryBytes() {
+        return buffer.capacity() + parser.getArgumentBytes() + parsedBytes;
+    }
+
+    private @Nullable Call parseCall() {
+        Call call = null;
+        try {
+            while (call == null && buffer.isReadable()) {
+                RespParser.Frame frame = parser.parseFrame(buffer);
+                if (frame == null) {
+                    break;
+                }
+                call = frame.refusal() == null && frame.arguments().isEmpty() ? null : Call.of(frame);
+            }
+        } catch (InvalidInputException e) {
+            discardInput();
+            call = Call.createRefused(RespValue.ofError("ERR Protocol error: " + e.getMessage()));
+        }
+        if (!buffer.isReadable()) {
+            releaseBuffer();
+        }
+        return call;
+    }
+
+    private void releaseBuffer() {
+        buffer.release();
+        buffer = Unpooled.EMPTY_BUFFER;
+    }
+}

@@ -1,0 +1,173 @@
+package io.causalkv.resp;
+
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.InvalidInputException;
+import io.causalkv.core.wire.Fields;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/**
+ * Starts the commands of one connection, in order. A command in the connection's session depends on the one before it,
+ * and so delays all later ones until it has executed. SESSION RUN delays none.
+ */
+final class CommandRunner {
+    /** An estimate of the heap for a running command: its operation, its request and their callbacks. */
+    private static final int COMMAND_OVERHEAD_BYTES = 768;
+
+    /** The same for each argument, since any of them may become an operation. */
+    private static final int OPERATION_OVERHEAD_BYTES = 128;
+
+    private static final int MAX_UNCHARGED_REPLY_BYTES = 1 << 10;
+
+    private final RespServer server;
+    private final ClientState client;
+    private final CommandInput input;
+    private final ReplyQueue replies;
+    private final ReadGrouper readGrouper;
+    private final Runnable idleListener;
+    private boolean busy;
+
+    /** {@code idleListener} runs whenever {@link #isBusy} becomes false. */
+    CommandRunner(ClientState client, CommandInput input, ReplyQueue replies, Runnable idleListener) {
+        this.client = client;
+        this.input = input;
+        this.replies = replies;
+        this.idleListener = idleListener;
+        server = client.getServer();
+        readGrouper = new ReadGrouper(client, input);
+    }
+
+    boolean isBusy() {
+        return busy;
+    }
+
+    /** Returns the memory that {@code call} needs in order to start. */
+    static long estimateMemory(Call call) {
+        return COMMAND_OVERHEAD_BYTES
+                + call.getByteCount()
+                + (long) OPERATION_OVERHEAD_BYTES * call.arguments().size();
+    }
+
+    /** Starts the next command of the input, which has waited for its turn since {@code readySinceNanos}. */
+    void startNextCall(long readySinceNanos) {
+        Call call = input.removeCall();
+        ReplyQueue.Slot slot = replies.addSlot(client.getProtocolVersion());
+        try {
+            prepareConnection(call);
+            switch (call.command()) {
+                case Command.Refused refused -> slot.completeSlot(refused.error());
+                case Command.Local local -> {
+                    RespValue reply = local.handler().apply(client, call.arguments());
+                    slot.setProtocolVersion(client.getProtocolVersion());
+                    // Only a command without an effect has a larger reply, which may therefore be refused.
+                    slot.reserveMemory(Math.max(0, reply.getByteCount() - MAX_UNCHARGED_REPLY_BYTES));
+                    slot.completeSlot(reply);
+                }
+                case Command.Run _ -> {
+                    var run = SessionRun.parseCall(client, call.arguments());
+                    admitCall(call, run.hasWrite(), slot, readySinceNanos);
+                    run.startCommands(slot);
+                }
+                case Command.InSession command -> {
+                    admitCall(call, command instanceof Command.Write, slot, readySinceNanos);
+                    startInSession(call, command, slot);
+                }
+            }
+        } catch (RuntimeException e) {
+            slot.completeSlot(RespErrors.createError(e));
+        }
+        if (client.isQuitting()) {
+            input.discardInput();
+        }
+    }
+
+    /** Applies the effects that a command has even if it fails, and checks the authentication. */
+    private void prepareConnection(Call call) {
+        switch (call.name()) {
+            case "SESSION|IMPORT" -> client.getSession().recordFailedImport(); // Undone by its success.
+            case "MULTI" -> client.setInTransaction(true);
+            case "POST", "HOST:" -> {
+                // A web page can make a browser send HTTP to this port, with commands in the body.
+                client.beginQuitting();
+                throw Fields.createMalformed("this port serves the Redis protocol, not HTTP");
+            }
+            default -> {}
+        }
+        if (call.needsAuthentication()) {
+            if (!client.isAuthenticated()) {
+                throw new InvalidInputException(ErrorCode.UNAUTHENTICATED, RespErrors.AUTHENTICATION_REQUIRED);
+            }
+            client.getPrincipal().checkNotRevoked();
+        }
+    }
+
+    private void admitCall(Call call, boolean writes, ReplyQueue.Slot slot, long readySinceNanos) {
+        if (writes && client.isInTransaction()) {
+            throw Fields.createMalformed("not run, because it follows MULTI, which is not supported; send DISCARD");
+        }
+        // Without its token a client would lose the commands that have already run.
+        String overloadCause = call.name().equals("SESSION|EXPORT")
+                ? null
+                : server.getScheduler().findOverloadCause(0, readySinceNanos);
+        if (overloadCause != null) {
+            throw new InvalidInputException(ErrorCode.OVERLOADED, overloadCause);
+        }
+        slot.reserveMemory(estimateMemory(call));
+    }
+
+    private void startInSession(Call call, Command.InSession command, ReplyQueue.Slot slot) {
+        ReadGrouper.Group group = command instanceof Command.Read ? readGrouper.collectGroup(call, slot) : null;
+        if (group != null) {
+            runInSession(false, slot, group::startRead, group::splitIfFailed, group::repeatError);
+        } else {
+            runInSession(
+                    command instanceof Command.Write,
+                    slot,
+                    execution -> command.startCommand(execution, call.arguments()),
+                    call.name().equals("SESSION|EXPORT") ? this::leaveSiteSession : UnaryOperator.identity(),
+                    UnaryOperator.identity());
+        }
+        if (command instanceof Command.Read) {
+            readGrouper.recordRead(busy);
+        }
+    }
+
+    private RespValue leaveSiteSession(RespValue token) {
+        client.getSession().makePrivate();
+        return token;
+    }
+
+    /**
+     * Runs {@code body} in the connection's session.
+     *
+     * @param resultMapper sees the result of {@code body} before the next command starts
+     * @param replyMapper sees the final reply, which may be a refusal by the session
+     */
+    private void runInSession(
+            boolean writes,
+            ReplyQueue.Slot slot,
+            Consumer<Execution> body,
+            UnaryOperator<RespValue> resultMapper,
+            UnaryOperator<RespValue> replyMapper) {
+        busy = true;
+        ConnectionSession session = client.getSession();
+        session.runCommand(
+                writes,
+                (state, onResult) -> {
+                    var execution = new Execution(
+                            server,
+                            client.getPrincipal(),
+                            state,
+                            slot,
+                            result -> onResult.accept(resultMapper.apply(result)));
+                    execution.runStep(() -> body.accept(execution));
+                },
+                () -> {
+                    // A reply that waits for the site's session retains the context of its command.
+                    slot.chargeMemory(session.getMemoryBytes());
+                    busy = false;
+                    idleListener.run();
+                },
+                reply -> slot.completeSlot(replyMapper.apply(reply)));
+    }
+}

@@ -1,0 +1,68 @@
+package io.causalkv.resp;
+
+import io.causalkv.core.ErrorCode;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A reply, in a form that is independent of the protocol version. */
+sealed interface RespValue {
+    /** A bound on the heap and on the encoding of one value, beyond its bytes. */
+    int OVERHEAD_BYTES = 48;
+
+    record Status(String text) implements RespValue {
+        static final Status OK = new Status("OK");
+    }
+
+    /** An error reply. {@code code} is null for the errors of Redis's own syntax. */
+    record ErrorReply(String text, @Nullable ErrorCode code) implements RespValue {}
+
+    record Numeric(long value) implements RespValue {}
+
+    @SuppressWarnings("ArrayRecordComponent")
+    record Bulk(byte @Nullable [] bytes) implements RespValue {}
+
+    /** Text for a person to read. */
+    record Verbatim(String text) implements RespValue {}
+
+    record Aggregate(Kind kind, List<RespValue> elements) implements RespValue {}
+
+    enum Kind {
+        ARRAY,
+        SET,
+        /** The elements are keys and values in turn. */
+        MAP,
+        /** The elements are the replies to consecutive commands. */
+        REPLIES
+    }
+
+    default long getByteCount() {
+        return OVERHEAD_BYTES
+                + switch (this) {
+                    case Bulk bulk -> bulk.bytes == null ? 0 : bulk.bytes.length;
+                    case ErrorReply error -> error.text.length();
+                    case Verbatim verbatim -> verbatim.text.length();
+                    case Aggregate aggregate ->
+                        aggregate.elements.stream()
+                                .mapToLong(RespValue::getByteCount)
+                                .sum();
+                    case Status _, Numeric _ -> 0;
+                };
+    }
+
+    static RespValue ofText(String text) {
+        return new Bulk(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    static ErrorReply ofError(String text) {
+        return new ErrorReply(text, null);
+    }
+
+    static RespValue ofArray(List<RespValue> elements) {
+        return new Aggregate(Kind.ARRAY, elements);
+    }
+
+    static RespValue ofMap(List<RespValue> keysAndValues) {
+        return new Aggregate(Kind.MAP, keysAndValues);
+    }
+}

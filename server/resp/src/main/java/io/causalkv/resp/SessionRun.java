@@ -1,0 +1,109 @@
+package io.causalkv.resp;
+
+import io.causalkv.client.engine.SessionState;
+import io.causalkv.core.wire.Fields;
+import io.causalkv.server.security.Principal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * One {@code SESSION RUN token count argument... [count argument...]...}. The reply is the new token and an array of
+ * the commands' replies, which ends with the first error.
+ */
+final class SessionRun {
+    private static final int TOKEN_INDEX = 2;
+
+    /** The commands outside any session that neither read nor change the state of the connection. */
+    private static final Set<String> STATELESS_NAMES = Set.of("PING", "ECHO", "TIME", "INFO");
+
+    private final ClientState client;
+    private final Principal principal;
+    private final SessionState session;
+    private final List<Call> calls;
+    private final List<RespValue> replies = new ArrayList<>();
+    private int startedCount;
+    private boolean advancing;
+
+    private SessionRun(ClientState client, SessionState session, List<Call> calls) {
+        this.client = client;
+        this.session = session;
+        this.calls = calls;
+        principal = client.getPrincipal();
+    }
+
+    /** Throws, before anything runs, if the token or a count is invalid. */
+    static SessionRun parseCall(ClientState client, List<byte[]> arguments) {
+        var calls = new ArrayList<Call>();
+        int countIndex = TOKEN_INDEX + 1;
+        while (countIndex < arguments.size()) {
+            long count = Arguments.parseInteger(
+                    arguments.get(countIndex), "expected SESSION RUN token count argument... [count argument...]...");
+            int remainingCount = arguments.size() - countIndex - 1;
+            if (count < 1 || count > remainingCount) {
+                throw Fields.createMalformed("count=" + count + " of command " + (calls.size() + 1)
+                        + " of SESSION RUN is outside [1, " + remainingCount + "], the arguments that follow it");
+            }
+            int endIndex = countIndex + 1 + (int) count;
+            calls.add(CommandTable.createCall(arguments.subList(countIndex + 1, endIndex)));
+            countIndex = endIndex;
+        }
+        byte[] token = arguments.get(TOKEN_INDEX);
+        return new SessionRun(
+                client,
+                token.length == 0 ? new SessionState() : client.getServer().decodeToken(token),
+                calls);
+    }
+
+    boolean hasWrite() {
+        return calls.stream().anyMatch(call -> call.command() instanceof Command.Write);
+    }
+
+    void startCommands(ReplyQueue.Slot slot) {
+        slot.chargeMemory(session.getContext().getByteCount());
+        advanceRun(slot);
+    }
+
+    /** Starts commands until one has to wait. A command that ends within its call continues the loop, not the stack. */
+    private void advanceRun(ReplyQueue.Slot slot) {
+        if (advancing) {
+            return;
+        }
+        advancing = true;
+        while (replies.size() == startedCount && startedCount < calls.size() && !hasFailed()) {
+            Call call = calls.get(startedCount++);
+            var execution = new Execution(client.getServer(), principal, session, slot, reply -> {
+                replies.add(reply);
+                advanceRun(slot);
+            });
+            execution.runStep(() -> startCall(call, execution));
+        }
+        advancing = false;
+        if (replies.size() == startedCount) {
+            client.getServer()
+                    .encodeToken(
+                            session,
+                            token -> slot.completeSlot(RespValue.ofArray(List.of(token, RespValue.ofArray(replies)))));
+        }
+    }
+
+    private boolean hasFailed() {
+        return !replies.isEmpty() && replies.getLast() instanceof RespValue.ErrorReply;
+    }
+
+    private void startCall(Call call, Execution execution) {
+        switch (call.command()) {
+            case Command.Refused refused -> execution.finishWith(refused.error());
+            case Command.InSession command
+            when !call.name().equals("SESSION|EXPORT") -> command.startCommand(execution, call.arguments());
+            case Command.Local local
+            when STATELESS_NAMES.contains(call.name()) -> {
+                RespValue reply = local.handler().apply(client, call.arguments());
+                execution.reserveMemory(reply.getByteCount());
+                execution.finishWith(reply);
+            }
+            default ->
+                throw Fields.createMalformed(call.name().replace('|', ' ') + " is not allowed inside SESSION RUN");
+        }
+    }
+}

@@ -1,0 +1,152 @@
+package io.causalkv.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.cluster.LocalCluster;
+import io.causalkv.cluster.NodeInfo;
+import io.causalkv.server.admin.AdminClient;
+import io.causalkv.server.admin.NodeStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Clients that ask for more than a node with a small heap and few file descriptors has. */
+class RespAdmissionTest {
+    private static final int HEAP_BYTES = 128 << 20;
+    private static final int DESCRIPTOR_LIMIT = 2048;
+    private static final int CONNECTION_COUNT = 1000;
+
+    private static LocalCluster cluster;
+    private static NodeInfo node;
+    private static Process process;
+    private final List<RawClient> clients = new ArrayList<>();
+
+    @BeforeAll
+    static void startLimitedNode() throws Exception {
+        cluster = LocalCluster.startTemporary(
+                TestClusters.createThreeSiteOptions().setHeapBytes(HEAP_BYTES));
+        node = TestClusters.listNodes(cluster, "a").getFirst();
+        var command =
+                new ArrayList<>(List.of("setpriv", "--pdeathsig", "KILL", "prlimit", "--nofile=" + DESCRIPTOR_LIMIT));
+        String commandLine = Files.readString(Path.of("/proc/" + node.pid() + "/cmdline"));
+        command.addAll(commandLine.replace('\0', '\n').lines().toList());
+        cluster.stopNode(node.id());
+        Path logFile = Path.of(node.logFile());
+        process = new ProcessBuilder(command)
+                .directory(logFile.getParent().toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(logFile.toFile())
+                .start();
+        TestClusters.waitUntil(() -> {
+            try {
+                return fetchStatus().available();
+            } catch (IOException e) {
+                return false;
+            }
+        });
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        process.destroyForcibly().onExit().join();
+        cluster.close();
+    }
+
+    @AfterEach
+    void verifyThatTheNodeFreesAllMemoryAndServes() throws Exception {
+        for (RawClient client : clients) {
+            client.close();
+        }
+        assertThat(Path.of(node.logFile()))
+                .content()
+                .doesNotContain("OutOfMemoryError", "Too many open files", "ERROR");
+        // The request for the metric holds one small buffer.
+        TestClusters.waitUntil(
+                () -> fetchMetric("client_buffered_bytes") < 8192 && fetchMetric("client_connections") < 10);
+        try (var client = new RawClient(node.respPort())) {
+            assertThat(client.runPipeline(List.of("SET after 1", "GET after"))).containsExactly("+OK", "1");
+        }
+    }
+
+    @Test
+    void survivesDeepPipelinesOnManyConnections() throws IOException {
+        openClients(CONNECTION_COUNT);
+        for (int index = 0; index < clients.size(); index++) {
+            clients.get(index)
+                    .sendText(RawClient.encodeCommand("SET", "deep" + index, "value")
+                            .repeat(1000));
+        }
+        for (RawClient client : clients) {
+            assertThat(client.readReply()).matches("\\+OK|-\\w+ \\(retryable.*");
+        }
+        assertThat(fetchMetric("client_buffered_bytes")).isLessThan(HEAP_BYTES / 3);
+    }
+
+    @Test
+    void survivesConcurrentRunsWhoseLargeRepliesAreNeverRead() throws IOException {
+        openClients(200);
+        assertThat(clients.getFirst().runCommand("SET", "large", "x".repeat(1 << 20)))
+                .isEqualTo("+OK");
+        for (RawClient client : clients) {
+            client.sendText(RawClient.encodeCommand("SESSION", "RUN", "", "2", "GET", "large")
+                    .repeat(200));
+        }
+        try (var other = new RawClient(node.respPort())) {
+            assertThat(other.runCommand("PING")).isEqualTo("+PONG");
+        }
+    }
+
+    @Test
+    void refusesConnectionsBeforeTheStoreRunsOutOfDescriptors() throws Exception {
+        openClients(DESCRIPTOR_LIMIT + 100);
+        assertThat(clients.getLast().readReply()).isEqualTo("-ERR max number of clients reached");
+        try (var descriptors = Files.list(Path.of("/proc/" + process.pid() + "/fd"))) {
+            assertThat(descriptors.count()).isLessThan(DESCRIPTOR_LIMIT * 5 / 8);
+        }
+        assertThat(clients.getFirst().runCommand("SET", "idle", "1")).isEqualTo("+OK");
+    }
+
+    @Test
+    void countsTheRequestsThatTheNodeServesItself() throws IOException {
+        openClients(1);
+        Map<String, Long> before = fetchStatus().metrics();
+        for (String command : List.of("SET counted 1", "GET counted", "HLEN counted", "GET x@mars/1")) {
+            clients.getFirst().runPipeline(Collections.nCopies(40, command));
+        }
+        Map<String, Long> after = fetchStatus().metrics();
+        for (String name : List.of(
+                "write_requests_total",
+                "get_requests_total",
+                "scan_requests_total",
+                "client_received_bytes_total",
+                "client_sent_bytes_total",
+                "refusals_total{cause=\"UNKNOWN_HOME\"}")) {
+            assertThat(after.get(name) - before.get(name)).as(name).isPositive();
+        }
+    }
+
+    private void openClients(int count) throws IOException {
+        while (clients.size() < count) {
+            clients.add(new RawClient(node.respPort()));
+        }
+    }
+
+    private static long fetchMetric(String name) throws IOException {
+        return fetchStatus().metrics().get(name);
+    }
+
+    private static NodeStatus fetchStatus() throws IOException {
+        try (AdminClient admin = AdminClient.connect(node.host(), node.port(), Duration.ofSeconds(30))) {
+            return admin.fetchStatus();
+        }
+    }
+}
