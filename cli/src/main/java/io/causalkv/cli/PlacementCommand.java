@@ -3,10 +3,12 @@ package io.causalkv.cli;
 import io.causalkv.topology.AddressAllocator;
 import io.causalkv.topology.Topology;
 import io.causalkv.topology.TopologyReader;
+import io.causalkv.topology.placement.NodeAllocator;
 import io.causalkv.topology.placement.Placement;
 import io.causalkv.topology.placement.PlacementReport;
 import io.causalkv.topology.placement.PlacementReport.GroupPair;
 import io.causalkv.topology.placement.PlacementReport.HomePlacement;
+import io.causalkv.topology.placement.PlacementReport.SiteLoad;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,8 +16,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "placement",
@@ -28,22 +32,32 @@ final class PlacementCommand implements Callable<Integer> {
     @Mixin
     private OutputOptions output;
 
+    @Option(names = "--nodes", paramLabel = "N", description = "Divide N nodes among the sites by their load.")
+    private @Nullable Integer nodeCount;
+
     @Override
     public Integer call() {
         Topology topology = TopologyReader.readFile(topologyOptions.getTopologyFile());
+        int nodesPerSite = topologyOptions.getNodesPerSite();
+        if (nodeCount != null && nodesPerSite != 1) {
+            throw new IllegalArgumentException("--nodes and --nodes-per-site exclude each other");
+        }
         PlacementReport report = PlacementReport.createReport(
-                Placement.createMap(topology, topologyOptions.getNodesPerSite(), 1, AddressAllocator.NONE));
+                nodeCount == null
+                        ? Placement.createMap(topology, nodesPerSite, 1, AddressAllocator.NONE)
+                        : NodeAllocator.allocateNodes(topology, nodeCount));
         output.printResult(report, () -> formatReport(report));
         return ExitStatus.SUCCESS;
     }
 
     static String formatReport(PlacementReport report) {
-        return "%d sites, %d nodes, %d replica sets\n%s\n\n%s\n%s"
+        return "%d sites, %d nodes, %d replica sets\n%s\n\n%s\n%s\n%s"
                 .formatted(
                         report.siteCount(),
                         report.nodeCount(),
                         report.shardCount(),
                         formatBalance(report.balance()),
+                        formatSites(report.sites()),
                         formatHomes(report.homes()),
                         formatGroupPairs(report.groupPairs()));
     }
@@ -60,6 +74,17 @@ final class PlacementCommand implements Callable<Integer> {
 
     static String formatPercent(double share) {
         return String.format(Locale.ROOT, "%.1f%%", 100 * share);
+    }
+
+    private static String formatSites(List<SiteLoad> sites) {
+        var table = new TextTable("SITE", "NODES", "READS PER NODE", "IN ITS WORST OUTAGE", "GROUPS DOWN");
+        sites.forEach(site -> table.addRow(
+                site.site(),
+                site.nodeCount(),
+                String.format(Locale.ROOT, "%.2f", site.readLoad()),
+                String.format(Locale.ROOT, "%.2f", site.outageReadLoad()),
+                String.join(" + ", site.worstGroups())));
+        return table.toString();
     }
 
     /** Prints one table for each set of keyspaces that are placed alike. */

@@ -32,6 +32,18 @@ class TopologyCommandsTest {
     }
 
     @Test
+    void dividesNodesAmongSitesByTheWeightsOfTheirHomes(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("t.yaml"), "sites: {a: {weight: 10}, b: , c: , d: , e: , f: }");
+
+        JsonNode report = runCommand("placement", "--topology", file.toString(), "--nodes", "60", "--json")
+                .parseOutput();
+
+        assertThat(report.get("node_count").asInt()).isEqualTo(60);
+        assertThat(report.at("/sites/0/node_count").asInt()).isGreaterThan(10);
+        assertThat(report.at("/balance/max_load").asDouble()).isLessThan(1.25);
+    }
+
+    @Test
     void refusesAnImpossibleTopology(@TempDir Path directory) throws IOException {
         Path file =
                 Files.writeString(directory.resolve("t.yaml"), "sites: {a: , b: , c: }\nfailure_groups: {g: [a, b]}");

@@ -96,6 +96,10 @@ public final class ClusterMap {
                 clusterId, firstEpoch, sites, nodes, keyspaces, shards, rings, properties.withResets(resets));
     }
 
+    public ClusterMap withSites(List<Site> newSites) {
+        return new ClusterMap(clusterId, epoch, newSites, nodes, keyspaces, shards, rings, properties);
+    }
+
     public ClusterMap withKeyspaces(List<Keyspace> newKeyspaces) {
         return new ClusterMap(clusterId, epoch, sites, nodes, newKeyspaces, shards, rings, properties);
     }

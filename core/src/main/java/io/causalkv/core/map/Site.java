@@ -10,10 +10,24 @@ import java.util.List;
  * @param failureGroups the named groups that contain the site, which is also a group of its own
  * @param roundTripMicros the expected round trip to each site, by site id
  */
-public record Site(int id, String name, String region, List<String> failureGroups, List<Integer> roundTripMicros) {
+public record Site(
+        int id,
+        String name,
+        String region,
+        List<String> failureGroups,
+        List<Integer> roundTripMicros,
+        HomePolicy homePolicy) {
     public Site {
         failureGroups = List.copyOf(failureGroups);
         roundTripMicros = List.copyOf(roundTripMicros);
+    }
+
+    public Site(int id, String name, String region, List<String> failureGroups, List<Integer> roundTripMicros) {
+        this(id, name, region, failureGroups, roundTripMicros, HomePolicy.DEFAULT);
+    }
+
+    public Site withHomePolicy(HomePolicy newPolicy) {
+        return new Site(id, name, region, failureGroups, roundTripMicros, newPolicy);
     }
 
     /** Returns whether two of {@code sites} are independent. */

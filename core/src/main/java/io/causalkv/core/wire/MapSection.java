@@ -9,7 +9,9 @@ import io.causalkv.core.Limits;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.ClusterProperties;
 import io.causalkv.core.map.ClusterProperties.ControlReset;
+import io.causalkv.core.map.HomePolicy;
 import io.causalkv.core.map.Keyspace;
+import io.causalkv.core.map.Site;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,6 +83,27 @@ enum MapSection {
                 keyspaces.add(new Keyspace(base.name(), base.replicaCount(), base.regions(), input.readBoolean()));
             }
             return map.withKeyspaces(keyspaces);
+        }
+    },
+
+    HOME_POLICIES(8) {
+        @Override
+        void writeFields(ByteBuf output, ClusterMap map) {
+            if (!map.getSites().stream().map(Site::homePolicy).allMatch(HomePolicy.DEFAULT::equals)) {
+                for (Site site : map.getSites()) {
+                    writeVarLong(output, site.homePolicy().weight());
+                    writeVarLong(output, site.homePolicy().allowedWriteMicros());
+                }
+            }
+        }
+
+        @Override
+        ClusterMap readFields(ByteBuf input, ClusterMap map) {
+            List<Site> sites = new ArrayList<>();
+            for (Site base : map.getSites()) {
+                sites.add(base.withHomePolicy(new HomePolicy(readVarInt(input), readVarInt(input))));
+            }
+            return map.withSites(sites);
         }
     };
 

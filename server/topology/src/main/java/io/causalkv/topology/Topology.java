@@ -1,6 +1,7 @@
 package io.causalkv.topology;
 
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.HomePolicy;
 import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Site;
 import io.causalkv.topology.yaml.Suggestions;
@@ -44,6 +45,15 @@ public record Topology(String name, List<Site> sites, List<Keyspace> keyspaces) 
             throw new TopologyException(Suggestions.describeUnknown("site", siteName, getSiteNames()));
         }
         return sites.get(siteId);
+    }
+
+    public Topology withDefaultHomes() {
+        return new Topology(
+                name,
+                sites.stream()
+                        .map(site -> site.withHomePolicy(HomePolicy.DEFAULT))
+                        .toList(),
+                keyspaces);
     }
 
     public List<String> getSiteNames() {

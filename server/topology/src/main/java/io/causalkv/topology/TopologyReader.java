@@ -1,5 +1,6 @@
 package io.causalkv.topology;
 
+import io.causalkv.core.map.HomePolicy;
 import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Site;
 import io.causalkv.topology.yaml.YamlException;
@@ -28,6 +29,7 @@ public final class TopologyReader {
     private static final String DEFAULT_RESOURCE = "topology.yaml";
     private static final String DEFAULT_REGION = "default";
     private static final double MAX_ROUND_TRIP_MILLIS = 2000;
+    private static final String ALLOWED_WRITE_KEY = "allowed_write_round_trip_ms";
     private static final int UNSET = -1;
 
     private TopologyReader() {}
@@ -51,8 +53,8 @@ public final class TopologyReader {
     }
 
     private static Topology readTopology(YamlValue document) {
-        YamlMapping root =
-                document.asMapping("name", "sites", "failure_groups", "keyspaces", "default_keyspace", "round_trip_ms");
+        YamlMapping root = document.asMapping(
+                "name", "sites", "failure_groups", "keyspaces", "default_keyspace", "round_trip_ms", ALLOWED_WRITE_KEY);
         List<Site> sites = readSites(root);
         List<Keyspace> keyspaces = new ArrayList<>();
         keyspaces.add(root.findValue("default_keyspace")
@@ -89,7 +91,8 @@ public final class TopologyReader {
                 .orElseGet(() -> new int[names.size()][names.size()]);
         List<Site> sites = new ArrayList<>();
         entries.forEach((name, value) -> {
-            String region = value.asMapping("region").getString("region", DEFAULT_REGION);
+            YamlMapping fields = value.asMapping("region", "weight", ALLOWED_WRITE_KEY);
+            String region = fields.getString("region", DEFAULT_REGION);
             checkAt(value, () -> TopologyRules.checkName("region", region));
             int siteId = sites.size();
             sites.add(new Site(
@@ -97,9 +100,17 @@ public final class TopologyReader {
                     name,
                     region,
                     groupsBySite.getOrDefault(name, List.of()),
-                    Arrays.stream(roundTripMicros[siteId]).boxed().toList()));
+                    Arrays.stream(roundTripMicros[siteId]).boxed().toList(),
+                    readHomePolicy(root, fields)));
         });
         return sites;
+    }
+
+    private static HomePolicy readHomePolicy(YamlMapping root, YamlMapping site) {
+        double defaultMillis = root.getDouble(ALLOWED_WRITE_KEY, 0, MAX_ROUND_TRIP_MILLIS, 0);
+        double allowedMillis = site.getDouble(ALLOWED_WRITE_KEY, 0, MAX_ROUND_TRIP_MILLIS, defaultMillis);
+        return new HomePolicy(site.getInt("weight", 1, HomePolicy.MAX_WEIGHT, HomePolicy.DEFAULT.weight()), (int)
+                Math.round(allowedMillis * 1000));
     }
 
     private static Map<String, List<String>> readFailureGroups(YamlMapping root, List<String> siteNames) {

@@ -1,5 +1,6 @@
 package io.causalkv.topology;
 
+import io.causalkv.core.map.HomePolicy;
 import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Site;
 import java.math.BigDecimal;
@@ -17,10 +18,7 @@ public final class TopologyWriter {
 
     public static String formatTopology(Topology topology) {
         List<Site> sites = topology.sites();
-        return formatSection(
-                        "sites",
-                        sites.stream()
-                                .map(site -> formatEntry(site.name(), "{region: " + formatName(site.region()) + "}")))
+        return formatSection("sites", sites.stream().map(site -> formatEntry(site.name(), formatSite(site))))
                 + formatSection(
                         "failure_groups",
                         topology.getNamedGroups().entrySet().stream()
@@ -44,6 +42,19 @@ public final class TopologyWriter {
         return body.isEmpty() ? "" : key + ":\n" + body;
     }
 
+    private static String formatSite(Site site) {
+        HomePolicy policy = site.homePolicy();
+        return "{region: " + formatName(site.region())
+                + (policy.weight() == HomePolicy.DEFAULT.weight() ? "" : ", weight: " + policy.weight())
+                + (policy.allowedWriteMicros() == 0
+                        ? "}"
+                        : ", allowed_write_round_trip_ms: " + formatMillis(policy.allowedWriteMicros()) + "}");
+    }
+
+    private static String formatMillis(int micros) {
+        return BigDecimal.valueOf(micros, 3).stripTrailingZeros().toPlainString();
+    }
+
     private static String formatPolicy(Keyspace keyspace) {
         return "{replicas: " + keyspace.replicaCount()
                 + (keyspace.regions().isEmpty() ? "" : ", regions: " + formatNames(keyspace.regions()))
@@ -55,10 +66,7 @@ public final class TopologyWriter {
         return sites.stream()
                 .skip(source.id() + 1L)
                 .map(target -> formatEntry(
-                        target.name(),
-                        BigDecimal.valueOf(source.roundTripMicros().get(target.id()), 3)
-                                .stripTrailingZeros()
-                                .toPlainString()))
+                        target.name(), formatMillis(source.roundTripMicros().get(target.id()))))
                 .collect(Collectors.joining(", ", "{", "}"));
     }
 

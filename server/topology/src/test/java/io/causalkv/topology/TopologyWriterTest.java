@@ -13,7 +13,8 @@ class TopologyWriterTest {
     @Test
     void preservesAmbiguousNamesFractionsAndRestrictions() {
         assertRoundTrip(TopologyReader.parseText("t", """
-                sites: {'null': {region: 'true'}, '007': {region: 'true'}, '1e3': {region: 'true'}}
+                sites: {'null': {region: 'true'}, '007': {region: 'true', weight: 3},
+                        '1e3': {region: 'true', allowed_write_round_trip_ms: 0.5}}
                 keyspaces: {'Null': {regions: ['true']}}
                 default_keyspace: {allow_unlisted: true}
                 round_trip_ms: {'null': {'007': 0.125, '1e3': 100}, '007': {'1e3': 0}}

@@ -1,5 +1,6 @@
 package io.causalkv.topology.change;
 
+import io.causalkv.core.map.HomePolicy;
 import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Site;
 import io.causalkv.topology.Topology;
@@ -89,21 +90,33 @@ public record PolicyChange(String description, boolean lowersProtection) {
                             .anyMatch(keyspace -> TopologyRules.isAllowed(keyspace, site)
                                     && !TopologyRules.isAllowed(keyspace, old))));
         }
+        addHomeChanges(changes, "site " + site.name(), old.homePolicy(), site.homePolicy());
         for (Site other : previous.sites().subList(0, site.id())) {
             int oldMicros = old.roundTripMicros().get(other.id());
             int newMicros = site.roundTripMicros().get(other.id());
             if (oldMicros != newMicros) {
                 changes.add(new PolicyChange(
-                        String.format(
-                                Locale.ROOT,
-                                "round trip between %s and %s: from %.1f to %.1f ms",
-                                other.name(),
-                                site.name(),
-                                oldMicros / 1000.0,
-                                newMicros / 1000.0),
+                        "round trip between " + other.name() + " and " + site.name() + ": "
+                                + formatMillisChange(oldMicros, newMicros),
                         false));
             }
         }
+    }
+
+    private static void addHomeChanges(List<PolicyChange> changes, String subject, HomePolicy old, HomePolicy next) {
+        if (old.weight() != next.weight()) {
+            changes.add(new PolicyChange(subject + ": from weight " + old.weight() + " to " + next.weight(), false));
+        }
+        if (old.allowedWriteMicros() != next.allowedWriteMicros()) {
+            changes.add(new PolicyChange(
+                    subject + ": allowed write round trip "
+                            + formatMillisChange(old.allowedWriteMicros(), next.allowedWriteMicros()),
+                    false));
+        }
+    }
+
+    private static String formatMillisChange(int oldMicros, int newMicros) {
+        return String.format(Locale.ROOT, "from %.1f to %.1f ms", oldMicros / 1000.0, newMicros / 1000.0);
     }
 
     private static String describeGroupChange(List<String> oldSites, List<String> newSites) {

@@ -54,7 +54,13 @@ final class TopologyEdits {
             if (members.contains(site)) {
                 groups.add(groupName);
             }
-            sites.add(new Site(site.id(), site.name(), site.region(), List.copyOf(groups), site.roundTripMicros()));
+            sites.add(new Site(
+                    site.id(),
+                    site.name(),
+                    site.region(),
+                    List.copyOf(groups),
+                    site.roundTripMicros(),
+                    site.homePolicy()));
         }
         return new Topology(topology.name(), sites, topology.keyspaces());
     }
@@ -72,7 +78,8 @@ final class TopologyEdits {
             List<Integer> roundTrips = ordered.stream()
                     .map(other -> site.roundTripMicros().get(other.id()))
                     .toList();
-            sites.add(new Site(sites.size(), site.name(), site.region(), site.failureGroups(), roundTrips));
+            sites.add(new Site(
+                    sites.size(), site.name(), site.region(), site.failureGroups(), roundTrips, site.homePolicy()));
         }
         return new Topology(desired.name(), sites, desired.keyspaces());
     }

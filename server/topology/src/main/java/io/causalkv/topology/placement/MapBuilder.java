@@ -74,14 +74,12 @@ final class MapBuilder {
     private void placeKeyspaces(List<Keyspace> keyspaces, boolean rebalanceSites) {
         Keyspace policy = keyspaces.getFirst();
         int[] nodeCounts = nodeIdsBySite.stream().mapToInt(List::size).toArray();
-        if (previous.getNodes().isEmpty()) {
-            // The sites of a new cluster get equal shares, whatever their sizes.
-            Arrays.fill(nodeCounts, Arrays.stream(nodeCounts).max().orElseThrow());
-        }
         long[] previousSets = findPreviousSets(policy);
         addSiteLoads(previousSets, -1);
-        long[] sets = new SiteSelector(policy, topology.sites(), nodeCounts, previousSets, siteLoads)
-                .selectSites(rebalanceSites);
+        long[] sets = previous.getNodes().isEmpty()
+                ? selectFirstSites(policy, nodeCounts)
+                : new SiteSelector(policy, topology, nodeCounts, previousSets, siteLoads)
+                        .selectSites(previousSets, rebalanceSites);
         addSiteLoads(sets, 1);
 
         List<Family> families = groupBy(
@@ -107,6 +105,23 @@ final class MapBuilder {
         }
     }
 
+    /**
+     * Selects the sites of a new cluster. With equal homes they get equal shares, whatever their sizes. Unequal homes
+     * start from those sets too, which fixes their write latencies, and are then fitted to the sizes.
+     */
+    private long[] selectFirstSites(Keyspace policy, int[] nodeCounts) {
+        long[] noSets = new long[nodeCounts.length];
+        int[] equalCounts = new int[nodeCounts.length];
+        Arrays.fill(equalCounts, 1);
+        if (SiteSelectionCost.hasEqualWeights(topology.sites())) {
+            return new SiteSelector(policy, topology, equalCounts, noSets, siteLoads).selectSites(noSets, true);
+        }
+        long[] startSets = new SiteSelector(
+                        policy, topology.withDefaultHomes(), equalCounts, noSets, new int[nodeCounts.length])
+                .selectSites(noSets, true);
+        return new SiteSelector(policy, topology, nodeCounts, noSets, siteLoads).selectSites(startSets, true);
+    }
+
     private long[] findPreviousSets(Keyspace keyspace) {
         return topology.sites().stream()
                 .mapToLong(home -> previousRings.isNewHome(home)
@@ -121,9 +136,10 @@ final class MapBuilder {
     }
 
     private void addSiteLoads(long[] sets, int sign) {
-        for (long set : sets) {
-            for (long rest = set; rest != 0; rest &= rest - 1) {
-                siteLoads[Long.numberOfTrailingZeros(rest)] += sign;
+        for (Site home : topology.sites()) {
+            for (long rest = sets[home.id()]; rest != 0; rest &= rest - 1) {
+                siteLoads[Long.numberOfTrailingZeros(rest)] +=
+                        sign * home.homePolicy().weight();
             }
         }
     }

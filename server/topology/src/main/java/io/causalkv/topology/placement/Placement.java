@@ -28,13 +28,12 @@ public final class Placement {
     }
 
     /**
-     * Returns the map of epoch 0 for sites of different sizes. The sites get equal shares of the keys, so the nodes of a
-     * larger site have capacity to spare.
+     * Returns the map of epoch 0 for sites of different sizes. If all homes have the same weight, the sites get equal
+     * shares of the keys, so the nodes of a larger site have capacity to spare. Otherwise the nodes do.
      */
     public static ClusterMap createMap(
             Topology topology, ToIntFunction<Site> countNodes, int clusterId, AddressAllocator addresses) {
-        int maxNodesPerSite = Math.min(
-                MAX_NODES_PER_SITE, Limits.MAX_NODE_ID / topology.sites().size());
+        int maxNodesPerSite = getMaxNodesPerSite(topology.sites().size());
         List<Node> nodes = new ArrayList<>();
         for (Site site : topology.sites()) {
             int nodeCount = countNodes.applyAsInt(site);
@@ -70,6 +69,10 @@ public final class Placement {
             Map<Integer, Integer> successorsByNodeId,
             boolean rebalanceSites) {
         return new MapBuilder(previous, topology, nodes, successorsByNodeId).buildMap(rebalanceSites);
+    }
+
+    static int getMaxNodesPerSite(int siteCount) {
+        return Math.min(MAX_NODES_PER_SITE, Limits.MAX_NODE_ID / siteCount);
     }
 
     /** Returns a map in which one shard with no members has all keys. */

@@ -9,12 +9,12 @@ import io.causalkv.core.map.Shard;
 import io.causalkv.core.map.Site;
 import io.causalkv.topology.Topology;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.stream.IntStream;
 
 /**
@@ -26,6 +26,7 @@ public record PlacementReport(
         int nodeCount,
         int shardCount,
         Balance balance,
+        List<SiteLoad> sites,
         List<HomePlacement> homes,
         List<ReplicaSet> replicaSets,
         List<NodeLoad> nodes,
@@ -40,6 +41,16 @@ public record PlacementReport(
      * @param writeRoundTripMs from the home to the nearest replica, plus from there to the nearest other
      */
     public record HomePlacement(String keyspace, String home, List<String> sites, double writeRoundTripMs) {}
+
+    /**
+     * The nodes of one site. A read load is a node's reads divided by the mean of all nodes with no outage, by the
+     * model of {@link SurvivorLoads}.
+     *
+     * @param outageReadLoad the highest in any outage of two groups
+     * @param worstGroups the groups of that outage
+     */
+    public record SiteLoad(
+            String site, int nodeCount, double readLoad, double outageReadLoad, List<String> worstGroups) {}
 
     /** A shard, with its nodes as {@code SITE/INDEX}. */
     public record ReplicaSet(int shardId, List<String> sites, List<String> nodes, double keyShare) {}
@@ -68,6 +79,7 @@ public record PlacementReport(
                 nodes.size(),
                 replicaSets.size(),
                 computeBalance(nodes),
+                listSiteLoads(map),
                 listHomes(map),
                 replicaSets,
                 nodes,
@@ -80,8 +92,7 @@ public record PlacementReport(
 
     /** Returns the placement under the default policy if {@code map} does not list {@code keyspace}. */
     public static HomePlacement describeHome(ClusterMap map, Keyspace keyspace, Site home) {
-        long locator = Locator.of(keyspace.getTag(), Locator.computeTag(home.name()), 0);
-        List<Site> sites = new ArrayList<>(listSites(map, Objects.requireNonNull(map.findShard(locator))));
+        List<Site> sites = new ArrayList<>(listSites(map, keyspace, home));
         sites.sort(Topology.orderByDistanceFrom(home));
         Site nearest = sites.getFirst();
         int micros = home.roundTripMicros().get(nearest.id())
@@ -144,26 +155,52 @@ public record PlacementReport(
                 .toList();
     }
 
+    private static List<SiteLoad> listSiteLoads(ClusterMap map) {
+        List<Outage> outages = new ArrayList<>(List.of(new Outage(List.of(), 0)));
+        outages.addAll(Outage.listOutages(Topology.fromMap(map)));
+        int[] nodeCounts = NodeAllocator.countNodes(map);
+        var loads = new SurvivorLoads(map.getSites(), outages, nodeCounts);
+        double totalLoad = 0;
+        for (Keyspace keyspace : map.getKeyspaces()) {
+            for (Site home : map.getSites()) {
+                loads.updateLoads(home.id(), SiteSelector.toSet(listSites(map, keyspace, home)), 1);
+                totalLoad += home.homePolicy().weight();
+            }
+        }
+        double meanLoad = totalLoad / map.getNodes().size();
+        List<SiteLoad> siteLoads = new ArrayList<>();
+        for (Site site : map.getSites()) {
+            int worstIndex = IntStream.range(0, outages.size())
+                    .boxed()
+                    .max(Comparator.comparingDouble(index -> loads.getNodeLoad(index, site.id())))
+                    .orElseThrow();
+            siteLoads.add(new SiteLoad(
+                    site.name(),
+                    nodeCounts[site.id()],
+                    Availability.roundShare(loads.getNodeLoad(0, site.id()) / meanLoad),
+                    Availability.roundShare(loads.getNodeLoad(worstIndex, site.id()) / meanLoad),
+                    outages.get(worstIndex).groups()));
+        }
+        return siteLoads;
+    }
+
     private static List<GroupPair> listGroupPairs(ClusterMap map) {
-        SortedMap<String, List<Site>> groups = Topology.fromMap(map).getFailureGroups();
         Map<String, double[]> sharesByKeyspace = Availability.computeSharesByKeyspace(map);
         List<GroupPair> pairs = new ArrayList<>();
-        groups.forEach((firstName, firstSites) -> groups.tailMap(firstName).forEach((secondName, secondSites) -> {
-            if (!firstName.equals(secondName)) {
-                long downSites = SiteSelector.toSet(firstSites) | SiteSelector.toSet(secondSites);
-                Availability availability = Availability.computeAvailability(
-                        map,
-                        sharesByKeyspace,
-                        nodeId -> !SiteSelector.containsSite(
-                                downSites, map.getNode(nodeId).siteId()));
-                pairs.add(new GroupPair(
-                        List.of(firstName, secondName),
-                        availability.readable(),
-                        availability.writable(),
-                        availability.keyspaces()));
-            }
-        }));
+        for (Outage outage : Outage.listOutages(Topology.fromMap(map))) {
+            Availability availability = Availability.computeAvailability(
+                    map,
+                    sharesByKeyspace,
+                    nodeId -> !outage.isDown(map.getNode(nodeId).siteId()));
+            pairs.add(new GroupPair(
+                    outage.groups(), availability.readable(), availability.writable(), availability.keyspaces()));
+        }
         return pairs;
+    }
+
+    private static List<Site> listSites(ClusterMap map, Keyspace keyspace, Site home) {
+        long locator = Locator.of(keyspace.getTag(), Locator.computeTag(home.name()), 0);
+        return listSites(map, Objects.requireNonNull(map.findShard(locator)));
     }
 
     private static List<Site> listSites(ClusterMap map, Shard shard) {
