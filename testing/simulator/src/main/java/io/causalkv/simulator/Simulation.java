@@ -9,12 +9,14 @@ import io.causalkv.simulator.host.MessageFilter;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.oracle.LivenessChecker;
+import io.causalkv.simulator.oracle.LossChecker;
 import io.causalkv.simulator.oracle.OperationListener;
 import io.causalkv.simulator.oracle.Violation;
 import io.causalkv.simulator.runtime.Counters;
 import io.causalkv.simulator.runtime.Environment;
 import io.causalkv.simulator.runtime.EventQueue;
 import io.causalkv.simulator.runtime.Trace;
+import io.causalkv.simulator.scenario.DiskLosses;
 import io.causalkv.simulator.scenario.FaultTrigger;
 import io.causalkv.simulator.scenario.FrontierAdversary;
 import io.causalkv.simulator.scenario.Scenario;
@@ -27,6 +29,7 @@ import java.util.Optional;
 /** One run of a scenario: formation, load with faults, recovery under load, and the checks of the final state. */
 public final class Simulation {
     private static final long CHANGE_TIMEOUT_MICROS = 180 * SECOND;
+    private static final int LOSS_PROBE_COUNT = 4;
     /** With a longer version age, waiting for the last tombstone would dominate the run. */
     private static final long MAX_AWAITED_VERSION_AGE_MICROS = SECOND;
     /** Tiny chunks can limit a transfer to 8 entries a second. With them, the load ends this long after the heal. */
@@ -96,10 +99,17 @@ public final class Simulation {
         if (hasTinyChunks()) {
             events.scheduleAfter(scenario.getHealMicros() + TINY_CHUNK_LOAD_MICROS, workload::stopUsers);
         }
-        if (hasImports && !scenario.kind().isOutage() && !hasTinyChunks()) {
+        if (hasImports
+                && !scenario.kind().isOutage()
+                && scenario.kind() != ScenarioKind.DISK_LOSSES
+                && !hasTinyChunks()) {
             imports.scheduleImports(scenario.getHealMicros());
         }
-        runFaults();
+        if (scenario.kind() != ScenarioKind.DISK_LOSSES) {
+            runFaults();
+        } else if (runDiskLosses(workload)) {
+            return;
+        }
         runRecovery(workload);
 
         imports.endHolds();
@@ -137,6 +147,29 @@ public final class Simulation {
             testbed.awaitNoDefect(changer::findPendingStep, CHANGE_TIMEOUT_MICROS, Violation.Kind.NO_CONVERGENCE);
         }
         trigger.finishFaults();
+    }
+
+    /** Returns whether writes may be lost for good. The sessions that depend on them can then not be checked further. */
+    private boolean runDiskLosses(Workload workload) {
+        scenario.faults().forEach(testbed.faults()::scheduleFault);
+        var losses = new DiskLosses(cluster, testbed.faults(), scenario.getHealMicros());
+        events.runFor(Math.max(scenario.getHealMicros(), losses.getEndMicros() - events.getNowMicros()));
+        if (!losses.canLoseWrites()) {
+            return false;
+        }
+        var checker = new LossChecker(cluster, testbed.ledger());
+        for (int round = 0; round < LOSS_PROBE_COUNT; round++) {
+            events.runFor(LivenessChecker.TRANSITION_MICROS);
+            checker.probeLostWrites();
+        }
+        workload.stopUsers();
+        awaitIdle(workload);
+        events.runFor(LivenessChecker.TRANSITION_MICROS);
+        checker.excuseLostWrites();
+        losses.startAcceptingLosses();
+        testbed.awaitNoDefect(losses::findPendingStep, CHANGE_TIMEOUT_MICROS, Violation.Kind.NO_CONVERGENCE);
+        runRecovery(workload);
+        return true;
     }
 
     private void runRecovery(Workload workload) {

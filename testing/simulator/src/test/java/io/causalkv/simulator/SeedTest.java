@@ -30,6 +30,8 @@ class SeedTest {
                         "event.rollback_detected",
                         "event.ranges_damaged",
                         "store.deleted_rows_removed",
+                        "event.copies_returned",
+                        "oracle.lost_writes_probed",
                         "outage.necessary_refusals",
                         "protocol.aborted_entries",
                         "protocol.requirements_logged",

@@ -98,6 +98,7 @@ public record LossRisk(int shardId, List<Integer> nodeIds, boolean recoverable) 
 
     private static boolean isWiped(Shard shard, @Nullable NodeProgress report) {
         ReplicaProgress replica = report == null ? null : report.replicas().get(shard.id());
-        return replica != null && !replica.initialized();
+        // A replica that lacks only damaged ranges has kept its stream open, and can supply everything else.
+        return replica != null && !replica.initialized() && replica.collecting();
     }
 }

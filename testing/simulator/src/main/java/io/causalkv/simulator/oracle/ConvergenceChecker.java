@@ -2,6 +2,7 @@ package io.causalkv.simulator.oracle;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
+import io.causalkv.protocol.ShardCondition;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.simulator.host.SimulatedClock;
 import io.causalkv.simulator.host.SimulatedCluster;
@@ -27,6 +28,7 @@ public final class ConvergenceChecker {
             Context frontier = node.getProtocol().getDiagnostics().frontier();
             boolean recovered = node.getProtocol().getDiagnostics().available()
                     && node.hasRebuiltReplicas()
+                    && node.getProtocol().listShardConditions().stream().noneMatch(ShardCondition::lost)
                     && frontier.getCapCount() == 0
                     && frontier.getTimestamp() >= SimulatedClock.EPOCH_MICROS + sinceMicros;
             return recovered
@@ -71,6 +73,7 @@ public final class ConvergenceChecker {
                     row != null ? ledger.getWrite(key, row.version(), row.value()) : findLastPurged(writes);
             for (WriteRecord write : writes) {
                 if ((write.wasRead || write.outcome == WriteRecord.Outcome.ACKNOWLEDGED)
+                        && !write.lossAccepted
                         && write.isNewerThan(survivor)) {
                     throw new Violation(
                             Violation.Kind.LOST_WRITE, "%s is lost: %s holds %s".formatted(write, replica, survivor));

@@ -47,6 +47,8 @@ public final class WriteRecord {
 
     Outcome outcome = Outcome.PENDING;
     boolean wasRead;
+    /** Whether no disk held the write when an operator accepted the loss. */
+    boolean lossAccepted;
     /** The lowest map epoch under which an origin has logged the write. The groups of older maps do not apply to it. */
     int firstEpoch = Integer.MAX_VALUE;
 

@@ -131,7 +131,7 @@ final class FaultGenerator {
     private List<Fault> drawKindFaults(ScenarioKind kind) {
         return switch (kind) {
             case RANDOM_FAULTS -> drawRandomFaults(14);
-            case ADVERSARIAL_FRONTIER, TOPOLOGY_CHANGE -> drawRandomFaults(8);
+            case ADVERSARIAL_FRONTIER, TOPOLOGY_CHANGE, DISK_LOSSES -> drawRandomFaults(8);
             case REPLICA_FLAPPING -> drawReplicaFlapping();
             case SIMULTANEOUS_OUTAGE -> drawTwoGroupOutage(0);
             case STAGGERED_OUTAGE -> drawTwoGroupOutage(random.nextLong(random.drawOne(SECOND / 2, 5 * SECOND)));

@@ -25,6 +25,7 @@ public final class FaultInjector implements FaultHistory {
 
     private final List<Fault> endedFaults = new ArrayList<>();
     private long lastChangeMicros;
+    private boolean diskLossesSuspended;
 
     public FaultInjector(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -66,6 +67,9 @@ public final class FaultInjector implements FaultHistory {
      * recovered from its own last loss.
      */
     public boolean canLoseDisk(SimulatedNode node) {
+        if (diskLossesSuspended) {
+            return false;
+        }
         for (Shard shard : cluster.getMap().getShards()) {
             if (shard.findMember(node.getId()) != null
                     && !shard.members().stream()
@@ -75,6 +79,11 @@ public final class FaultInjector implements FaultHistory {
             }
         }
         return true;
+    }
+
+    /** Makes later faults leave the disks intact, because the scenario decides which ones are lost. */
+    public void suspendDiskLosses() {
+        diskLossesSuspended = true;
     }
 
     private void beginFault(Fault fault) {

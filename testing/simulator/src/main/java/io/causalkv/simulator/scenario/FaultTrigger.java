@@ -104,6 +104,7 @@ public final class FaultTrigger implements ClusterObserver {
             when append.to().complete() == Watermarks.SEALED -> handleRecord(Event.SEAL, append.shardId(), node);
             case LogRecord.RowsReceived received -> handleRecord(Event.TRANSFER_ROWS, received.shardId(), node);
             case LogRecord.TransferFinished finished -> handleRecord(Event.TRANSFER_END, finished.shardId(), node);
+            case LogRecord.PhaseChanged changed -> handleRecord(Event.REPLICA_MARK, changed.shardId(), node);
             case LogRecord.ReplicaMarked marked -> handleRecord(Event.REPLICA_MARK, marked.shardId(), node);
             default -> {}
         }

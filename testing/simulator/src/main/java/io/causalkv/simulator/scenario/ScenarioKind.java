@@ -3,7 +3,9 @@ package io.causalkv.simulator.scenario;
 /** The families of scenarios. */
 public enum ScenarioKind {
     /** Faults of every type on random targets, with small limits and timeouts. */
-    RANDOM_FAULTS(35),
+    RANDOM_FAULTS(29),
+    /** Random faults while two or more members of a shard lack their disks, for a while or for good. */
+    DISK_LOSSES(6),
     /** Many short link cuts, restarts and disk losses among the replicas of one shard. */
     REPLICA_FLAPPING(22),
     /** Random faults while frontiers are raised arbitrarily, which must never cause a wrong answer. */
@@ -35,7 +37,7 @@ public enum ScenarioKind {
     /** Returns whether availability and visibility are checked during the faults. */
     public boolean isOutage() {
         return switch (this) {
-            case RANDOM_FAULTS, REPLICA_FLAPPING, ADVERSARIAL_FRONTIER, TOPOLOGY_CHANGE -> false;
+            case RANDOM_FAULTS, DISK_LOSSES, REPLICA_FLAPPING, ADVERSARIAL_FRONTIER, TOPOLOGY_CHANGE -> false;
             case SIMULTANEOUS_OUTAGE, STAGGERED_OUTAGE, ROLLING_OUTAGE, SHARD_OUTAGE, LARGE_CLUSTER -> true;
         };
     }

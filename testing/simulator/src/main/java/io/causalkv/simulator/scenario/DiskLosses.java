@@ -1,0 +1,156 @@
+package io.causalkv.simulator.scenario;
+
+import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+
+import io.causalkv.core.map.Member;
+import io.causalkv.protocol.ShardCondition;
+import io.causalkv.simulator.host.SimulatedClient;
+import io.causalkv.simulator.host.SimulatedCluster;
+import io.causalkv.simulator.host.SimulatedNode;
+import io.causalkv.simulator.runtime.Environment;
+import io.causalkv.simulator.runtime.SeededRandom;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Takes the disks of two or more members of one shard at the same instant, which no promise covers, and plays the
+ * operator who remounts volumes, removes nodes by force and accepts the loss.
+ */
+public final class DiskLosses {
+    private static final long MAX_DOWN_MICROS = 3 * SECOND;
+    private static final long MAX_UNMOUNTED_MICROS = 12 * SECOND;
+
+    private enum Plan {
+        REMOUNT_ALL,
+        REMOUNT_SOME,
+        REMOVE_ONE,
+        REMOVE_TWO
+    }
+
+    private enum Outcome {
+        REMOUNTED,
+        WIPED,
+        REMOVED
+    }
+
+    private final SimulatedCluster cluster;
+    private final Environment environment;
+    private final SeededRandom random;
+    private final TopologyChanger changer;
+    private int destroyedCount;
+
+    private long endMicros;
+
+    /** Schedules the losses within the next {@code windowMicros}. */
+    public DiskLosses(SimulatedCluster cluster, FaultInjector faults, long windowMicros) {
+        this.cluster = cluster;
+        environment = cluster.getEnvironment();
+        random = environment.random().splitSource();
+        changer = new TopologyChanger(cluster, faults);
+        faults.suspendDiskLosses();
+        List<Member> members = random.drawElement(cluster.getMap().getShards()).members();
+        List<Member> victims =
+                random.drawSample(members, random.nextBoolean() ? 2 : random.nextInt(2, members.size() + 1));
+        long delayMicros = Scenario.FIRST_FAULT_MICROS + random.nextLong(windowMicros);
+        if (random.drawChance(0.7)) {
+            // The other members lag, so that the victims have the only copies of some writes.
+            Scope scope =
+                    Scope.ofNodes(victims.stream().mapToInt(Member::nodeId).toArray());
+            Scope others = Scope.ofNodes(members.stream()
+                    .filter(member -> !victims.contains(member))
+                    .mapToInt(Member::nodeId)
+                    .toArray());
+            long lagMicros = random.drawBetween(100 * MILLISECOND, Math.min(delayMicros, 5 * SECOND));
+            faults.scheduleFault(new Fault(
+                    Fault.LinkAction.dropMessages(scope, Fault.Direction.INBOUND),
+                    others,
+                    delayMicros - lagMicros,
+                    lagMicros));
+        }
+        Plan plan = random.drawOne(Plan.values());
+        boolean unmountsAll = plan == Plan.REMOUNT_ALL && random.drawChance(0.3);
+        List<SimulatedNode> nodes = unmountsAll
+                ? cluster.getNodes()
+                : victims.stream()
+                        .map(member -> cluster.getNode(member.nodeId()))
+                        .toList();
+        for (int index = 0; index < (plan == Plan.REMOVE_TWO ? 2 : nodes.size()); index++) {
+            Outcome outcome = switch (plan) {
+                case REMOUNT_ALL -> Outcome.REMOUNTED;
+                case REMOUNT_SOME -> random.drawOne(Outcome.REMOUNTED, Outcome.WIPED);
+                case REMOVE_TWO -> Outcome.REMOVED;
+                case REMOVE_ONE -> index == 0 ? Outcome.REMOVED : Outcome.WIPED;
+            };
+            scheduleLoss(nodes.get(index), outcome, environment.getNowMicros() + delayMicros);
+        }
+    }
+
+    /** Returns the time by which every node that will return has been started for the last time. */
+    public long getEndMicros() {
+        return endMicros;
+    }
+
+    /** Returns whether two disks are gone for good. Otherwise everything must return without an acceptance. */
+    public boolean canLoseWrites() {
+        return destroyedCount >= 2;
+    }
+
+    /** See {@link TopologyChanger#findPendingStep}. */
+    public Optional<String> findPendingStep() {
+        return changer.findPendingStep();
+    }
+
+    /** From now on, accepts every loss that a node reports. */
+    public void startAcceptingLosses() {
+        environment
+                .events()
+                .scheduleRepeating(SECOND / 2, () -> cluster.getNodes().forEach(DiskLosses::acceptLosses));
+    }
+
+    private static void acceptLosses(SimulatedNode node) {
+        node.runAction(protocol -> protocol.listShardConditions().stream()
+                .filter(ShardCondition::lost)
+                .forEach(shard -> protocol.declareLoss(shard.shardId(), true)));
+    }
+
+    private void scheduleLoss(SimulatedNode node, Outcome outcome, long startMicros) {
+        environment.counters().incrementSum("disk_loss", outcome);
+        destroyedCount += outcome == Outcome.REMOUNTED ? 0 : 1;
+        scheduleStep(startMicros, node + " loses its disk, and will be " + outcome, () -> {
+            node.cutPower();
+            node.unmountVolume();
+        });
+        long restartMicros = startMicros + drawDownMicros();
+        if (outcome == Outcome.REMOVED) {
+            scheduleStep(
+                    restartMicros,
+                    node + " is removed",
+                    () -> changer.submitChange(planner -> planner.replaceNode(node.getId(), SimulatedClient.ADDRESSES)
+                            .markDead(node.getId())
+                            .setForced(true)));
+            return;
+        }
+        scheduleStep(restartMicros, node + " starts without its disk", node::startNode);
+        if (outcome == Outcome.REMOUNTED) {
+            long remountMicros = restartMicros + random.drawBetween(MILLISECOND, MAX_UNMOUNTED_MICROS);
+            scheduleStep(remountMicros, node + " stops to remount its disk", () -> {
+                node.killNode();
+                node.remountVolume();
+            });
+            scheduleStep(remountMicros + drawDownMicros(), node + " starts with its disk", node::startNode);
+        }
+    }
+
+    private long drawDownMicros() {
+        return random.drawBetween(MILLISECOND, MAX_DOWN_MICROS);
+    }
+
+    private void scheduleStep(long timeMicros, String description, Runnable action) {
+        endMicros = Math.max(endMicros, timeMicros);
+        environment.events().scheduleAt(timeMicros, () -> {
+            environment.traceOperation(() -> description);
+            action.run();
+        });
+    }
+}
