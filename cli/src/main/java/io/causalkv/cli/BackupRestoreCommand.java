@@ -1,11 +1,15 @@
 package io.causalkv.cli;
 
 import io.causalkv.backup.BackupRestorer;
+import io.causalkv.backup.LostShardRestorer;
 import io.causalkv.backup.file.BackupDirectory;
 import io.causalkv.backup.file.Manifest;
+import io.causalkv.backup.load.LoadTarget;
 import io.causalkv.client.CausalKvClient;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,6 +26,12 @@ final class BackupRestoreCommand implements Callable<Integer> {
     @Option(names = "--resume", description = "Continue an interrupted restore of the same backup.")
     private boolean resume;
 
+    @Option(
+            names = "--lost-shards",
+            description =
+                    "Instead, fill the lost shards of the backup's own cluster, and accept the loss of their later writes.")
+    private boolean lostShards;
+
     @Mixin
     private LoadOptions load;
 
@@ -36,8 +46,14 @@ final class BackupRestoreCommand implements Callable<Integer> {
         Manifest manifest;
         try (CausalKvClient client = LoadOptions.connectClient(connection);
                 var progress = new ProgressBar(output)) {
-            manifest = new BackupRestorer(load.createTarget(connection, client, progress))
-                    .restoreBackup(new BackupDirectory(backup), resume);
+            LoadTarget target = load.createTarget(connection, client, progress);
+            if (lostShards) {
+                List<Integer> shardIds = new LostShardRestorer(target).restoreShards(new BackupDirectory(backup));
+                progress.close();
+                output.printResult(Map.of("shard_ids", shardIds), () -> "Restored shards " + shardIds);
+                return ExitStatus.SUCCESS;
+            }
+            manifest = new BackupRestorer(target).restoreBackup(new BackupDirectory(backup), resume);
         }
         return BackupCreateCommand.printManifest(output, "Restored", manifest);
     }

@@ -31,6 +31,12 @@ final class LoadOptions {
     private int retrySeconds = 60;
 
     @Option(
+            names = "--max-rate",
+            paramLabel = "N",
+            description = "Write at most N items a second. Default: as many as the nodes admit.")
+    private long maxItemsPerSecond;
+
+    @Option(
             names = "--allow-relocation",
             paramLabel = "KEYSPACE",
             description = "Write this restricted keyspace although the cluster allows it in other regions. Repeatable.")
@@ -45,6 +51,9 @@ final class LoadOptions {
     }
 
     LoadTarget createTarget(ConnectionOptions connection, CausalKvClient client, Progress progress) throws IOException {
+        if (retrySeconds < 0 || maxItemsPerSecond < 0) {
+            throw new IllegalArgumentException("--retry-seconds and --max-rate must not be negative");
+        }
         return new LoadTarget(
                 SeedSelector.fetchMap(connection),
                 client,
@@ -53,6 +62,7 @@ final class LoadOptions {
                 ((CausalKvCommand) command.root().userObject()).getStartNanos(),
                 progressDirectory,
                 Duration.ofSeconds(retrySeconds),
+                maxItemsPerSecond,
                 relocatableKeyspaces,
                 progress);
     }

@@ -83,7 +83,8 @@ public record BackupRestorer(LoadTarget target) {
     private void checkCompatible(Manifest manifest) {
         if (manifest.clusterId().equals(Manifest.formatClusterId(target.map().getClusterId()))) {
             throw new IllegalArgumentException("the backup was taken from this cluster (" + manifest.clusterId()
-                    + "). Restore it into a new one, which refuses the sessions that have seen later writes");
+                    + "). Restore it into a new one, which refuses the sessions that have seen later writes,"
+                    + " or add --lost-shards");
         }
         List<String> missingHomes = manifest.parts().stream()
                 .flatMap(part -> part.homes().stream())

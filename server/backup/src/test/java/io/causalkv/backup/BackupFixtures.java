@@ -2,6 +2,7 @@ package io.causalkv.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.backup.file.BackupDirectory;
 import io.causalkv.backup.load.LoadTarget;
 import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.model.Address;
@@ -56,8 +57,17 @@ final class BackupFixtures {
                 System.nanoTime(),
                 stateDirectory,
                 Duration.ZERO,
+                0,
                 Set.of(relocatableKeyspaces),
                 progress);
+    }
+
+    static BackupDirectory takeBackup(LocalCluster cluster, Path directory) throws IOException {
+        var backup = new BackupDirectory(directory);
+        try (NodeConnection seed = connectToNode(cluster.getMap().getNodes().getFirst())) {
+            BackupTaker.takeBackup(seed, BackupFixtures::connectToNode, backup, Progress.IGNORED);
+        }
+        return backup;
     }
 
     /** Uses a cursor, as a backup does. A lookup may still find a purged tombstone in the row cache. */

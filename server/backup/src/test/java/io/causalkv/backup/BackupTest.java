@@ -79,7 +79,7 @@ class BackupTest {
             try {
                 waitUntil(() -> load.getWriteCount() > 2 * ChainLoad.KEY_COUNT);
                 session.putText(lastKey, "saved");
-                takeBackup(backup);
+                BackupFixtures.takeBackup(cluster, backup.path());
             } finally {
                 load.stopSessions();
             }
@@ -129,7 +129,7 @@ class BackupTest {
             source.startPass();
             source.readPass(_ -> {});
             assertThatIOException()
-                    .isThrownBy(() -> takeBackup(new BackupDirectory(directory)))
+                    .isThrownBy(() -> BackupFixtures.takeBackup(cluster, directory))
                     .withMessageContaining("another backup");
 
             // By the time the peer has purged a second, later tombstone, the source would have purged the first.
@@ -166,7 +166,7 @@ class BackupTest {
         cluster.injectFaults(List.of(Fault.of(FaultAction.KILL, "site:b")));
         try {
             assertThatIOException()
-                    .isThrownBy(() -> takeBackup(new BackupDirectory(directory)))
+                    .isThrownBy(() -> BackupFixtures.takeBackup(cluster, directory))
                     .withMessageContaining("b/0");
             assertThat(directory).isEmptyDirectory();
         } finally {
@@ -193,7 +193,7 @@ class BackupTest {
 
         new Importer(createTarget(cluster, clients.getFirst(), directory, Progress.IGNORED))
                 .importFile(file, null, _ -> {});
-        takeBackup(backup);
+        BackupFixtures.takeBackup(cluster, backup.path());
         Exporter.exportItems(backup, "bulk"::equals, exported, directory, Progress.IGNORED);
 
         assertThat(Files.readAllLines(exported, StandardCharsets.UTF_8)).containsExactlyInAnyOrderElementsOf(lines);
@@ -206,12 +206,6 @@ class BackupTest {
                 .getValues(IntStream.range(0, ChainLoad.KEY_COUNT)
                         .mapToObj(ChainLoad::getKey)
                         .toList());
-    }
-
-    private static void takeBackup(BackupDirectory backup) throws IOException {
-        try (NodeConnection seed = connectToNode(map.getNodes().getFirst())) {
-            BackupTaker.takeBackup(seed, BackupFixtures::connectToNode, backup, Progress.IGNORED);
-        }
     }
 
     private BackupRestorer createRestorer(LocalCluster target, CausalKvClient client) throws IOException {

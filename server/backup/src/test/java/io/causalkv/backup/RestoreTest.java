@@ -13,7 +13,6 @@ import io.causalkv.backup.load.LoadTarget;
 import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.Session;
 import io.causalkv.client.model.ReadResult;
-import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
@@ -107,16 +106,10 @@ class RestoreTest {
                 .isThrownBy(
                         () -> new BackupRestorer(createTarget(Progress.IGNORED, "orders")).restoreBackup(backup, true))
                 .withMessageContaining("not empty");
-        assertThat(takeBackup().readManifest().regionsByKeyspace()).isEqualTo(Map.of("orders", List.of("eu")));
-    }
-
-    private BackupDirectory takeBackup() throws IOException {
-        var backup = new BackupDirectory(directory.resolve("taken"));
-        try (NodeConnection seed =
-                BackupFixtures.connectToNode(cluster.getMap().getNodes().getFirst())) {
-            BackupTaker.takeBackup(seed, BackupFixtures::connectToNode, backup, Progress.IGNORED);
-        }
-        return backup;
+        assertThat(BackupFixtures.takeBackup(cluster, directory.resolve("taken"))
+                        .readManifest()
+                        .regionsByKeyspace())
+                .isEqualTo(Map.of("orders", List.of("eu")));
     }
 
     private void restoreBackup(BackupDirectory backup, boolean resume) throws IOException {

@@ -60,6 +60,7 @@ public final class BulkLoader {
     private final Map<Integer, Long> probeNanosByShard = new HashMap<>();
 
     private final Map<Integer, Failure> failuresByShard = new HashMap<>();
+    private long nextSendNanos = System.nanoTime();
     private long nextSaveNanos = System.nanoTime();
     private long nextHoldCheckNanos = System.nanoTime();
 
@@ -109,17 +110,32 @@ public final class BulkLoader {
 
     private void runPass(BlockSource source) throws IOException, InterruptedException {
         for (BlockSource.Block block : source.readBlocks(state.listPendingBlocks(source.blockCount()))) {
-            while (window.isFull() || !finishedAttempts.isEmpty()) {
-                finishAttempt(finishedAttempts.take());
-            }
+            waitForCapacity();
             state.raiseSendLimit(block.index());
             var task = new Task(block.index(), selectPendingItems(block), new HashSet<>());
-            startAttempt(task, deferSuspendedShards(task), 0);
+            List<VersionedValue> items = deferSuspendedShards(task);
+            if (target.maxItemsPerSecond() > 0) {
+                nextSendNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(items.size()) / target.maxItemsPerSecond();
+            }
+            startAttempt(task, items, 0);
         }
         while (!window.isEmpty()) {
             finishAttempt(finishedAttempts.take());
         }
         state.saveState();
+    }
+
+    /** Handles finished attempts until the window and the rate limit allow another block. */
+    private void waitForCapacity() throws IOException, InterruptedException {
+        while (true) {
+            Attempt attempt = window.isFull()
+                    ? finishedAttempts.take()
+                    : finishedAttempts.poll(nextSendNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            if (attempt == null) {
+                return;
+            }
+            finishAttempt(attempt);
+        }
     }
 
     private List<VersionedValue> selectPendingItems(BlockSource.Block block) {

@@ -19,6 +19,7 @@ import java.util.function.Function;
  * @param startNanos the {@link System#nanoTime} at which the operator began the command; all later writes win
  * @param stateDirectory where {@link LoadState} is kept
  * @param retryTimeout for how long unwritable shards are retried once all others are complete
+ * @param maxItemsPerSecond a limit on the rate of writes, or 0
  * @param relocatableKeyspaces the restricted keyspaces that may leave their regions
  */
 public record LoadTarget(
@@ -29,6 +30,7 @@ public record LoadTarget(
         long startNanos,
         Path stateDirectory,
         Duration retryTimeout,
+        long maxItemsPerSecond,
         Set<String> relocatableKeyspaces,
         Progress progress) {
     /** Throws {@link IllegalArgumentException} if the cluster would refuse any write of {@code key}. */

@@ -10,7 +10,10 @@ import java.util.List;
 final class SendWindow {
     private static final int MIN_LIMIT = 256;
     private static final int INITIAL_LIMIT = 2048;
-    private static final int MAX_LIMIT = 96 << 10;
+
+    /** Enough for 400,000 small items a second between continents, within an eighth of the heap. */
+    private static final long MAX_LIMIT =
+            Math.min(256 << 10, Runtime.getRuntime().maxMemory() / 8 / 1024);
 
     /** After the first overload, the limit grows by about this much in a round trip. Until then it doubles. */
     private static final int INCREMENT = 2048;
