@@ -13,6 +13,7 @@ import io.causalkv.bench.report.ReportBuilder;
 import io.causalkv.bench.report.ReportSummary;
 import io.causalkv.bench.report.TimelinePoint;
 import io.causalkv.bench.verify.Convergence;
+import io.causalkv.bench.verify.ConvergenceProbe;
 import io.causalkv.bench.verify.RefusalEvidence;
 import io.causalkv.bench.verify.ReplicaReader;
 import io.causalkv.checker.CheckResult;
@@ -70,7 +71,7 @@ public final class BenchRun {
         var clock = new RunClock(startTime);
         listener.handleStart(startTime, clock);
         var evidence = new RefusalEvidence(plan, cluster);
-        var replicas = new ReplicaReader(cluster, plan.dataset(), clock);
+        var replicas = new ReplicaReader(cluster, plan.dataset());
         try (var monitor = new NodeMonitor(cluster, clock, plan.workload().durationSeconds())) {
             Optional<Convergence> convergence;
             try (ExecutorService tasks = Executors.newCachedThreadPool()) {
@@ -85,8 +86,10 @@ public final class BenchRun {
                         return true;
                     });
                     long healMicros = applyFaults(clock, load);
+                    var probe = new ConvergenceProbe(
+                            cluster, plan.dataset(), clock, healMicros, plan.getEndMicros() + PROGRESS_DELAY_MICROS);
                     Future<Optional<Convergence>> comparison =
-                            tasks.submit(() -> measureConvergence(replicas, healMicros));
+                            tasks.submit(() -> probe.measureConvergence(listener::handleConvergence));
                     awaitTask(load);
                     awaitTask(progress);
                     listener.handleStep("comparing the replicas");
@@ -145,13 +148,6 @@ public final class BenchRun {
             }
         }
         return healMicros;
-    }
-
-    private Optional<Convergence> measureConvergence(ReplicaReader replicas, long healMicros)
-            throws InterruptedException {
-        Optional<Convergence> convergence = replicas.measureConvergence(healMicros);
-        convergence.ifPresent(result -> listener.handleConvergence(result.agreedSeconds()));
-        return convergence;
     }
 
     private boolean reportProgress(RunClock clock, NodeMonitor monitor) throws InterruptedException {

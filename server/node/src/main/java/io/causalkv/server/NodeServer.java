@@ -19,6 +19,7 @@ import io.causalkv.server.admin.LookupCommand;
 import io.causalkv.server.admin.LossCommand;
 import io.causalkv.server.admin.NodeStatus;
 import io.causalkv.server.admin.ShardDigest;
+import io.causalkv.server.admin.SnapshotCommands;
 import io.causalkv.server.admin.TokenKeysCommand;
 import io.causalkv.server.admission.AdmissionControl;
 import io.causalkv.server.config.NodeConfig;
@@ -285,7 +286,10 @@ public final class NodeServer implements NodeContext, AutoCloseable {
         ProtocolNode protocol = runtime.getProtocol();
         VersionStore store = storage.getStore();
         registerAdminCommand(NodeStatus.COMMAND, _ -> fetchStatus().thenApplyAsync(Json::encode, BLOCKING_EXECUTOR));
-        registerAdminCommand(DumpCommand.NAME, new DumpCommand(protocol, store, loop, BLOCKING_EXECUTOR));
+        var dumps = new DumpCommand(protocol, store, loop, BLOCKING_EXECUTOR);
+        registerAdminCommand(DumpCommand.NAME, dumps);
+        new SnapshotCommands(protocol, storage::openSnapshotCursor, dumps, loop, BLOCKING_EXECUTOR)
+                .registerCommands(this::registerAdminCommand);
         registerAdminCommand(TokenKeysCodec.COMMAND, new TokenKeysCommand(security));
         registerAdminCommand(LossCommand.NAME, new LossCommand(protocol, BLOCKING_EXECUTOR));
         registerAdminCommand(LookupCommand.NAME, new LookupCommand(protocol, store));

@@ -1,5 +1,6 @@
 package io.causalkv.storage;
 
+import io.causalkv.core.map.LocatorSet;
 import io.causalkv.protocol.host.DurableLog;
 import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.message.LogRecord;
@@ -157,6 +158,11 @@ public final class NodeStorage implements AutoCloseable {
 
     public VersionStore getStore() {
         return store;
+    }
+
+    /** See {@link CachedStore#openSnapshotCursor}. */
+    public VersionStore.RowCursor openSnapshotCursor(LocatorSet locators) {
+        return store.openSnapshotCursor(locators);
     }
 
     /**

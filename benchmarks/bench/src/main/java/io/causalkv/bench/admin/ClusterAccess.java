@@ -4,6 +4,7 @@ import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.ClientBuilder;
 import io.causalkv.client.engine.EngineConfig;
 import io.causalkv.client.model.Address;
+import io.causalkv.client.transport.Endpoint;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.security.ClientCredentials;
@@ -45,7 +46,7 @@ public record ClusterAccess(List<Address> seeds, ClientCredentials credentials, 
         return (sslContext == null ? builder : builder.setSslContext(sslContext)).connect();
     }
 
-    AdminClient connectNode(Address address, Duration replyTimeout) throws IOException {
-        return AdminClient.connect(credentials.openConnection(address, replyTimeout));
+    AdminClient connectNode(Endpoint endpoint, Duration replyTimeout) throws IOException {
+        return AdminClient.connect(credentials.openConnection(endpoint, replyTimeout));
     }
 }

@@ -1,6 +1,7 @@
 package io.causalkv.bench.admin;
 
 import io.causalkv.client.model.Address;
+import io.causalkv.client.transport.Endpoint;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.server.admin.AdminClient;
@@ -40,7 +41,7 @@ public final class TargetCluster {
     public static TargetCluster connect(ClusterAccess access) throws IOException {
         IOException failure = new IOException("no seed address was given");
         for (Address seed : access.seeds()) {
-            try (AdminClient client = access.connectNode(seed, MAP_TIMEOUT)) {
+            try (AdminClient client = access.connectNode(Endpoint.ofSeed(Endpoint.ANY_CLUSTER, seed), MAP_TIMEOUT)) {
                 return new TargetCluster(access, client.fetchMap());
             } catch (IOException e) {
                 failure =
@@ -67,7 +68,7 @@ public final class TargetCluster {
     }
 
     public AdminClient connectNode(Node node, Duration timeout) throws IOException {
-        return access.connectNode(Address.of(node), timeout);
+        return access.connectNode(Endpoint.ofNode(map.getClusterId(), node), timeout);
     }
 
     /** Calls all {@code nodes} concurrently. {@code timeout} applies to each connection attempt and each reply. */

@@ -2,7 +2,6 @@ package io.causalkv.bench.verify;
 
 import io.causalkv.bench.admin.TargetCluster;
 import io.causalkv.bench.data.Dataset;
-import io.causalkv.bench.plan.RunClock;
 import io.causalkv.bench.plan.RunPlan;
 import io.causalkv.checker.history.History;
 import io.causalkv.checker.history.Recorder;
@@ -12,7 +11,6 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Shard;
-import io.causalkv.core.wire.Reply;
 import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.admin.DumpEntry;
 import io.causalkv.server.admin.ShardDigest;
@@ -22,23 +20,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Reads the contents of all replicas, to find out when they agree and what they hold at the end of a run. */
+/** Reads the contents of all replicas, a sample during a run and everything at its end. */
 public final class ReplicaReader {
-    /** How long after a heal, or after the load, replicas may differ before the run reports them as divergent. */
-    private static final long CONVERGENCE_TIMEOUT_MICROS = 180_000_000;
-    /** Under load, younger versions may still be on their way to a replica. */
-    private static final long REPLICATION_ALLOWANCE_MICROS = 1_000_000;
-    /** A younger version may belong to a write that its client still retried while the replicas were read. */
-    private static final long RETRY_ALLOWANCE_MICROS = 10_000_000;
-    /** Replicas are polled with a sample of about this many keys, which costs the nodes little. */
-    private static final int POLLED_KEY_COUNT = 10_000;
-    /** Agreement is then confirmed with all keys, up to about this many. */
-    private static final int CONFIRMED_KEY_COUNT = 1_500_000;
-
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
     private static final Duration STATE_TIMEOUT = Duration.ofSeconds(10);
     /** A node that loses power during a dump sends no reset, so only this ends the wait for its page. */
@@ -48,45 +34,14 @@ public final class ReplicaReader {
 
     private final TargetCluster cluster;
     private final Dataset dataset;
-    private final RunClock clock;
-
-    private enum ComparisonResult {
-        EQUAL,
-        DIFFERENT,
-        /** A node did not answer, or only recent versions differ. */
-        INCONCLUSIVE
-    }
 
     private interface EntryConsumer {
         void acceptEntry(int keyId, int replicaCount, DumpEntry entry);
     }
 
-    public ReplicaReader(TargetCluster cluster, Dataset dataset, RunClock clock) {
+    public ReplicaReader(TargetCluster cluster, Dataset dataset) {
         this.cluster = cluster;
         this.dataset = dataset;
-        this.clock = clock;
-    }
-
-    /** Compares the replicas from {@code healMicros} until they agree. The result is empty after a timeout. */
-    public Optional<Convergence> measureConvergence(long healMicros) throws InterruptedException {
-        clock.sleepUntil(healMicros);
-        double differedSeconds = 0;
-        while (clock.getMicros() < healMicros + CONVERGENCE_TIMEOUT_MICROS) {
-            double startSeconds = getSecondsSince(healMicros);
-            ComparisonResult result = compareReplicas(healMicros, POLLED_KEY_COUNT);
-            if (result == ComparisonResult.EQUAL) {
-                startSeconds = getSecondsSince(healMicros);
-                result = compareReplicas(healMicros, CONFIRMED_KEY_COUNT);
-            }
-            if (result == ComparisonResult.EQUAL) {
-                return Optional.of(new Convergence(differedSeconds, startSeconds, getSecondsSince(healMicros)));
-            }
-            if (result == ComparisonResult.DIFFERENT) {
-                differedSeconds = startSeconds;
-            }
-            Thread.sleep(POLL_INTERVAL);
-        }
-        return Optional.empty();
     }
 
     /** After the load, waits until the digests of all replicas agree, or until {@code timeout} has passed. */
@@ -122,39 +77,14 @@ public final class ReplicaReader {
         return problems;
     }
 
-    private double getSecondsSince(long timeMicros) {
-        return (double) (clock.getMicros() - timeMicros) / RunClock.MICROS_PER_SECOND;
-    }
-
-    private ComparisonResult compareReplicas(long healMicros, int maxKeyCount) throws InterruptedException {
-        ClusterMap map = cluster.getMap();
+    /** Adds the partitions whose hash is below {@code hashBound} to {@code comparison}. Returns false if a node failed. */
+    boolean readSample(ClusterMap map, int hashBound, ReplicaComparison comparison) throws InterruptedException {
         Set<Node> nodes = listReplicaNodes(map);
-        var states = cluster.callNodes(nodes, STATE_TIMEOUT, (node, client) -> client.fetchState());
-        long clusterTime = states.results().values().stream()
-                .mapToLong(Reply.NodeState::timeMicros)
-                .max()
-                .orElse(0);
-        if (!states.failures().isEmpty() || clusterTime == 0) {
-            return ComparisonResult.INCONCLUSIVE;
-        }
-        var comparison = new ReplicaComparison(
-                clusterTime - Math.min(REPLICATION_ALLOWANCE_MICROS, clock.getMicros() - healMicros));
-        int hashBound = (int) Math.min(
-                Locator.PARTITION_HASH_COUNT,
-                (long) Locator.PARTITION_HASH_COUNT * maxKeyCount / dataset.getKeyCount());
         var dumps = cluster.callNodes(
                 nodes,
                 PAGE_TIMEOUT,
                 (node, client) -> dumpNode(map, nodes, node, client, hashBound, comparison::addEntry));
-        if (!dumps.failures().isEmpty()) {
-            return ComparisonResult.INCONCLUSIVE;
-        }
-        if (comparison.countDifferentKeys() == 0) {
-            return ComparisonResult.EQUAL;
-        }
-        return comparison.hasDifferenceUpTo(clusterTime - RETRY_ALLOWANCE_MICROS)
-                ? ComparisonResult.DIFFERENT
-                : ComparisonResult.INCONCLUSIVE;
+        return dumps.failures().isEmpty();
     }
 
     private boolean compareDigests() throws InterruptedException {
@@ -205,7 +135,7 @@ public final class ReplicaReader {
         return member != null && member.isServing();
     }
 
-    private static Set<Node> listReplicaNodes(ClusterMap map) {
+    static Set<Node> listReplicaNodes(ClusterMap map) {
         return map.getShards().stream()
                 .flatMap(shard -> shard.members().stream())
                 .filter(Member::isServing)

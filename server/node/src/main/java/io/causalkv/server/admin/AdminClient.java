@@ -5,19 +5,25 @@ import io.causalkv.client.model.CausalKvException;
 import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.wire.Fields;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.server.emulation.EmulationRules;
 import io.causalkv.server.emulation.Emulator;
 import io.causalkv.server.security.ClientCredentials;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /**
@@ -91,13 +97,35 @@ public final class AdminClient implements Closeable {
      */
     public void dumpEntries(long sincePosition, int partitionHashLimit, Consumer<DumpEntry> consumer)
             throws IOException {
-        long cursorId = 0;
-        do {
-            var request = new DumpRequest(cursorId, sincePosition, partitionHashLimit);
-            DumpPage page = DumpPage.fromBytes(executeCommand(DumpRequest.COMMAND, request.toBytes()));
-            page.entries().forEach(consumer);
-            cursorId = page.cursorId();
-        } while (cursorId != 0);
+        readDump(DumpRequest.COMMAND, new DumpRequest(0, sincePosition, partitionHashLimit).toBytes(), consumer);
+    }
+
+    /**
+     * Returns the position up to which every replica of the node has all writes of all streams, or -1 while one of them
+     * lacks rows. It reads no row.
+     */
+    public long fetchCompletePosition() throws IOException {
+        return Json.decode(executeCommand(SnapshotCommands.COMPLETE_POSITION, new byte[0]), Long.class);
+    }
+
+    /** Makes the node keep its present contents for {@link #fetchRangeDigests} and {@link #dumpRanges}. */
+    public SnapshotHandle openSnapshot() throws IOException {
+        return Json.decode(executeCommand(SnapshotCommands.OPEN, new byte[0]), SnapshotHandle.class);
+    }
+
+    /** Returns the digest of each range that has a value. The node reads all rows; it does so once for a snapshot. */
+    public Map<DigestRange, Long> fetchRangeDigests(long snapshotId, int hashBitCount) throws IOException {
+        ByteBuf request = Unpooled.buffer().writeLong(snapshotId).writeByte(hashBitCount);
+        ByteBuf result = Unpooled.wrappedBuffer(executeCommand(SnapshotCommands.DIGEST, ByteBufUtil.getBytes(request)));
+        return Fields.readList(result, input -> Map.entry(DigestRange.readRange(input), input.readLong())).stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    }
+
+    /** Passes the snapshot's entries in {@code ranges}, and possibly others, to {@code consumer}, and ends the snapshot. */
+    public void dumpRanges(long snapshotId, List<DigestRange> ranges, Consumer<DumpEntry> consumer) throws IOException {
+        ByteBuf request = Unpooled.buffer().writeLong(snapshotId);
+        Fields.writeList(request, ranges, DigestRange::writeRange);
+        readDump(SnapshotCommands.DUMP, ByteBufUtil.getBytes(request), consumer);
     }
 
     /** Replaces the emulated faults. The node has applied them and written its rules file when this returns. */
@@ -112,6 +140,16 @@ public final class AdminClient implements Closeable {
     @Override
     public void close() throws IOException {
         connection.close();
+    }
+
+    private void readDump(String firstCommand, byte[] firstPayload, Consumer<DumpEntry> consumer) throws IOException {
+        DumpPage page = DumpPage.fromBytes(executeCommand(firstCommand, firstPayload));
+        page.entries().forEach(consumer);
+        while (page.cursorId() != 0) {
+            page = DumpPage.fromBytes(
+                    executeCommand(DumpRequest.COMMAND, new DumpRequest(page.cursorId(), 0, 0).toBytes()));
+            page.entries().forEach(consumer);
+        }
     }
 
     private static <T> T awaitResult(CompletableFuture<T> result) throws IOException {

@@ -31,7 +31,8 @@ public final class DigestCommand implements AdminCommand {
     @Override
     public CompletableFuture<byte[]> execute(byte[] payload) {
         ClusterMap map = protocol.getMap();
-        var scan = new ReplicaScan(protocol.listUnsettled(), store, LocatorSet.ALL, -1, blockingExecutor);
+        var scan = new ReplicaScan(
+                protocol.listUnsettled(), locators -> store.openCursor(locators, -1), LocatorSet.ALL, blockingExecutor);
         return CompletableFuture.supplyAsync(() -> Json.encode(computeDigests(map, scan)), blockingExecutor)
                 .whenCompleteAsync((_, _) -> scan.close(), loop);
     }
@@ -41,35 +42,15 @@ public final class DigestCommand implements AdminCommand {
         map.getShards().stream()
                 .filter(shard -> shard.findMember(nodeId) != null)
                 .forEach(shard -> digests.put(shard.id(), new ShardDigest(shard.id(), 0, 0)));
-        for (List<DumpEntry> page = awaitPage(scan); !page.isEmpty(); page = awaitPage(scan)) {
-            for (DumpEntry entry : page) {
-                Shard shard = map.findShard(entry.key().getLocator());
-                if (shard != null && !entry.tombstone()) {
-                    digests.computeIfPresent(
-                            shard.id(),
-                            (id, digest) ->
-                                    new ShardDigest(id, digest.keyCount() + 1, digest.hash() + hashEntry(entry)));
-                }
+        scan.readValues(loop, entry -> {
+            Shard shard = map.findShard(entry.key().getLocator());
+            if (shard != null) {
+                digests.computeIfPresent(
+                        shard.id(),
+                        (id, digest) ->
+                                new ShardDigest(id, digest.keyCount() + 1, digest.hash() + entry.computeDigest()));
             }
-        }
+        });
         return List.copyOf(digests.values());
-    }
-
-    private List<DumpEntry> awaitPage(ReplicaScan scan) {
-        return CompletableFuture.completedFuture(scan)
-                .thenComposeAsync(ReplicaScan::readPage, loop)
-                .join();
-    }
-
-    private static long hashEntry(DumpEntry entry) {
-        long hash = mixHash(entry.key().getLocator(), entry.key().hashCode());
-        hash = mixHash(hash, entry.version().timestamp());
-        hash = mixHash(hash, entry.version().id());
-        return mixHash(hash, entry.valueChecksum());
-    }
-
-    private static long mixHash(long hash, long value) {
-        long product = (hash ^ value) * 0x9E3779B97F4A7C15L;
-        return product ^ (product >>> 29);
     }
 }

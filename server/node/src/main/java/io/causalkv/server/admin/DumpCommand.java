@@ -40,7 +40,16 @@ public final class DumpCommand implements AdminCommand {
     @Override
     public CompletableFuture<byte[]> execute(byte[] payload) {
         DumpRequest request = DumpRequest.fromBytes(payload);
-        ReplicaScan scan = request.cursorId() == 0 ? openScan(request) : resumeScan(request.cursorId());
+        return readPage(request.cursorId() == 0 ? openScan(request) : resumeScan(request.cursorId()));
+    }
+
+    /** Returns the first page of a scan that is already open. This command serves the others. */
+    CompletableFuture<byte[]> adoptScan(ReplicaScan scan) {
+        openScanCount++;
+        return readPage(scan);
+    }
+
+    private CompletableFuture<byte[]> readPage(ReplicaScan scan) {
         return scan.readPage()
                 .thenApplyAsync(
                         entries -> new DumpPage(entries.isEmpty() ? closeScan(scan) : suspendScan(scan), entries), loop)
@@ -48,12 +57,15 @@ public final class DumpCommand implements AdminCommand {
     }
 
     private ReplicaScan openScan(DumpRequest request) {
-        if (openScanCount == MAX_OPEN_SCANS) {
+        if (openScanCount >= MAX_OPEN_SCANS) {
             throw new InvalidInputException(ErrorCode.OVERLOADED, MAX_OPEN_SCANS + " dumps are already open");
         }
         openScanCount++;
         return new ReplicaScan(
-                protocol.listUnsettled(), store, request.getLocators(), request.sincePosition(), blockingExecutor);
+                protocol.listUnsettled(),
+                locators -> store.openCursor(locators, request.sincePosition()),
+                request.getLocators(),
+                blockingExecutor);
     }
 
     private ReplicaScan resumeScan(long cursorId) {

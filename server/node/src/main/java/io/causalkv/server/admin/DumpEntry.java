@@ -24,4 +24,17 @@ public record DumpEntry(Key key, Version version, boolean tombstone, boolean set
         checksum.update(value);
         return (int) checksum.getValue();
     }
+
+    /** Returns a hash of the key, the version and the value. The digest of a set of entries is the sum of theirs. */
+    long computeDigest() {
+        long hash = mixHash(key.getLocator(), key.hashCode());
+        hash = mixHash(hash, version.timestamp());
+        hash = mixHash(hash, version.id());
+        return mixHash(hash, valueChecksum);
+    }
+
+    private static long mixHash(long hash, long value) {
+        long product = (hash ^ value) * 0x9E3779B97F4A7C15L;
+        return product ^ (product >>> 29);
+    }
 }

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -30,12 +32,11 @@ final class ReplicaScan {
 
     ReplicaScan(
             List<HeldEntry> unsettled,
-            VersionStore store,
+            Function<LocatorSet, VersionStore.RowCursor> openCursor,
             LocatorSet locators,
-            long sincePosition,
             Executor blockingExecutor) {
         this.blockingExecutor = blockingExecutor;
-        cursor = store.openCursor(locators, sincePosition);
+        cursor = openCursor.apply(locators);
         unsettledWrites = CompletableFuture.supplyAsync(
                 () -> selectNewestWrites(unsettled, key -> locators.contains(key.getLocator())), blockingExecutor);
     }
@@ -49,6 +50,17 @@ final class ReplicaScan {
             cursor.readRows(PAGE_BYTES, rows::complete);
         }
         return rows.thenCombineAsync(unsettledWrites, this::createPage, blockingExecutor);
+    }
+
+    /** Passes all remaining entries except tombstones to {@code consumer}. It blocks, so call it off the loop. */
+    void readValues(Executor loop, Consumer<DumpEntry> consumer) {
+        List<DumpEntry> page;
+        do {
+            page = CompletableFuture.completedFuture(this)
+                    .thenComposeAsync(ReplicaScan::readPage, loop)
+                    .join();
+            page.stream().filter(entry -> !entry.tombstone()).forEach(consumer);
+        } while (!page.isEmpty());
     }
 
     /** Call it on the loop. */

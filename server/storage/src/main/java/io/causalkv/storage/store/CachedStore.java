@@ -99,14 +99,26 @@ public final class CachedStore implements VersionStore, AutoCloseable {
 
     /** {@code overlay} has the unflushed rows of {@code locators}, or is null if they must be flushed first. */
     private RowCursor openCursor(LocatorSet locators, long sincePosition, @Nullable List<EncodedRow> overlay) {
-        var cursor = new StoreCursor(runtime, cursorWorker);
         if (overlay == null) {
             writeGeneration(buffer.freezeRows(), () -> {}, () -> {});
         }
         expediteSubmittedTasks();
+        return submitCursor(locators, sincePosition, overlay == null ? List.of() : overlay);
+    }
+
+    /**
+     * Opens a cursor over the rows as they are now, however much later it is read, unless a repair of the engine
+     * intervenes. Its flush is paced, so the first read may take seconds. It does not use {@code locators} before that.
+     */
+    public RowCursor openSnapshotCursor(LocatorSet locators) {
+        writeGeneration(buffer.freezeRows(), () -> {}, () -> {});
+        return submitCursor(locators, -1, List.of());
+    }
+
+    private RowCursor submitCursor(LocatorSet locators, long sincePosition, List<EncodedRow> overlay) {
+        var cursor = new StoreCursor(runtime, cursorWorker);
         writer.submitTask(() -> {
-            EngineCursor engineCursor =
-                    engine.openCursor(locators, sincePosition, overlay == null ? List.of() : overlay);
+            EngineCursor engineCursor = engine.openCursor(locators, sincePosition, overlay);
             runtime.postCallback(() -> cursor.attachCursor(engineCursor));
         });
         return cursor;

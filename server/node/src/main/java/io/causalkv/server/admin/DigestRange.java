@@ -1,0 +1,35 @@
+package io.causalkv.server.admin;
+
+import io.causalkv.core.Locator;
+import io.causalkv.core.wire.Fields;
+import io.netty.buffer.ByteBuf;
+
+/**
+ * The keys of a shard that have one keyspace, one home, and the same leading bits of the partition hash.
+ *
+ * @param firstLocator the lowest locator with those bits
+ */
+public record DigestRange(int shardId, long firstLocator, int hashBitCount) {
+    public static final int MAX_HASH_BIT_COUNT = Integer.numberOfTrailingZeros(Locator.PARTITION_HASH_COUNT);
+
+    public static DigestRange ofLocator(int shardId, long locator, int hashBitCount) {
+        return new DigestRange(shardId, locator & -countLocators(hashBitCount), hashBitCount);
+    }
+
+    long getLastLocator() {
+        return firstLocator + countLocators(hashBitCount) - 1;
+    }
+
+    static void writeRange(ByteBuf output, DigestRange range) {
+        Fields.writeVarLong(output, range.shardId);
+        output.writeLong(range.firstLocator).writeByte(range.hashBitCount);
+    }
+
+    static DigestRange readRange(ByteBuf input) {
+        return ofLocator(Fields.readVarInt(input), input.readLong(), Fields.readVarInt(input, MAX_HASH_BIT_COUNT));
+    }
+
+    private static long countLocators(int hashBitCount) {
+        return 1L << (Integer.SIZE - hashBitCount);
+    }
+}
