@@ -4,6 +4,8 @@ import io.causalkv.client.model.Failure;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Site;
+import io.causalkv.core.wire.ChunkedMap;
+import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.core.wire.RequestCodec;
 import java.util.ArrayList;
@@ -41,6 +43,9 @@ final class Dispatcher {
     private final long[] largeLocators = new long[256];
 
     private @Nullable ClusterMap map;
+    /** The chunks of a recent map; null until the first change. */
+    private @Nullable ChunkedMap mapChunks;
+
     private @Nullable SiteSelector selector;
     private @Nullable Failure terminalFailure;
     private int attemptSequence;
@@ -122,6 +127,22 @@ final class Dispatcher {
         }
         nextMapFetchMicros = nowMicros + MAP_FETCH_INTERVAL_MICROS;
         return true;
+    }
+
+    Request.FetchMap createMapRequest() {
+        if (mapChunks == null) {
+            mapChunks = ChunkedMap.encodeMap(getMap());
+        }
+        return mapChunks.createRequest(NodeLink.FETCH_MAP_ID);
+    }
+
+    /** A reply that another has overtaken may lack chunks. It is ignored, and the fetch is repeated if necessary. */
+    void handleMapChunks(Reply.MapChunks reply) {
+        ChunkedMap fetched = mapChunks == null ? null : mapChunks.applyReply(reply);
+        if (fetched != null) {
+            mapChunks = fetched;
+            handleFetchedMap(fetched.decodeMap());
+        }
     }
 
     void handleFetchedMap(ClusterMap fetched) {

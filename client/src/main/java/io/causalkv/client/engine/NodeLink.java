@@ -381,7 +381,7 @@ final class NodeLink {
             sendPing(nowMicros); // Measures the round trip without the handshake.
         }
         if (connection != null && dispatcher.tryStartMapFetch(state.epoch(), nowMicros)) {
-            connection.sendRequest(new Request.FetchMap(FETCH_MAP_ID));
+            connection.sendRequest(dispatcher.createMapRequest());
         }
         if (connection != null) {
             dispatcher.tokenKeys.fetchIfDue(connection, nowMicros);
@@ -432,6 +432,8 @@ final class NodeLink {
                 }
             } else if (reply.id() == TokenKeyFetcher.REQUEST_ID) {
                 dispatcher.tokenKeys.handleReply(reply, nowMicros);
+            } else if (reply instanceof Reply.MapChunks chunks) {
+                dispatcher.handleMapChunks(chunks);
             } else if (reply instanceof Reply.CurrentMap current) {
                 dispatcher.handleFetchedMap(current.map());
             } else if (reply instanceof Reply.Failure refusal && (reply.id() == HELLO_ID || reply.id() == PING_ID)) {

@@ -217,6 +217,15 @@ final class NettyConnection implements Connection {
         protected void handleFrame(ByteBuf frame) {
             if (!closed) {
                 Reply reply = Fields.decodeFully(frame, ReplyCodec::readReply);
+                if (!replyReceived
+                        && reply instanceof Reply.Failure refusal
+                        && refusal.code() == ErrorCode.INVALID_REQUEST) {
+                    // Release 0.1.0 fails to decode a later hello before it checks the hello's version.
+                    reply = new Reply.Failure(
+                            refusal.id(),
+                            ErrorCode.UNSUPPORTED_VERSION,
+                            "the node cannot decode this client's hello; upgrade the nodes before the clients");
+                }
                 replyReceived = true;
                 replyCount++;
                 deliverReply(reply);

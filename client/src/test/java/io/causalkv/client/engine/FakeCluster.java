@@ -17,6 +17,7 @@ import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Ring;
 import io.causalkv.core.map.Shard;
 import io.causalkv.core.map.Site;
+import io.causalkv.core.wire.ChunkedMap;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import java.util.ArrayList;
@@ -264,8 +265,10 @@ final class FakeCluster implements EngineHost {
                             .addDot(new Dot(nodeId, position, write.key().getLocator())));
         } else if (request instanceof Request.Compact compact) {
             return new Reply.Done(id, compactContext(compact.context()));
-        } else if (request instanceof Request.FetchMap) {
-            return new Reply.CurrentMap(id, map);
+        } else if (request instanceof Request.FetchMap fetch) {
+            return fetch.knownChunkHashes().isEmpty()
+                    ? new Reply.CurrentMap(id, map)
+                    : ChunkedMap.encodeMap(map).createReply(fetch);
         }
         return new Reply.NodeState(
                 id,

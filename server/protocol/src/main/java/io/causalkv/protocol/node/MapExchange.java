@@ -1,6 +1,9 @@
 package io.causalkv.protocol.node;
 
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.wire.ChunkedMap;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.PeerMessage;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +13,8 @@ public final class MapExchange {
     private final LocalNode node;
     private @Nullable ClusterMap pendingMap;
     private long nextExchangeMicros;
+    private @Nullable ChunkedMap chunkedMap;
+    private int chunkedEpoch;
 
     public MapExchange(LocalNode node) {
         this.node = node;
@@ -66,6 +71,17 @@ public final class MapExchange {
         if (epoch < node.getMap().getEpoch() && tryStartExchange()) {
             sendMap(senderId);
         }
+    }
+
+    public Reply createMapReply(Request.FetchMap request) {
+        if (request.knownChunkHashes().isEmpty()) {
+            return new Reply.CurrentMap(request.id(), node.getMap());
+        }
+        if (chunkedMap == null || chunkedEpoch != node.getMap().getEpoch()) {
+            chunkedMap = ChunkedMap.encodeMap(node.getMap());
+            chunkedEpoch = node.getMap().getEpoch();
+        }
+        return chunkedMap.createReply(request);
     }
 
     public void sendMap(int nodeId) {
