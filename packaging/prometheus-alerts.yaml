@@ -82,6 +82,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The control plane lacks a voter or a leader."
+      - alert: CausalKvDamageNotRepaired
+        expr: causalkv_damaged_ranges > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has damaged key ranges that no peer has supplied yet."
+      # Not increase(): a node finds most damage while it starts, before the first sample.
+      - alert: CausalKvDiskDamaged
+        expr: causalkv_storage_damaged_files_total > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found damaged files since it started."
       - alert: CausalKvShardLost
         expr: max by (shard) (causalkv_shard_lost) > 0
         labels: {severity: critical}

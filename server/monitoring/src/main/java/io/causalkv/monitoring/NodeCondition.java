@@ -14,7 +14,9 @@ record NodeCondition(NodeDiagnostics diagnostics) {
 
     NodeState getState() {
         if (diagnostics.available()) {
-            return NodeState.SERVING;
+            return diagnostics.replicas().stream().noneMatch(NodeCondition::isDamaged)
+                    ? NodeState.SERVING
+                    : NodeState.DAMAGED;
         }
         if (!diagnostics.diskVerified() || diagnostics.timeMicros() == 0) {
             return NodeState.STARTING;
@@ -40,6 +42,13 @@ record NodeCondition(NodeDiagnostics diagnostics) {
         return (int) diagnostics.replicas().stream().filter(this::isBehind).count();
     }
 
+    long countDamagedRanges() {
+        return diagnostics.replicas().stream()
+                .filter(NodeCondition::isDamaged)
+                .mapToLong(ReplicaDiagnostics::missingRangeCount)
+                .sum();
+    }
+
     long countCappedOrigins() {
         return diagnostics.frontier().getCaps().stream()
                 .mapToLong(cap -> cap.origins().stream().count())
@@ -57,6 +66,11 @@ record NodeCondition(NodeDiagnostics diagnostics) {
                 .mapToLong(stream -> getAgeMicros(stream.complete()))
                 .max()
                 .orElse(0);
+    }
+
+    /** A replica that is joining or rebuilding lacks rows too, but has not opened its stream yet. */
+    private static boolean isDamaged(ReplicaDiagnostics replica) {
+        return !replica.status().hasAllRows() && !replica.status().collecting();
     }
 
     private boolean isBehind(ReplicaDiagnostics replica) {

@@ -49,6 +49,7 @@ final class NodeMetrics {
         writer.addSample("replicas_catching_up", condition.countReplicasBehind());
         shards.forEach(
                 shard -> writer.addSample("shard_lost{shard=\"" + shard.shardId() + "\"}", shard.lost() ? 1 : 0));
+        writer.addSample("damaged_ranges", condition.countDamagedRanges());
         writer.addSample("unsettled_versions", diagnostics.getUnsettledCount());
         writer.addSample("unsettled_bytes", diagnostics.getUnsettledBytes());
         writer.addSample("unsettled_limit_bytes", node.getConfig().protocol().maxUnsettledBytes());

@@ -7,6 +7,8 @@ import java.util.Locale;
 public enum NodeState {
     /** Takes part in the frontier. */
     SERVING,
+    /** Refuses some key ranges until a peer has supplied them, and serves the others. */
+    DAMAGED,
     /** Copies what it missed from its peers. */
     CATCHING_UP,
     /** Has not heard from enough peers to trust its disk and its clock. */

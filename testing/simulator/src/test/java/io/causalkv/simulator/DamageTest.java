@@ -14,15 +14,18 @@ import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.simulator.host.MessageFilter;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
+import io.causalkv.simulator.scenario.Workload;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damaged blocks and logs among the replicas of shard 0, which are nodes 0, 1 and 2. */
 final class DamageTest {
@@ -171,6 +174,56 @@ final class DamageTest {
 
         cluster.awaitConvergence();
         assertEveryReplicaServes(KEYS);
+    }
+
+    @Test
+    void keepsEveryWriteWhenTwoLogsAreDamagedAndTheThirdDiskIsWiped() {
+        ScriptedCluster.Session session = cluster.openSession(0);
+        KEYS.forEach(key -> versions.put(key, session.putValue(key)));
+        cluster.injectFault(NodeAction.WIPE, MILLISECOND, 2);
+        cluster.injectFault(NodeAction.KILL, MILLISECOND, 0, 1);
+        IntStream.of(0, 1).forEach(nodeId -> cluster.getNode(nodeId).damageLog(1));
+        cluster.runFor(10 * SECOND);
+        IntStream.of(0, 1, 2).forEach(nodeId -> assertRefuses(nodeId, KEYS.getLast()));
+
+        cluster.getNode(0).runAction(protocol -> protocol.declareLoss(0, true));
+        cluster.runFor(20 * SECOND);
+
+        assertEveryReplicaServes(KEYS);
+    }
+
+    /** The oracle checks every read of the workload, so a key with no intact copy must be refused. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void servesEachKeyThatHasAnIntactCopyAfterRandomDamageUnderLoad(int seed) {
+        var random = new Random(seed);
+        var damageCounts = new int[KEYS.size()];
+        Workload workload = cluster.startWorkload(KEYS.subList(0, 10), 3);
+        cluster.runFor(3 * SECOND);
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            LocatorRanges ranges = LocatorRanges.EMPTY;
+            for (int index = 0; index < KEYS.size(); index++) {
+                if (random.nextInt(3) > 0) {
+                    damageCounts[index]++;
+                    ranges = ranges.uniteWith(createRanges(index, index + 1));
+                }
+            }
+            cluster.getNode(nodeId).damageBlocks(ranges, cluster.getCluster().getTrueTimeMicros());
+        }
+        discoverDamage(0, 1, 2);
+        cluster.runFor(random.nextLong(SECOND));
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND, random.nextInt(3));
+        cluster.runFor(15 * SECOND);
+        workload.stopUsers();
+
+        for (int index = 10; index < KEYS.size(); index++) {
+            Key key = KEYS.get(index);
+            if (damageCounts[index] == 3) {
+                IntStream.of(0, 1, 2).forEach(nodeId -> assertRefuses(nodeId, key));
+            } else {
+                assertEveryReplicaServes(List.of(key));
+            }
+        }
     }
 
     private void deleteAndPurge(List<Key> keys) {

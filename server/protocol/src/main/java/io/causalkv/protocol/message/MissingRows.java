@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The exception to what a replica's watermarks promise: it may lack a write to one of {@code ranges} whose position is
  * at or below the bound of its origin. In place of such a write it may have an older or a deleted version.
  *
+ * @param bounds all 0 if they are unknown, as after a damaged log
  * @param floors it lacks no write at or below these positions. Empty unless a peer's damage caused the loss
  */
 public record MissingRows(LocatorRanges ranges, List<SettledBound> bounds, List<SettledBound> floors) {
@@ -47,7 +48,9 @@ public record MissingRows(LocatorRanges ranges, List<SettledBound> bounds, List<
     /** Returns whether a missing write may be newer than {@code version}, which is null for an absent key. */
     public boolean maySupersede(long locator, @Nullable Version version) {
         return ranges.contains(locator)
-                && (version == null || bounds.stream().anyMatch(bound -> bound.position() >= version.timestamp()));
+                && (version == null
+                        || bounds.stream().allMatch(bound -> bound.position() == 0)
+                        || bounds.stream().anyMatch(bound -> bound.position() >= version.timestamp()));
     }
 
     public MissingRows uniteWith(MissingRows other) {

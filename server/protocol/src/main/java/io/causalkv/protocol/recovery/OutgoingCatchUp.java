@@ -84,7 +84,7 @@ final class OutgoingCatchUp extends OutgoingTransfer {
         MissingRows missing = replica.getMissingRows();
         var bounds = new ArrayList<SettledBound>();
         var floors = new ArrayList<SettledBound>();
-        boolean isNeeded = needsWholeCopy && end.purgeHorizon() > 0;
+        boolean isNeeded = needsWholeCopy && (end.purgeHorizon() > 0 || !missing.isEmpty());
         for (OriginStream stream : replica.getStreams()) {
             int origin = stream.getOrigin();
             long settled = Math.min(stream.getSettledBound(), stream.getComplete());

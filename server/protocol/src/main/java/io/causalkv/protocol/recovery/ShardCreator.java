@@ -1,12 +1,16 @@
 package io.causalkv.protocol.recovery;
 
+import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.Member;
+import io.causalkv.protocol.message.LogRecord;
+import io.causalkv.protocol.message.MissingRows;
 import io.causalkv.protocol.message.ReplicaPhase;
 import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.PeerMonitor;
 import io.causalkv.protocol.state.Replica;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -34,6 +38,7 @@ public final class ShardCreator {
             } else if (replica.getPhase() == ReplicaPhase.COLLECTING && hasUsedStream(replica)) {
                 node.commits().stageRecord(replica.createPhaseChange(ReplicaPhase.RECOVERING));
             } else if (!replica.isInitialized() && replica.getSelf().isServing() && canInitialize(replica)) {
+                stageMissingRows(replica);
                 node.commits().stageRecord(replica.createPhaseChange(replica.getPhaseAfterCopy()));
             }
         }
@@ -47,6 +52,17 @@ public final class ShardCreator {
                         .filter(Member::isServing)
                         .map(member -> statuses.get(member.nodeId()))
                         .anyMatch(status -> status == null || status.phase() != ReplicaPhase.NEW);
+    }
+
+    /** A peer with a damaged log has rows that its watermarks do not show. {@link ShardRepair} merges them. */
+    private void stageMissingRows(Replica replica) {
+        if (!peers.collectKnownStatuses(replica).values().stream().allMatch(ReplicaStatus::hasAllRows)) {
+            node.commits()
+                    .stageRecord(new LogRecord.RowsOmitted(
+                            replica.getShard().id(),
+                            replica.getShard().rangeEpoch(),
+                            new MissingRows(LocatorRanges.FULL, List.of())));
+        }
     }
 
     /** Rolled-back disks still have rows, so the shard starts from the replica that has copied all of them. */

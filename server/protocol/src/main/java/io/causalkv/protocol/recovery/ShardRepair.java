@@ -13,7 +13,9 @@ import io.causalkv.protocol.message.Row;
 import io.causalkv.protocol.message.SettledRows;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.PeerMonitor;
+import io.causalkv.protocol.state.Batches;
 import io.causalkv.protocol.state.Replica;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +59,6 @@ final class ShardRepair {
     /** The ranges that some transfer has delivered. Those that are still missing only wait for a write to settle. */
     private LocatorRanges copiedRanges = LocatorRanges.EMPTY;
 
-    private boolean retainedWritesMerged;
     private long rowCount;
 
     ShardRepair(LocalNode node, PeerMonitor peers, Replica replica) {
@@ -170,7 +171,7 @@ final class ShardRepair {
         LocatorRanges complete = missing.ranges()
                 .subtractRanges(missing.ranges().selectOverlapping(node.state().getLocators(replica)))
                 .uniteWith(intersectSources(accepted, source -> source.mergedRanges));
-        if (!accepted.isEmpty() && !retainedWritesMerged) {
+        if (!accepted.isEmpty()) {
             mergeRetainedWrites(accepted);
         }
         if (!complete.isEmpty()) {
@@ -189,17 +190,18 @@ final class ShardRepair {
     }
 
     private void mergeRetainedWrites(LocatorRanges accepted) {
-        retainedWritesMerged = true;
+        var rows = new ArrayList<Row>();
         for (HeldEntry held : replica.listRetainedWrites()) {
             if (held.entry() instanceof Entry.Write write && accepted.contains(write.getLocator())) {
-                var row = new Row(write.key(), write.version(), write.value(), write.position(), List.of());
-                node.commits()
-                        .stageRecord(new LogRecord.RowsReceived(
-                                replica.getShard().id(),
-                                replica.getShard().rangeEpoch(),
-                                new SettledRows(Context.EMPTY, List.of(), List.of(row)),
-                                true));
+                rows.add(new Row(write.key(), write.version(), write.value(), write.position(), List.of()));
             }
+        }
+        for (List<Row> batch :
+                Batches.splitBySize(rows, Row::getByteCount, node.config().transferChunkBytes())) {
+            var settled = new SettledRows(Context.EMPTY, List.of(), batch);
+            node.commits()
+                    .stageRecord(new LogRecord.RowsReceived(
+                            replica.getShard().id(), replica.getShard().rangeEpoch(), settled, true));
         }
     }
 

@@ -188,14 +188,22 @@ public final class DurableState {
         applyDamage(damage);
     }
 
-    /** After a damaged log the replicas keep what they hold, but vouch for none of it until a peer has confirmed it. */
+    /**
+     * After a damaged log, each replica starts as on an empty disk, because its watermarks may cover lost records. It
+     * keeps its rows and writes, which may have no other copy.
+     */
     public void finishReplay() {
-        if (recordsLost) {
-            recordsLost = false;
-            for (Replica replica : replicas) {
-                replica.addMissingRanges(LocatorRanges.FULL, Long.MAX_VALUE);
-                replica.restorePhase(ReplicaPhase.EMPTY);
-            }
+        if (!recordsLost) {
+            return;
+        }
+        recordsLost = false;
+        for (Replica old : replicas) {
+            Replica replica = resetReplica(old);
+            replica.addMissingRanges(LocatorRanges.FULL, 0);
+            replica.retainWrites(old.listRetainedWrites());
+            replica.retainWrites(old.listEntries(_ -> 0).stream()
+                    .filter(held -> held.entry() instanceof Entry.Write)
+                    .toList());
         }
     }
 
@@ -326,6 +334,7 @@ public final class DurableState {
         SettledRows settled = received.settled();
         raiseFrontiers(settled.frontier(), settled.frontier());
         replica.raiseSettledBounds(settled.bounds());
+        replica.releaseRetainedWrites(settled.rows());
         // The replica has already had the entries up to knownThrough, and may have purged a tombstone that deleted one.
         long knownThrough = replica.isInitialized() && !received.repair() ? replica.getMinComplete() : 0;
         for (Row row : settled.rows()) {
@@ -397,11 +406,16 @@ public final class DurableState {
         Replica old = findReplica(cleared.shardId(), cleared.rangeEpoch());
         if (old != null) {
             store.clearRows(getLocators(old));
-            var replica = new Replica(old.getShard(), old.getSelf());
-            replica.changeLoss(old.getLoss());
-            replicasByShardId[cleared.shardId()] = replica;
-            indexReplicas();
+            resetReplica(old);
         }
+    }
+
+    private Replica resetReplica(Replica old) {
+        var replica = new Replica(old.getShard(), old.getSelf());
+        replica.changeLoss(old.getLoss());
+        replicasByShardId[old.getShard().id()] = replica;
+        indexReplicas();
+        return replica;
     }
 
     private void applyMap(ClusterMap newMap) {

@@ -3,6 +3,8 @@ package io.causalkv.protocol.state;
 import static io.causalkv.core.Invariants.checkInvariant;
 
 import io.causalkv.core.Invariants;
+import io.causalkv.core.Key;
+import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.map.LocatorRanges;
@@ -16,6 +18,7 @@ import io.causalkv.protocol.message.MissingRows;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.ReplicaPhase;
 import io.causalkv.protocol.message.ReplicaStatus;
+import io.causalkv.protocol.message.Row;
 import io.causalkv.protocol.message.SettledBound;
 import io.causalkv.protocol.message.ShardLoss;
 import io.causalkv.protocol.message.Watermarks;
@@ -23,9 +26,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,8 +48,8 @@ public final class Replica {
     private final Set<HeldEntry> unmetRequirements = new LinkedHashSet<>();
 
     /**
-     * Undecided writes that the watermarks have passed while their rows are missing. Each was aborted, or may be the last
-     * copy of a missing row. No read sees them.
+     * The writes from a damaged log, and undecided ones that the watermarks have passed while their rows are missing.
+     * Each may be the last copy of a missing row, or may have been aborted. No read sees them.
      */
     private final Set<HeldEntry> retainedWrites = new LinkedHashSet<>();
 
@@ -329,6 +334,16 @@ public final class Replica {
 
     void retainWrites(List<HeldEntry> writes) {
         retainedWrites.addAll(writes);
+    }
+
+    void releaseRetainedWrites(List<Row> storedRows) {
+        if (!retainedWrites.isEmpty()) {
+            Set<Map.Entry<Key, Version>> stored = storedRows.stream()
+                    .map(row -> Map.entry(row.key(), row.version()))
+                    .collect(Collectors.toSet());
+            retainedWrites.removeIf(held -> held.entry() instanceof Entry.Write write
+                    && stored.contains(Map.entry(write.key(), write.version())));
+        }
     }
 
     private void retainUndecidedWrites(OriginStream stream, long maxPosition) {

@@ -13,9 +13,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -38,6 +40,7 @@ final class SimulatedStore implements VersionStore {
     private final NavigableMap<Key, Row> rows;
     private final List<Change> unflushedChanges = new ArrayList<>();
     private final List<Cursor> cursors = new ArrayList<>();
+    private final Set<Key> clearedKeys = new HashSet<>();
     private PurgePolicy purgePolicy = _ -> false;
     private DamageListener damageListener = (_, _, _) -> {};
     private boolean flushInFlight;
@@ -107,6 +110,10 @@ final class SimulatedStore implements VersionStore {
 
     @Override
     public void clearRows(LocatorSet locators) {
+        disk.damage().obsoleteRows.keySet().removeIf(key -> locators.contains(key.getLocator()));
+        clearedKeys.addAll(rows.keySet().stream()
+                .filter(key -> locators.contains(key.getLocator()))
+                .toList());
         for (Key key : List.copyOf(rows.keySet())) {
             if (locators.contains(key.getLocator())) {
                 applyChange(new Change(key, null));
@@ -238,7 +245,7 @@ final class SimulatedStore implements VersionStore {
 
     private void persistChange(Change change) {
         Row replaced = disk.rows().get(change.key());
-        if (replaced != null && !replaced.isTombstone()) {
+        if (replaced != null && !replaced.isTombstone() && !clearedKeys.contains(change.key())) {
             disk.damage().obsoleteRows.put(change.key(), replaced);
         }
         change.applyTo(disk.rows());
