@@ -12,6 +12,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.IDefaultValueProvider;
 import picocli.CommandLine.Mixin;
@@ -94,9 +95,11 @@ final class BenchClusterOptions {
         }
         Topology topology = TopologyReader.readFile(topologyOptions.getTopologyFile());
         int nodesPerSite = topologyOptions.getNodesPerSite();
-        output.printProgress("starting %d nodes at %d sites"
-                .formatted(
-                        topology.sites().size() * nodesPerSite, topology.sites().size()));
+        output.printProgress(String.format(
+                Locale.ROOT,
+                "starting %d nodes at %d sites",
+                topology.sites().size() * nodesPerSite,
+                topology.sites().size()));
         LocalCluster local = LocalCluster.startTemporary(processOptions
                 .createClusterOptions(topology, nodesPerSite)
                 .setBasePort(basePort)

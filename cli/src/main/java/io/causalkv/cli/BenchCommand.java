@@ -23,6 +23,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -152,7 +153,8 @@ final class BenchCommand implements Callable<Integer> {
         }
         var address = new InetSocketAddress(collector.host(), collector.port());
         try (var generators = new Collector(plan, address, generatorCount, history)) {
-            output.printProgress("waiting for %d generators at %s".formatted(generatorCount, collector));
+            output.printProgress(
+                    String.format(Locale.ROOT, "waiting for %d generators at %s", generatorCount, collector));
             return run.executeRun(generators, history, startTime);
         }
     }

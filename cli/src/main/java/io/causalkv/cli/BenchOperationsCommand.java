@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -61,8 +62,12 @@ final class BenchOperationsCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--keys and --cell-ms must be positive");
         }
         if (valueSizes.stream().anyMatch(size -> size < ValueSize.MIN_BYTES || size > Limits.MAX_VALUE_BYTES)) {
-            throw new IllegalArgumentException("--value-bytes is %s, but each size must be from %d to %d"
-                    .formatted(valueSizes, ValueSize.MIN_BYTES, Limits.MAX_VALUE_BYTES));
+            throw new IllegalArgumentException(String.format(
+                    Locale.ROOT,
+                    "--value-bytes is %s, but each size must be from %d to %d",
+                    valueSizes,
+                    ValueSize.MIN_BYTES,
+                    Limits.MAX_VALUE_BYTES));
         }
         var options = new OperationMatrix.Options(
                 valueSizes.stream().sorted().distinct().toList(), maxKeyCount, Duration.ofMillis(cellMillis), seed);

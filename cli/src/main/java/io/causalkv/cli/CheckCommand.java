@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -54,13 +55,14 @@ final class CheckCommand implements Callable<Integer> {
     private static String formatVerdict(Verdict verdict) {
         var text = new StringBuilder();
         verdict.examples().forEach(violation -> text.append(violation).append("\n\n"));
-        text.append("operations: %,d%n".formatted(verdict.operationCount()));
+        text.append(String.format(Locale.ROOT, "operations: %,d%n", verdict.operationCount()));
         text.append(
                 verdict.replicaItemCount() == 0
                         ? "replica items: none, so lost writes and divergence were not checked\n"
-                        : "replica items: %,d%n".formatted(verdict.replicaItemCount()));
-        text.append("violations: %,d%n".formatted(verdict.violationCount()));
-        verdict.violationCounts().forEach((type, count) -> text.append("  %s: %,d%n".formatted(type, count)));
+                        : String.format(Locale.ROOT, "replica items: %,d%n", verdict.replicaItemCount()));
+        text.append(String.format(Locale.ROOT, "violations: %,d%n", verdict.violationCount()));
+        verdict.violationCounts()
+                .forEach((type, count) -> text.append(String.format(Locale.ROOT, "  %s: %,d%n", type, count)));
         return text.toString();
     }
 }

@@ -8,6 +8,7 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.topology.Topology;
 import io.causalkv.topology.TopologyReader;
 import java.io.IOException;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -63,8 +64,11 @@ final class ClusterStartCommand implements Callable<Integer> {
         } else if (NodePorts.isRangeFree(NodePorts.DEFAULT_BASE_PORT, nodeCount)) {
             options.setBasePort(NodePorts.DEFAULT_BASE_PORT);
         }
-        output.printProgress("Starting %d nodes at %d sites"
-                .formatted(nodeCount, topology.sites().size()));
+        output.printProgress(String.format(
+                Locale.ROOT,
+                "Starting %d nodes at %d sites",
+                nodeCount,
+                topology.sites().size()));
         return LocalCluster.start(localCluster.getDirectory(), options);
     }
 

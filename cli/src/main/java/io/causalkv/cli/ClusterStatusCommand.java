@@ -5,6 +5,7 @@ import io.causalkv.cluster.LocalCluster;
 import io.causalkv.cluster.NodeInfo;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -61,8 +62,8 @@ final class ClusterStatusCommand implements Callable<Integer> {
         report.nodes().stream()
                 .filter(node -> node.state() == NodeInfo.State.RUNNING)
                 .findFirst()
-                .ifPresent(node ->
-                        text.append("Status page: %s://%s:%d/".formatted(scheme, node.host(), node.httpPort())));
+                .ifPresent(node -> text.append(
+                        String.format(Locale.ROOT, "Status page: %s://%s:%d/", scheme, node.host(), node.httpPort())));
         return text.toString();
     }
 }

@@ -91,8 +91,12 @@ final class ExplainCommand implements Callable<Integer> {
             liveNodes = seed.fetchState().join().liveNodes();
         }
         if (token.isPresent() && token.get().clusterId() != map.getClusterId()) {
-            throw new IOException("every replica refuses the token (%s): it is from cluster %08x, and this is %08x"
-                    .formatted(ErrorCode.FOREIGN_CLUSTER, token.get().clusterId(), map.getClusterId()));
+            throw new IOException(String.format(
+                    Locale.ROOT,
+                    "every replica refuses the token (%s): it is from cluster %08x, and this is %08x",
+                    ErrorCode.FOREIGN_CLUSTER,
+                    token.get().clusterId(),
+                    map.getClusterId()));
         }
         Shard shard = map.findShard(key.getLocator());
         if (shard == null) {
@@ -108,7 +112,8 @@ final class ExplainCommand implements Callable<Integer> {
                 requests.stream().map(CompletableFuture::join).toList();
         boolean readable =
                 replicas.stream().anyMatch(replica -> replica.explanation().refusal() == null);
-        var report = new Report(key.toString(), "%016x".formatted(key.getLocator()), shard.id(), readable, replicas);
+        var report = new Report(
+                key.toString(), String.format(Locale.ROOT, "%016x", key.getLocator()), shard.id(), readable, replicas);
         output.printResult(report, () -> formatReport(map, report));
         return readable ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
     }
@@ -155,14 +160,15 @@ final class ExplainCommand implements Callable<Integer> {
                     refusal == null ? "answers" : refusal.code());
             appendDetails(details, map, replica);
         }
-        return "Key %s has locator %s and is in shard %d. %s\n\n%s\n%s"
-                .formatted(
-                        report.key(),
-                        report.locator(),
-                        report.shardId(),
-                        report.readable() ? "A read would be answered." : "No replica would answer a read.",
-                        table,
-                        details);
+        return String.format(
+                Locale.ROOT,
+                "Key %s has locator %s and is in shard %d. %s\n\n%s\n%s",
+                report.key(),
+                report.locator(),
+                report.shardId(),
+                report.readable() ? "A read would be answered." : "No replica would answer a read.",
+                table,
+                details);
     }
 
     private static void appendDetails(StringBuilder text, ClusterMap map, ReplicaReport replica) {
@@ -202,6 +208,6 @@ final class ExplainCommand implements Callable<Integer> {
     }
 
     private static String formatVersion(Version version) {
-        return "%s#%016x".formatted(formatPosition(version.timestamp()), version.id());
+        return String.format(Locale.ROOT, "%s#%016x", formatPosition(version.timestamp()), version.id());
     }
 }

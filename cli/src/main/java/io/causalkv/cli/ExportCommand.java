@@ -9,6 +9,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -50,7 +51,8 @@ final class ExportCommand implements Callable<Integer> {
         } finally {
             FileTrees.deleteTree(workDirectory);
         }
-        output.printResult(Map.of("item_count", itemCount), () -> "Exported %d items".formatted(itemCount));
+        output.printResult(
+                Map.of("item_count", itemCount), () -> String.format(Locale.ROOT, "Exported %d items", itemCount));
         return ExitStatus.SUCCESS;
     }
 

@@ -51,15 +51,16 @@ final class PlacementCommand implements Callable<Integer> {
     }
 
     static String formatReport(PlacementReport report) {
-        return "%d sites, %d nodes, %d replica sets\n%s\n\n%s\n%s\n%s"
-                .formatted(
-                        report.siteCount(),
-                        report.nodeCount(),
-                        report.shardCount(),
-                        formatBalance(report.balance()),
-                        formatSites(report.sites()),
-                        formatHomes(report.homes()),
-                        formatGroupPairs(report.groupPairs()));
+        return String.format(
+                Locale.ROOT,
+                "%d sites, %d nodes, %d replica sets\n%s\n\n%s\n%s\n%s",
+                report.siteCount(),
+                report.nodeCount(),
+                report.shardCount(),
+                formatBalance(report.balance()),
+                formatSites(report.sites()),
+                formatHomes(report.homes()),
+                formatGroupPairs(report.groupPairs()));
     }
 
     static String formatBalance(PlacementReport.Balance balance) {

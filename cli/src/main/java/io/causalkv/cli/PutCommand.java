@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -43,8 +44,8 @@ final class PutCommand extends SessionCommand {
         try (InputStream input = Files.newInputStream(valueFile)) {
             byte[] value = input.readNBytes(Limits.MAX_VALUE_BYTES + 1);
             if (value.length > Limits.MAX_VALUE_BYTES) {
-                throw new IllegalArgumentException(
-                        "%s is larger than the limit of %d bytes".formatted(valueFile, Limits.MAX_VALUE_BYTES));
+                throw new IllegalArgumentException(String.format(
+                        Locale.ROOT, "%s is larger than the limit of %d bytes", valueFile, Limits.MAX_VALUE_BYTES));
             }
             return value;
         }

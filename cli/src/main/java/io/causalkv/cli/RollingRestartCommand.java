@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +71,10 @@ final class RollingRestartCommand implements Callable<Integer> {
     }
 
     private static String formatResult(RollingRestart.Result result) {
-        return "Restarted %d nodes.".formatted(result.restartedNodes().size())
+        return String.format(
+                        Locale.ROOT,
+                        "Restarted %d nodes.",
+                        result.restartedNodes().size())
                 + (result.skippedNodes().isEmpty()
                         ? ""
                         : " Skipped, because they were not serving: " + String.join(", ", result.skippedNodes()));
@@ -92,8 +96,11 @@ final class RollingRestartCommand implements Callable<Integer> {
             for (int index = 0; index < processes.size(); index++) {
                 int exitStatus = processes.get(index).waitFor();
                 if (exitStatus != 0) {
-                    throw new IOException("the --exec command exited with status %d for host %s"
-                            .formatted(exitStatus, nodes.get(index).host()));
+                    throw new IOException(String.format(
+                            Locale.ROOT,
+                            "the --exec command exited with status %d for host %s",
+                            exitStatus,
+                            nodes.get(index).host()));
                 }
             }
         } catch (InterruptedException e) {

@@ -8,6 +8,7 @@ import io.causalkv.core.KeyRange;
 import io.causalkv.core.Limits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,7 +32,7 @@ final class ScanCommand extends SessionCommand {
     @Override
     Consumer<Session> prepareRequest() {
         if (limit < 1) {
-            throw new IllegalArgumentException("--limit=%d must be positive".formatted(limit));
+            throw new IllegalArgumentException(String.format(Locale.ROOT, "--limit=%d must be positive", limit));
         }
         Key start = KeyText.parseKey(startText);
         var range = new KeyRange(start, endText == null ? null : start.withSortKey(KeyText.decodeField(endText)));

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -65,7 +66,8 @@ final class SecurityCommand {
 
         Duration getLifetime() {
             if (dayCount < 1 || dayCount > 3650) {
-                throw new IllegalArgumentException("--days=%d is outside [1, 3650]".formatted(dayCount));
+                throw new IllegalArgumentException(
+                        String.format(Locale.ROOT, "--days=%d is outside [1, 3650]", dayCount));
             }
             return Duration.ofDays(dayCount);
         }
@@ -137,7 +139,7 @@ final class SecurityCommand {
                     int retainedCount)
             throws IOException {
         if (retainedCount < 0) {
-            throw new IllegalArgumentException("--retain=%d is negative".formatted(retainedCount));
+            throw new IllegalArgumentException(String.format(Locale.ROOT, "--retain=%d is negative", retainedCount));
         }
         var store = SecurityStore.open(options.directory);
         store.rotateTokenKeys(retainedCount);

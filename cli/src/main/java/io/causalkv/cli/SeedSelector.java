@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -80,8 +81,10 @@ final class SeedSelector {
                 .filter(probe -> !probe.isCompletedExceptionally())
                 .map(CompletableFuture::join)
                 .findFirst()
-                .orElseThrow(() -> new IOException("no node accepted the connection (%d tried): %s"
-                        .formatted(
-                                probes.size(), probes.getFirst().exceptionNow().getMessage())));
+                .orElseThrow(() -> new IOException(String.format(
+                        Locale.ROOT,
+                        "no node accepted the connection (%d tried): %s",
+                        probes.size(),
+                        probes.getFirst().exceptionNow().getMessage())));
     }
 }

@@ -8,6 +8,7 @@ import io.causalkv.simulator.runtime.Trace;
 import io.causalkv.simulator.scenario.Scenario;
 import io.causalkv.simulator.scenario.ScenarioGenerator;
 import io.causalkv.simulator.scenario.ScenarioKind;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -50,15 +51,18 @@ final class SimulateCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         if (seedCount < 1 || threadCount < 1) {
-            throw new IllegalArgumentException(
-                    "--seeds is %d and --threads is %d, but both must be at least 1".formatted(seedCount, threadCount));
+            throw new IllegalArgumentException(String.format(
+                    Locale.ROOT,
+                    "--seeds is %d and --threads is %d, but both must be at least 1",
+                    seedCount,
+                    threadCount));
         }
         if (traceLevel != Trace.Level.NONE && seedCount > 1) {
             throw new IllegalArgumentException("--trace shows one seed, but --seeds is " + seedCount);
         }
         if (nodeCount != null && (nodeCount < 1 || scenarioKind != null)) {
-            throw new IllegalArgumentException(
-                    "--nodes is %d, but must be at least 1 and excludes --scenario".formatted(nodeCount));
+            throw new IllegalArgumentException(String.format(
+                    Locale.ROOT, "--nodes is %d, but must be at least 1 and excludes --scenario", nodeCount));
         }
         var trace = new Trace(traceLevel, output::printProgress);
         SimulationReport report = SeedRunner.runSeeds(
@@ -83,14 +87,21 @@ final class SimulateCommand implements Callable<Integer> {
         var distributions = new TextTable("DISTRIBUTION", "P50", "P99", "MAX");
         report.distributions()
                 .forEach((name, value) -> distributions.addRow(name, value.p50(), value.p99(), value.max()));
-        String summary = "%s%n%s%n%d seeds, %d violations%n"
-                .formatted(table, distributions, report.seedCount(), report.violationCount());
+        String summary = String.format(
+                Locale.ROOT,
+                "%s%n%s%n%d seeds, %d violations%n",
+                table,
+                distributions,
+                report.seedCount(),
+                report.violationCount());
         if (report.violations().isEmpty()) {
             return summary;
         }
         SimulationReport.FailedSeed first = report.violations().getFirst();
         return summary
-                + "To trace the first, repeat the command with: --seeds 1 --first-seed %d --trace"
-                        .formatted(first.seed());
+                + String.format(
+                        Locale.ROOT,
+                        "To trace the first, repeat the command with: --seeds 1 --first-seed %d --trace",
+                        first.seed());
     }
 }

@@ -47,8 +47,12 @@ final class StatusCommand implements Callable<Integer> {
                 "\n",
                 status.headline() + ".",
                 status.explanation(),
-                "Cluster %s, map epoch %d, seen from %s.\n"
-                        .formatted(status.clusterId(), status.epoch(), status.observer()),
+                String.format(
+                        Locale.ROOT,
+                        "Cluster %s, map epoch %d, seen from %s.\n",
+                        status.clusterId(),
+                        status.epoch(),
+                        status.observer()),
                 formatSites(status),
                 formatAvailability(status.availability()),
                 formatProblemShards(status) + formatProblemNodes(status));
@@ -121,14 +125,15 @@ final class StatusCommand implements Callable<Integer> {
                     node.state(),
                     catchUp == null
                             ? "-"
-                            : "%d of %d shards, %d rows in current transfers"
-                                    .formatted(
-                                            catchUp.currentShardCount(),
-                                            catchUp.shardCount(),
-                                            catchUp.copiedRowCount()));
+                            : String.format(
+                                    Locale.ROOT,
+                                    "%d of %d shards, %d rows in current transfers",
+                                    catchUp.currentShardCount(),
+                                    catchUp.shardCount(),
+                                    catchUp.copiedRowCount()));
         }
         int omittedCount = status.problemNodeCount() - status.problemNodes().size();
-        return table + (omittedCount > 0 ? "and %d more".formatted(omittedCount) : "");
+        return table + (omittedCount > 0 ? String.format(Locale.ROOT, "and %d more", omittedCount) : "");
     }
 
     /** Rounds down, so that only a share of exactly 1 is shown as 100%. */

@@ -7,6 +7,7 @@ import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -44,7 +45,8 @@ final class TokenDecodeCommand implements Callable<Integer> {
         static DotReport of(Dot dot) {
             return dot.isShardDot()
                     ? new DotReport(dot.origin(), dot.position(), null, dot.getShardId())
-                    : new DotReport(dot.origin(), dot.position(), "%016x".formatted(dot.locator()), null);
+                    : new DotReport(
+                            dot.origin(), dot.position(), String.format(Locale.ROOT, "%016x", dot.locator()), null);
         }
     }
 
@@ -55,7 +57,7 @@ final class TokenDecodeCommand implements Callable<Integer> {
                 .orElseThrow(() -> new IllegalArgumentException("give a TOKEN or --token-file"));
         Context context = token.context();
         var report = new Report(
-                "%08x".formatted(token.clusterId()),
+                String.format(Locale.ROOT, "%08x", token.clusterId()),
                 context.getEpoch(),
                 token.signed(),
                 context.getTimestamp(),
@@ -82,7 +84,10 @@ final class TokenDecodeCommand implements Callable<Integer> {
         }
         for (DotReport dot : report.dots()) {
             String scope = dot.locator() != null ? "locator " + dot.locator() : "all of shard " + dot.shardId();
-            table.addRow("dot", "%s from node %d, %s".formatted(formatPosition(dot.position()), dot.origin(), scope));
+            table.addRow(
+                    "dot",
+                    String.format(
+                            Locale.ROOT, "%s from node %d, %s", formatPosition(dot.position()), dot.origin(), scope));
         }
         return table.toString();
     }

@@ -167,8 +167,9 @@ abstract class TopologyChangeCommand implements Callable<Integer> {
         return switch (outcome) {
             case PLANNED -> planText + "Dry run: nothing was changed.";
             case REFUSED -> planText + "Refused: nothing was changed. " + String.join(" ", remedies);
-            case ACCEPTED -> "Change %d is in progress; 'topology wait' follows it.".formatted(target.version());
-            case COMPLETE -> "Change %d is complete.".formatted(target.version());
+            case ACCEPTED ->
+                String.format(Locale.ROOT, "Change %d is in progress; 'topology wait' follows it.", target.version());
+            case COMPLETE -> String.format(Locale.ROOT, "Change %d is complete.", target.version());
         };
     }
 }

@@ -5,6 +5,7 @@ import io.causalkv.core.wire.ClusterMapCodec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,7 +31,7 @@ final class TopologyExportMapCommand implements Callable<Integer> {
             Files.write(file, ClusterMapCodec.toBytes(map));
             output.printResult(
                     new Report(file.toString(), map.getEpoch()),
-                    () -> "Wrote the map of epoch %d to %s".formatted(map.getEpoch(), file));
+                    () -> String.format(Locale.ROOT, "Wrote the map of epoch %d to %s", map.getEpoch(), file));
             return ExitStatus.SUCCESS;
         }
     }

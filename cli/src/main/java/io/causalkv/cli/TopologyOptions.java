@@ -1,6 +1,7 @@
 package io.causalkv.cli;
 
 import java.nio.file.Path;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -22,7 +23,7 @@ public final class TopologyOptions {
     public int getNodesPerSite() {
         if (nodesPerSite < 1) {
             throw new IllegalArgumentException(
-                    "--nodes-per-site is %d, but must be at least 1".formatted(nodesPerSite));
+                    String.format(Locale.ROOT, "--nodes-per-site is %d, but must be at least 1", nodesPerSite));
         }
         return nodesPerSite;
     }

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -73,9 +74,11 @@ final class TopologySession implements AutoCloseable {
             }
             String progress = describeProgress(status);
             if (!progress.equals(lastProgress) && System.nanoTime() - nextPrintNanos >= 0) {
-                output.printProgress("%4d s  %s"
-                        .formatted(
-                                Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(), progress));
+                output.printProgress(String.format(
+                        Locale.ROOT,
+                        "%4d s  %s",
+                        Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(),
+                        progress));
                 lastProgress = progress;
                 nextPrintNanos = System.nanoTime() + PROGRESS_INTERVAL.toNanos();
             }
@@ -91,7 +94,8 @@ final class TopologySession implements AutoCloseable {
     static String describeProgress(ControlStatus status) {
         int shardCount =
                 ChangeStepper.listPendingShards(status.map(), status.target()).size();
-        String progress = "epoch %d: %d shards left".formatted(status.map().getEpoch(), shardCount);
+        String progress = String.format(
+                Locale.ROOT, "epoch %d: %d shards left", status.map().getEpoch(), shardCount);
         return progress
                 + status.waitReasons().stream()
                         .min(Comparator.comparing(Step.Reason::condition))

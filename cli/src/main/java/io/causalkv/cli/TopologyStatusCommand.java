@@ -76,11 +76,12 @@ final class TopologyStatusCommand implements Callable<Integer> {
                 : String.join(" ", report.voters()) + " (the first leads)";
         String change = report.complete()
                 ? "No change is in progress."
-                : "Change %d is in progress.\n%s%s"
-                        .formatted(
-                                report.change(),
-                                PlanText.formatSummary(report.remaining()),
-                                String.join("\n", report.waitingFor()));
+                : String.format(
+                        Locale.ROOT,
+                        "Change %d is in progress.\n%s%s",
+                        report.change(),
+                        PlanText.formatSummary(report.remaining()),
+                        String.join("\n", report.waitingFor()));
         return String.format(
                 Locale.ROOT,
                 "%s\nEpoch: %d\nFeature level: %d\nVoters: %s\n%s",

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -137,7 +138,8 @@ class CompatibilityTest {
                 return new ServerSocket(LOCK_PORT, 1, InetAddress.getLoopbackAddress());
             } catch (BindException e) {
                 if (System.nanoTime() > deadlineNanos) {
-                    throw new IOException("port %d is still in use after %s".formatted(LOCK_PORT, LOCK_TIMEOUT), e);
+                    throw new IOException(
+                            String.format(Locale.ROOT, "port %d is still in use after %s", LOCK_PORT, LOCK_TIMEOUT), e);
                 }
                 Thread.sleep(200);
             }

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -105,7 +106,7 @@ public final class ClientBuilder {
     public ClientBuilder setThreadCount(int count) {
         if (count < 1) {
             throw new InvalidInputException(
-                    ErrorCode.INVALID_REQUEST, "threadCount=%d must be positive".formatted(count));
+                    ErrorCode.INVALID_REQUEST, String.format(Locale.ROOT, "threadCount=%d must be positive", count));
         }
         threadCount = count;
         return this;

@@ -3,6 +3,7 @@ package io.causalkv.core;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -176,7 +177,7 @@ public final class Key implements Comparable<Key> {
             if (value > ' ' && value < 0x7F && value != '%' && value != '/' && value != '@') {
                 text.append((char) value);
             } else {
-                text.append("%%%02X".formatted(value));
+                text.append(String.format(Locale.ROOT, "%%%02X", value));
             }
         }
     }
@@ -198,7 +199,12 @@ public final class Key implements Comparable<Key> {
         if (bytes.length == 0 || bytes.length > Limits.MAX_NAME_BYTES) {
             throw new InvalidInputException(
                     ErrorCode.INVALID_REQUEST,
-                    "%s name has %d bytes; it must have 1 to %d".formatted(field, bytes.length, Limits.MAX_NAME_BYTES));
+                    String.format(
+                            Locale.ROOT,
+                            "%s name has %d bytes; it must have 1 to %d",
+                            field,
+                            bytes.length,
+                            Limits.MAX_NAME_BYTES));
         }
         return bytes;
     }
@@ -207,8 +213,11 @@ public final class Key implements Comparable<Key> {
         if (byteCount > Limits.MAX_KEY_BYTES) {
             throw new InvalidInputException(
                     ErrorCode.KEY_TOO_LARGE,
-                    "partition key and sort key have %d bytes; the limit is %d"
-                            .formatted(byteCount, Limits.MAX_KEY_BYTES));
+                    String.format(
+                            Locale.ROOT,
+                            "partition key and sort key have %d bytes; the limit is %d",
+                            byteCount,
+                            Limits.MAX_KEY_BYTES));
         }
     }
 }

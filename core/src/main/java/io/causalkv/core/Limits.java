@@ -1,5 +1,7 @@
 package io.causalkv.core;
 
+import java.util.Locale;
+
 /** Size limits that clients and nodes both enforce. */
 public final class Limits {
     /** Partition key and sort key together. */
@@ -36,7 +38,7 @@ public final class Limits {
         if (byteCount > MAX_VALUE_BYTES) {
             throw new InvalidInputException(
                     ErrorCode.VALUE_TOO_LARGE,
-                    "value has %d bytes; the limit is %d".formatted(byteCount, MAX_VALUE_BYTES));
+                    String.format(Locale.ROOT, "value has %d bytes; the limit is %d", byteCount, MAX_VALUE_BYTES));
         }
     }
 }

@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +79,8 @@ final class CassandraClient implements PeerCluster.Client {
                 .filter(row -> row != null && row.getBoolean(0))
                 .count();
         if (durableCount != Settings.SITE_COUNT) {
-            throw new IOException("durable_writes is on at only %d Cassandra nodes".formatted(durableCount));
+            throw new IOException(
+                    String.format(Locale.ROOT, "durable_writes is on at only %d Cassandra nodes", durableCount));
         }
     }
 

@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -47,9 +48,9 @@ final class CassandraCluster implements PeerCluster {
                             runtime.resolve("bin/java").toString(),
                             "@jvm.options",
                             "-javaagent:" + library.resolve("jamm.jar"),
-                            "-Xms%dm".formatted(settings.siteMemoryMib() / 2),
-                            "-Xmx%dm".formatted(settings.siteMemoryMib() / 2),
-                            "-XX:G1HeapRegionSize=%dm".formatted(settings.isMemoryLimited() ? 4 : 16),
+                            String.format(Locale.ROOT, "-Xms%dm", settings.siteMemoryMib() / 2),
+                            String.format(Locale.ROOT, "-Xmx%dm", settings.siteMemoryMib() / 2),
+                            String.format(Locale.ROOT, "-XX:G1HeapRegionSize=%dm", settings.isMemoryLimited() ? 4 : 16),
                             "-Dcassandra.storagedir=" + directory,
                             "-cp",
                             directory + ":" + library.resolve("*"),
@@ -80,7 +81,9 @@ final class CassandraCluster implements PeerCluster {
         // Reads that miss the page cache need more threads, and the readahead of mmap would evict useful pages.
         boolean isLimited = settings.isMemoryLimited();
         return readResource("cassandra.yaml")
-                + """
+                + String.format(
+                        Locale.ROOT,
+                        """
 
                 listen_address: %1$s
                 rpc_address: %1$s
@@ -95,15 +98,15 @@ final class CassandraCluster implements PeerCluster {
                 commitlog_total_space: %6$dMiB
                 concurrent_reads: %7$d
                 disk_access_mode: %8$s
-                """.formatted(
-                                address.getHostString(),
-                                storagePort,
-                                address.getPort(),
-                                token,
-                                settings.siteMemoryMib() / 8,
-                                settings.siteMemoryMib() / 4,
-                                isLimited ? 32 : 8,
-                                isLimited ? "mmap_index_only" : "mmap");
+                """,
+                        address.getHostString(),
+                        storagePort,
+                        address.getPort(),
+                        token,
+                        settings.siteMemoryMib() / 8,
+                        settings.siteMemoryMib() / 4,
+                        isLimited ? 32 : 8,
+                        isLimited ? "mmap_index_only" : "mmap");
     }
 
     private static String readResource(String name) throws IOException {

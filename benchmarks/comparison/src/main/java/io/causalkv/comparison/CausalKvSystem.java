@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -117,12 +118,13 @@ final class CausalKvSystem implements MeasuredSystem {
                 .waitFor();
         JsonNode report = new JsonMapper().readTree(reportFile.toFile());
         if (status != ExitStatus.SUCCESS) {
-            throw new IOException("bench exited with status %d:%n%s%n%s%s"
-                    .formatted(
-                            status,
-                            LogFiles.readTail(log),
-                            report.path("checks").toPrettyString(),
-                            describeExitedNodes(target)));
+            throw new IOException(String.format(
+                    Locale.ROOT,
+                    "bench exited with status %d:%n%s%n%s%s",
+                    status,
+                    LogFiles.readTail(log),
+                    report.path("checks").toPrettyString(),
+                    describeExitedNodes(target)));
         }
         return report;
     }

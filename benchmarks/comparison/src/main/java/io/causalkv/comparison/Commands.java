@@ -6,6 +6,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 
 /** Runs other programs. */
 final class Commands {
@@ -26,8 +27,12 @@ final class Commands {
         Process process = createChild(command).redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         if (process.waitFor() != 0) {
-            throw new IOException("%s exited with status %d:%n%s"
-                    .formatted(String.join(" ", command), process.exitValue(), output.strip()));
+            throw new IOException(String.format(
+                    Locale.ROOT,
+                    "%s exited with status %d:%n%s",
+                    String.join(" ", command),
+                    process.exitValue(),
+                    output.strip()));
         }
     }
 }

@@ -16,10 +16,13 @@ import io.causalkv.topology.yaml.YamlParser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -179,7 +182,8 @@ public final class CompareCommand implements Callable<Integer> {
                 cgroup,
                 basePort,
                 maxWarmUpSeconds,
-                message -> output.printProgress("%tT %s".formatted(System.currentTimeMillis(), message)));
+                message -> output.printProgress(
+                        String.format(Locale.ROOT, "%tT %s", LocalTime.now(ZoneOffset.UTC), message)));
     }
 
     private Workload readWorkload(double scale) throws IOException {
@@ -239,7 +243,8 @@ public final class CompareCommand implements Callable<Integer> {
 
     private static void checkMinimum(String option, int value, int minimum) {
         if (value < minimum) {
-            throw new IllegalArgumentException("%s is %d, but must be at least %d".formatted(option, value, minimum));
+            throw new IllegalArgumentException(
+                    String.format(Locale.ROOT, "%s is %d, but must be at least %d", option, value, minimum));
         }
     }
 }

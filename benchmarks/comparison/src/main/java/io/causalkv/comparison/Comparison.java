@@ -2,6 +2,7 @@ package io.causalkv.comparison;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /** The order of the measurements. */
@@ -45,6 +46,7 @@ final class Comparison {
 
     private void addMeasurement(String name, int round, Measurement measurement) {
         report.addMeasurement(name, measurement);
-        settings.progress().accept("%s: round %d: %s".formatted(name, round + 1, measurement.formatSummary()));
+        settings.progress()
+                .accept(String.format(Locale.ROOT, "%s: round %d: %s", name, round + 1, measurement.formatSummary()));
     }
 }

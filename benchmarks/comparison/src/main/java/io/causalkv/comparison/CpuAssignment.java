@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -32,8 +33,11 @@ record CpuAssignment(List<String> siteCpuLists, String clientCpuList) {
                         IntStream.rangeClosed(Integer.parseInt(bounds[0]), Integer.parseInt(bounds[bounds.length - 1])))
                 .toArray();
         if (cpus.length < SERVER_CPU_COUNT + MIN_CLIENT_CPU_COUNT) {
-            throw new IllegalArgumentException("the comparison needs at least %d CPUs, but may use only %s"
-                    .formatted(SERVER_CPU_COUNT + MIN_CLIENT_CPU_COUNT, cpuList));
+            throw new IllegalArgumentException(String.format(
+                    Locale.ROOT,
+                    "the comparison needs at least %d CPUs, but may use only %s",
+                    SERVER_CPU_COUNT + MIN_CLIENT_CPU_COUNT,
+                    cpuList));
         }
         return new CpuAssignment(
                 IntStream.range(0, Settings.SITE_COUNT)

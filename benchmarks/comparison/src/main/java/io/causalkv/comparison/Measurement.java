@@ -1,5 +1,7 @@
 package io.causalkv.comparison;
 
+import java.util.Locale;
+
 /**
  * One system's figures in one round. CPU time is user and system time of all its server processes.
  *
@@ -15,7 +17,13 @@ record Measurement(
         long violationCount) {
 
     String formatSummary() {
-        return "%,.0f ops/s, %,.0f ops per CPU second, p99 %.1f ms (read) and %.1f ms (write), %d failed"
-                .formatted(opsPerSecond, opsPerServerCpuSecond, readP99Ms, writeP99Ms, failedCount);
+        return String.format(
+                Locale.ROOT,
+                "%,.0f ops/s, %,.0f ops per CPU second, p99 %.1f ms (read) and %.1f ms (write), %d failed",
+                opsPerSecond,
+                opsPerServerCpuSecond,
+                readP99Ms,
+                writeP99Ms,
+                failedCount);
     }
 }

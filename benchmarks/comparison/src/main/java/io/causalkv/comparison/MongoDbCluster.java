@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -63,10 +64,13 @@ final class MongoDbCluster implements PeerCluster {
     public Client connectClient() {
         List<String> addresses =
                 ports.stream().map(MongoDbCluster::formatAddress).toList();
-        MongoClient client = MongoClients.create(
-                "mongodb://%s/?replicaSet=%s&maxPoolSize=%d&w=majority&journal=true&readConcernLevel=majority"
-                                .formatted(String.join(",", addresses), REPLICA_SET, concurrency)
-                        + "&readPreference=nearest");
+        MongoClient client = MongoClients.create(String.format(
+                        Locale.ROOT,
+                        "mongodb://%s/?replicaSet=%s&maxPoolSize=%d&w=majority&journal=true&readConcernLevel=majority",
+                        String.join(",", addresses),
+                        REPLICA_SET,
+                        concurrency)
+                + "&readPreference=nearest");
         // This write waits for an election, which may also follow a suspension, and for both secondaries.
         client.getDatabase("comparison")
                 .getCollection("connections")

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
@@ -74,7 +75,7 @@ final class PeerSystem implements MeasuredSystem {
     }
 
     private void preloadKeys() throws IOException {
-        settings.progress().accept("%s: loading %,d keys".formatted(name, dataset.getKeyCount()));
+        settings.progress().accept(String.format(Locale.ROOT, "%s: loading %,d keys", name, dataset.getKeyCount()));
         try (PeerCluster.Client client = cluster.connectClient()) {
             IntStream.range(0, Math.ceilDiv(dataset.getKeyCount(), PRELOAD_BATCH_ROWS))
                     .parallel()

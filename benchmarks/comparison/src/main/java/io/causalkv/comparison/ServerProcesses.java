@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -78,8 +79,12 @@ final class ServerProcesses implements Closeable {
     void checkAlive() throws IOException {
         for (int site = 0; site < processes.size(); site++) {
             if (!processes.get(site).isAlive()) {
-                throw new IOException("the server of site %d exited with status %d:%n%s"
-                        .formatted(site, processes.get(site).exitValue(), LogFiles.readTail(getLogFile(site))));
+                throw new IOException(String.format(
+                        Locale.ROOT,
+                        "the server of site %d exited with status %d:%n%s",
+                        site,
+                        processes.get(site).exitValue(),
+                        LogFiles.readTail(getLogFile(site))));
             }
         }
     }

@@ -18,6 +18,7 @@ import io.causalkv.core.map.Site;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -102,7 +103,9 @@ public final class ClientEngine {
             callback.handleSuccess(List.of());
         } else if (keys.size() > MAX_MULTI_GET_KEYS) {
             rejectArgument(
-                    callback, "multi-get has %d keys; the limit is %d".formatted(keys.size(), MAX_MULTI_GET_KEYS));
+                    callback,
+                    String.format(
+                            Locale.ROOT, "multi-get has %d keys; the limit is %d", keys.size(), MAX_MULTI_GET_KEYS));
         } else if (checkSession(session, keys.get(0), callback)) {
             new MultiGet(dispatcher, session, keys, callback).startRead();
         }
@@ -111,7 +114,9 @@ public final class ClientEngine {
     /** Reads the first page of {@code range}, with at most {@code limit} items. */
     public void scanRange(SessionState session, KeyRange range, int limit, Callback<ScanPage> callback) {
         if (limit < 1 || limit > Limits.MAX_SCAN_ITEMS) {
-            rejectArgument(callback, "scan limit=%d is outside [1, %d]".formatted(limit, Limits.MAX_SCAN_ITEMS));
+            rejectArgument(
+                    callback,
+                    String.format(Locale.ROOT, "scan limit=%d is outside [1, %d]", limit, Limits.MAX_SCAN_ITEMS));
         } else if (checkSession(session, range.start(), callback)) {
             new ScanOperation(dispatcher, session, range, limit, callback).startOperation();
         }
@@ -247,7 +252,11 @@ public final class ClientEngine {
         }
         var failure = new Failure(
                 ErrorCode.TOO_MANY_DEPENDENCIES,
-                "session has %d explicit dependencies; the limit is %d".formatted(dotCount, Limits.MAX_CONTEXT_DOTS));
+                String.format(
+                        Locale.ROOT,
+                        "session has %d explicit dependencies; the limit is %d",
+                        dotCount,
+                        Limits.MAX_CONTEXT_DOTS));
         new CompactOperation(
                         dispatcher,
                         session,

@@ -4,6 +4,7 @@ import io.causalkv.client.model.Address;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * The parameters of a {@link ClientEngine}.
@@ -33,8 +34,12 @@ public record EngineConfig(
         if (timeoutMicros <= 0 || maxOperations <= 0 || returnPeriodMicros < 0) {
             throw new InvalidInputException(
                     ErrorCode.INVALID_REQUEST,
-                    "timeoutMicros=%d and maxOperations=%d must be positive, and returnPeriodMicros=%d not negative"
-                            .formatted(timeoutMicros, maxOperations, returnPeriodMicros));
+                    String.format(
+                            Locale.ROOT,
+                            "timeoutMicros=%d and maxOperations=%d must be positive, and returnPeriodMicros=%d not negative",
+                            timeoutMicros,
+                            maxOperations,
+                            returnPeriodMicros));
         }
     }
 

@@ -11,6 +11,7 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -93,7 +94,11 @@ final class MultiGet {
         } else {
             callback.handleFailure(new Failure(
                     ErrorCode.SNAPSHOT_CONTENDED,
-                    "found no consistent snapshot of %d keys in %d rounds".formatted(replies.length, roundCount)));
+                    String.format(
+                            Locale.ROOT,
+                            "found no consistent snapshot of %d keys in %d rounds",
+                            replies.length,
+                            roundCount)));
         }
     }
 
@@ -135,7 +140,10 @@ final class MultiGet {
             if (resultBytes > ClientEngine.MAX_MULTI_GET_BYTES) {
                 reportFailure(
                         ErrorCode.FRAME_TOO_LARGE,
-                        "the values of the multi-get exceed %d bytes".formatted(ClientEngine.MAX_MULTI_GET_BYTES));
+                        String.format(
+                                Locale.ROOT,
+                                "the values of the multi-get exceed %d bytes",
+                                ClientEngine.MAX_MULTI_GET_BYTES));
                 return;
             }
             replies[index] = value;

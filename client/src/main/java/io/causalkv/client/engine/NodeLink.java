@@ -9,6 +9,7 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -252,7 +253,8 @@ final class NodeLink {
         if (silence.getSilenceMicros() >= CONNECTION_TIMEOUT_MICROS) {
             failConnection(
                     new Failure(
-                            ErrorCode.UNREACHABLE, "no reply for %d ms".formatted(silence.getSilenceMicros() / 1000)),
+                            ErrorCode.UNREACHABLE,
+                            String.format(Locale.ROOT, "no reply for %d ms", silence.getSilenceMicros() / 1000)),
                     true);
         } else if (stateRequested) {
             silence.expectReply(nowMicros + getHandshakeMicros() + getRoundTripMicros());
@@ -352,7 +354,8 @@ final class NodeLink {
         if (state.clusterId() != dispatcher.getMap().getClusterId()) {
             failConnection(
                     new Failure(
-                            ErrorCode.FOREIGN_CLUSTER, "the node belongs to cluster %08x".formatted(state.clusterId())),
+                            ErrorCode.FOREIGN_CLUSTER,
+                            String.format(Locale.ROOT, "the node belongs to cluster %08x", state.clusterId())),
                     true);
             return;
         }

@@ -9,6 +9,7 @@ import io.causalkv.core.map.Shard;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -252,7 +253,11 @@ abstract class Operation {
         if (cause == null) {
             failOperation(
                     ErrorCode.TIMEOUT,
-                    "no reply for key %s within %d ms".formatted(key, dispatcher.config.timeoutMicros() / 1000));
+                    String.format(
+                            Locale.ROOT,
+                            "no reply for key %s within %d ms",
+                            key,
+                            dispatcher.config.timeoutMicros() / 1000));
         } else {
             failOperation(cause.code(), cause.message());
         }

@@ -3,6 +3,7 @@ package io.causalkv.client.model;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.map.Node;
+import java.util.Locale;
 
 /** The host and native port of a node. */
 public record Address(String host, int port) {
@@ -10,8 +11,11 @@ public record Address(String host, int port) {
         if (host.isEmpty() || port < 1 || port > 65_535) {
             throw new InvalidInputException(
                     ErrorCode.INVALID_REQUEST,
-                    "address has host='%s' and port=%d; expected a host and a port from 1 to 65535"
-                            .formatted(host, port));
+                    String.format(
+                            Locale.ROOT,
+                            "address has host='%s' and port=%d; expected a host and a port from 1 to 65535",
+                            host,
+                            port));
         }
     }
 

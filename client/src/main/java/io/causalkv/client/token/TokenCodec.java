@@ -15,6 +15,7 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 
@@ -114,8 +115,11 @@ public final class TokenCodec {
         if (contents.clusterId() != clusterId) {
             throw new InvalidInputException(
                     ErrorCode.FOREIGN_CLUSTER,
-                    "token is from cluster %08x, but this is cluster %08x; a restore also changes the id"
-                            .formatted(contents.clusterId(), clusterId));
+                    String.format(
+                            Locale.ROOT,
+                            "token is from cluster %08x, but this is cluster %08x; a restore also changes the id",
+                            contents.clusterId(),
+                            clusterId));
         }
         List<TokenKey> keys = currentKeys.get();
         if (contents.signed() || !(keys.isEmpty() || unsignedAccepted)) {
@@ -126,7 +130,7 @@ public final class TokenCodec {
         if (clusterTimeMicros != 0 && aheadMicros > MAX_AHEAD_MICROS) {
             throw new InvalidInputException(
                     ErrorCode.TOKEN_FROM_FUTURE,
-                    "token is %d s ahead of the cluster's time".formatted(aheadMicros / 1_000_000));
+                    String.format(Locale.ROOT, "token is %d s ahead of the cluster's time", aheadMicros / 1_000_000));
         }
         return session;
     }
@@ -149,8 +153,11 @@ public final class TokenCodec {
         if (formatVersion != FORMAT_VERSION) {
             throw new InvalidInputException(
                     ErrorCode.UNSUPPORTED_VERSION,
-                    "token has format version %d; this release reads version %d"
-                            .formatted(formatVersion, FORMAT_VERSION));
+                    String.format(
+                            Locale.ROOT,
+                            "token has format version %d; this release reads version %d",
+                            formatVersion,
+                            FORMAT_VERSION));
         }
         try {
             return Fields.decodeFully(Unpooled.wrappedBuffer(token, 0, bodyLength), TokenCodec::readBody);
@@ -180,12 +187,14 @@ public final class TokenCodec {
                 return;
             }
         }
-        throw createInvalid("token's signature matches none of the %d configured keys".formatted(keys.size()));
+        throw createInvalid(
+                String.format(Locale.ROOT, "token's signature matches none of the %d configured keys", keys.size()));
     }
 
     private static byte[] decodeBase64(String token) {
         if (token.length() > MAX_TEXT_LENGTH) {
-            throw createInvalid("token has %d characters; the limit is %d".formatted(token.length(), MAX_TEXT_LENGTH));
+            throw createInvalid(String.format(
+                    Locale.ROOT, "token has %d characters; the limit is %d", token.length(), MAX_TEXT_LENGTH));
         }
         try {
             return Base64.getUrlDecoder().decode(token);

@@ -3,6 +3,7 @@ package io.causalkv.client.token;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import java.security.GeneralSecurityException;
+import java.util.Locale;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -18,7 +19,8 @@ public final class TokenKey {
         if (secret.length < MIN_SECRET_BYTES) {
             throw new InvalidInputException(
                     ErrorCode.INVALID_REQUEST,
-                    "token key has %d bytes; the minimum is %d".formatted(secret.length, MIN_SECRET_BYTES));
+                    String.format(
+                            Locale.ROOT, "token key has %d bytes; the minimum is %d", secret.length, MIN_SECRET_BYTES));
         }
         this.secret = new SecretKeySpec(secret, ALGORITHM);
         id = computeMac(this.secret, new byte[0], 0)[0];

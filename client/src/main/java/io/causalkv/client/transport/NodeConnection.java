@@ -15,6 +15,7 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -93,7 +94,11 @@ public final class NodeConnection implements AutoCloseable {
                             id,
                             new Failure(
                                     ErrorCode.TIMEOUT,
-                                    "no reply from %s within %d ms".formatted(address, timeout.toMillis()))),
+                                    String.format(
+                                            Locale.ROOT,
+                                            "no reply from %s within %d ms",
+                                            address,
+                                            timeout.toMillis()))),
                     timeout.toNanos(),
                     TimeUnit.NANOSECONDS);
             reply.whenComplete((result, error) -> timer.cancel(false));

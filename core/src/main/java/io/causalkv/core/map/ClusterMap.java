@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -151,7 +152,8 @@ public final class ClusterMap {
     public Node getNode(int nodeId) {
         Node node = findNode(nodeId);
         if (node == null) {
-            throw new IllegalArgumentException("nodeId=%d is not in the map of epoch %d".formatted(nodeId, epoch));
+            throw new IllegalArgumentException(
+                    String.format(Locale.ROOT, "nodeId=%d is not in the map of epoch %d", nodeId, epoch));
         }
         return node;
     }

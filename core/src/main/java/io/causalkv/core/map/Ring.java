@@ -2,6 +2,7 @@ package io.causalkv.core.map;
 
 import io.causalkv.core.Locator;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * Assigns the partitions of one keyspace and home to shards, by ranges of the partition hash.
@@ -21,7 +22,7 @@ public record Ring(int keyspaceTag, int homeTag, List<Slice> slices) {
                     : startHash > slices.get(index - 1).startHash();
             if (!ascending || startHash >= Locator.PARTITION_HASH_COUNT) {
                 throw new IllegalArgumentException(
-                        "slice %d has startHash=%d out of order".formatted(index, startHash));
+                        String.format(Locale.ROOT, "slice %d has startHash=%d out of order", index, startHash));
             }
         }
         if (slices.isEmpty()) {

@@ -16,6 +16,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 
 /** The encoding of a {@link Context}: 10 bytes, plus about 12 for each dot and 8 for each cap. */
 public final class ContextCodec {
@@ -131,7 +132,7 @@ public final class ContextCodec {
 
     private static long checkPosition(long position) {
         if (position < 0 || position > MAX_POSITION) {
-            throw createMalformed("position %d is outside [0, %d]".formatted(position, MAX_POSITION));
+            throw createMalformed(String.format(Locale.ROOT, "position %d is outside [0, %d]", position, MAX_POSITION));
         }
         return position;
     }

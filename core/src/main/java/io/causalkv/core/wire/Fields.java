@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +68,7 @@ public final class Fields {
     public static int readVarInt(ByteBuf input, int maxValue) {
         long value = readVarLong(input);
         if (value < 0 || value > maxValue) {
-            throw createMalformed("integer %d is outside [0, %d]".formatted(value, maxValue));
+            throw createMalformed(String.format(Locale.ROOT, "integer %d is outside [0, %d]", value, maxValue));
         }
         return (int) value;
     }

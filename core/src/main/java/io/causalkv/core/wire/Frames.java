@@ -3,6 +3,7 @@ package io.causalkv.core.wire;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.netty.buffer.ByteBuf;
+import java.util.Locale;
 import java.util.function.BiConsumer;
 
 /** The framing of all connections to a node's native port: each message follows its length of 4 bytes. */
@@ -70,7 +71,8 @@ public final class Frames {
         long length = input.getUnsignedInt(input.readerIndex());
         if (length > maxFrameBytes) {
             throw new InvalidInputException(
-                    ErrorCode.FRAME_TOO_LARGE, "frame has %d bytes; the limit is %d".formatted(length, maxFrameBytes));
+                    ErrorCode.FRAME_TOO_LARGE,
+                    String.format(Locale.ROOT, "frame has %d bytes; the limit is %d", length, maxFrameBytes));
         }
         return input.readableBytes() - Integer.BYTES >= length;
     }

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -91,11 +92,11 @@ public final class BackupTaker {
                 .sorted()
                 .toList();
         if (!downNodes.isEmpty()) {
-            throw new IOException(
-                    "a consistent cut needs every node, and %d are not serving: %s. Restart or replace them"
-                            .formatted(
-                                    downNodes.size(),
-                                    String.join(", ", downNodes.subList(0, Math.min(downNodes.size(), 12)))));
+            throw new IOException(String.format(
+                    Locale.ROOT,
+                    "a consistent cut needs every node, and %d are not serving: %s. Restart or replace them",
+                    downNodes.size(),
+                    String.join(", ", downNodes.subList(0, Math.min(downNodes.size(), 12)))));
         }
     }
 
@@ -108,7 +109,8 @@ public final class BackupTaker {
                     .map(Member::nodeId)
                     .min(Comparator.comparingInt(
                             id -> shardsByNode.getOrDefault(id, List.of()).size()))
-                    .orElseThrow(() -> new IOException("shard %d has no serving replica".formatted(shard.id())));
+                    .orElseThrow(() ->
+                            new IOException(String.format(Locale.ROOT, "shard %d has no serving replica", shard.id())));
             shardsByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(shard.id());
         }
         return shardsByNode;
@@ -142,10 +144,11 @@ public final class BackupTaker {
                     return cutPosition;
                 }
             }
-            throw new IOException(
-                    ("no consistent cut in %d attempts: writes arrive faster than this machine copies them,"
-                                    + " or replicas are catching up")
-                            .formatted(MAX_CUT_ATTEMPTS));
+            throw new IOException(String.format(
+                    Locale.ROOT,
+                    "no consistent cut in %d attempts: writes arrive faster than this machine copies them,"
+                            + " or replicas are catching up",
+                    MAX_CUT_ATTEMPTS));
         } finally {
             copies.stream().map(copy -> copy.source.close()).toList().forEach(CompletableFuture::join);
         }
@@ -169,9 +172,11 @@ public final class BackupTaker {
         long deadlineNanos = System.nanoTime() + STREAM_TIMEOUT.toNanos();
         while (!copy.source.startFinalPass(cutPosition)) {
             if (System.nanoTime() - deadlineNanos > 0) {
-                throw new IOException(
-                        "%s has not received all writes up to the cut after %d s; one of its peers is down"
-                                .formatted(copy.source.getNodeName(), STREAM_TIMEOUT.toSeconds()));
+                throw new IOException(String.format(
+                        Locale.ROOT,
+                        "%s has not received all writes up to the cut after %d s; one of its peers is down",
+                        copy.source.getNodeName(),
+                        STREAM_TIMEOUT.toSeconds()));
             }
             Thread.sleep(POLL_INTERVAL);
         }

@@ -8,6 +8,7 @@ import io.causalkv.core.Limits;
 import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Locale;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -78,8 +79,8 @@ final class JsonLines {
                 ? encodeText(line.get(VALUE).asString())
                 : Base64.getDecoder().decode(line.get(VALUE_BASE64).asString());
         if (value.length > Limits.MAX_VALUE_BYTES) {
-            throw new IllegalArgumentException(
-                    "the value has %d bytes; the limit is %d".formatted(value.length, Limits.MAX_VALUE_BYTES));
+            throw new IllegalArgumentException(String.format(
+                    Locale.ROOT, "the value has %d bytes; the limit is %d", value.length, Limits.MAX_VALUE_BYTES));
         }
         return value;
     }

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
@@ -57,7 +58,7 @@ final class JsonLinesFile implements Closeable {
         for (long start = 0; start < byteCount; start += Math.max(BLOCK_BYTES, byteCount / SAMPLE_COUNT)) {
             checksum.update(readBytes(start, Math.min(byteCount, start + BLOCK_BYTES)));
         }
-        return "%x%08x".formatted(byteCount, checksum.getValue());
+        return String.format(Locale.ROOT, "%x%08x", byteCount, checksum.getValue());
     }
 
     /** Its reader throws {@link IllegalArgumentException} with the number of an invalid line. */

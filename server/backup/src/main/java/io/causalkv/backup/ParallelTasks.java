@@ -3,6 +3,7 @@ package io.causalkv.backup;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
@@ -37,7 +38,8 @@ final class ParallelTasks {
             throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            throw new InterruptedIOException("interrupted while waiting for %d tasks".formatted(tasks.size()));
+            throw new InterruptedIOException(
+                    String.format(Locale.ROOT, "interrupted while waiting for %d tasks", tasks.size()));
         }
     }
 }

@@ -36,6 +36,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -182,7 +183,8 @@ class BackupTest {
     @Test
     void exportsWhatWasImported() throws Exception {
         List<String> lines = new ArrayList<>(IntStream.range(0, 2000)
-                .mapToObj(index -> "{\"key\":\"bulk/%d\",\"value\":\"é\\n%d\"}".formatted(index, index))
+                .mapToObj(
+                        index -> String.format(Locale.ROOT, "{\"key\":\"bulk/%d\",\"value\":\"é\\n%d\"}", index, index))
                 .toList());
         lines.add("{\"key\":\"bulk@d/%00%FF/sort\",\"value_base64\":\"/wA=\"}");
         Path file = Files.writeString(

@@ -15,6 +15,7 @@ import io.causalkv.topology.change.Target;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -44,8 +45,11 @@ public final class ControlClient implements AutoCloseable {
         private static final long serialVersionUID = 1;
 
         NoLeaderException(Duration timeout, String detail) {
-            super("the control plane has had no leader for %d s (%s); it needs a majority of its voters"
-                    .formatted(timeout.toSeconds(), detail));
+            super(String.format(
+                    Locale.ROOT,
+                    "the control plane has had no leader for %d s (%s); it needs a majority of its voters",
+                    timeout.toSeconds(),
+                    detail));
         }
     }
 

@@ -19,6 +19,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -49,7 +50,11 @@ record ControlCodec<T>(BiConsumer<ByteBuf, T> writer, Function<ByteBuf, T> reade
             if (formatVersion != FORMAT_VERSION) {
                 throw new InvalidInputException(
                         ErrorCode.UNSUPPORTED_VERSION,
-                        "control message has format version %d; expected %d".formatted(formatVersion, FORMAT_VERSION));
+                        String.format(
+                                Locale.ROOT,
+                                "control message has format version %d; expected %d",
+                                formatVersion,
+                                FORMAT_VERSION));
             }
             return reader.apply(input);
         });

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -117,8 +118,11 @@ final class Coordinator implements AutoCloseable {
                         < state.map().getShards().size()) {
             throw new InvalidInputException(
                     ErrorCode.INVALID_REQUEST,
-                    "change %d was not planned from change %d, the cluster's latest; plan it again"
-                            .formatted(target.version(), state.target().version()));
+                    String.format(
+                            Locale.ROOT,
+                            "change %d was not planned from change %d, the cluster's latest; plan it again",
+                            target.version(),
+                            state.target().version()));
         }
         ControlState next = state.withTarget(target);
         Map<Integer, NodeReport> reports =

@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -63,7 +64,7 @@ final class StatusBuilder {
         Availability availability = shards.computeAvailability();
         List<ProblemShard> problemShards = shards.listProblemShards();
         return new ClusterStatus(
-                "%08x".formatted(map.getClusterId()),
+                String.format(Locale.ROOT, "%08x", map.getClusterId()),
                 map.getEpoch(),
                 map.findNode(observer.nodeId()) == null
                         ? "a removed node"
@@ -99,8 +100,12 @@ final class StatusBuilder {
     }
 
     private String createExplanation(List<GroupStatus> groups, List<SiteStatus> sites) {
-        var text = new StringBuilder("%d of %d nodes at %d sites are serving."
-                .formatted(countServing(map.getNodes()), map.getNodes().size(), sites.size()));
+        var text = new StringBuilder(String.format(
+                Locale.ROOT,
+                "%d of %d nodes at %d sites are serving.",
+                countServing(map.getNodes()),
+                map.getNodes().size(),
+                sites.size()));
         List<String> downGroups = groups.stream()
                 .filter(group -> group.health() == Health.DOWN)
                 .map(GroupStatus::name)

@@ -6,6 +6,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Locale;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +22,7 @@ final class FirstStartMarker {
 
     FirstStartMarker(NodeConfig config, int clusterId) {
         directory = config.clusterMapFile().toAbsolutePath().resolveSibling(NodeConfig.MARKER_DIRECTORY_NAME);
-        file = directory.resolve("cluster-%08x-node-%s".formatted(clusterId, config.nodeId()));
+        file = directory.resolve(String.format(Locale.ROOT, "cluster-%08x-node-%s", clusterId, config.nodeId()));
     }
 
     /** Returns false also if the marker cannot be written, since every start would then look like the first. */

@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,12 +38,12 @@ final class TestCluster implements AutoCloseable {
     static final int CLUSTER_ID = 7;
     static final SafetyBounds BOUNDS = SafetyBounds.of(ProtocolConfig.DEFAULT);
 
-    private static final String TOPOLOGY = """
+    private static final String TOPOLOGY = String.format(Locale.ROOT, """
             name: test
             sites: {site1: {region: local}, site2: {region: local}, site3: {region: local}}
             default_keyspace: {replicas: 3}
             round_trip_ms: {site1: {site2: %1$d, site3: %1$d}, site2: {site3: %1$d}}
-            """.formatted(ROUND_TRIP_MILLIS);
+            """, ROUND_TRIP_MILLIS);
 
     private final Path directory;
     private final UnaryOperator<NodeConfig> customizer;
@@ -135,14 +136,17 @@ final class TestCluster implements AutoCloseable {
     void waitUntilAvailable() throws Exception {
         for (NodeServer server : servers.values()) {
             waitUntil(
-                    "node %d is available".formatted(server.getConfig().nodeId()),
+                    String.format(
+                            Locale.ROOT,
+                            "node %d is available",
+                            server.getConfig().nodeId()),
                     () -> server.fetchStatus().join().available());
         }
     }
 
     /** Waits until all three nodes hold the same {@code keyCount} keys. */
     void waitUntilConverged(long keyCount) throws Exception {
-        waitUntil("all nodes hold the same %d keys".formatted(keyCount), () -> {
+        waitUntil(String.format(Locale.ROOT, "all nodes hold the same %d keys", keyCount), () -> {
             var distinctDigests = new HashSet<List<ShardDigest>>();
             for (int nodeId = 0; nodeId < 3; nodeId++) {
                 try (AdminClient admin = connectAdmin(nodeId)) {

@@ -9,6 +9,7 @@ import io.causalkv.core.wire.Fields;
 import io.causalkv.server.security.Right;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -119,8 +120,8 @@ final class HashScan {
                 }
             }
             if (pattern.length > MAX_PATTERN_BYTES) {
-                throw Fields.createMalformed(
-                        "MATCH pattern has %d bytes; the limit is %d".formatted(pattern.length, MAX_PATTERN_BYTES));
+                throw Fields.createMalformed(String.format(
+                        Locale.ROOT, "MATCH pattern has %d bytes; the limit is %d", pattern.length, MAX_PATTERN_BYTES));
             }
             return new ScanOptions(pattern, count, withValues);
         }

@@ -1,6 +1,7 @@
 package io.causalkv.storage;
 
 import java.time.Duration;
+import java.util.Locale;
 
 /**
  * Sizes and intervals of a node's storage. Any of them may change between starts.
@@ -74,7 +75,8 @@ public record StorageConfig(
 
     private static void checkRange(String name, long value, long minValue, long maxValue) {
         if (value < minValue || value > maxValue) {
-            throw new IllegalArgumentException("%s=%d is outside [%d, %d]".formatted(name, value, minValue, maxValue));
+            throw new IllegalArgumentException(
+                    String.format(Locale.ROOT, "%s=%d is outside [%d, %d]", name, value, minValue, maxValue));
         }
     }
 }

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -173,7 +174,7 @@ final class LogRecoveryTest {
     }
 
     private Path getSegment(int index) {
-        return directory.resolve("log/%016d.log".formatted(index));
+        return directory.resolve(String.format(Locale.ROOT, "log/%016d.log", index));
     }
 
     private void assertReplaysAllBut(int lostStart, int lostEnd, int recordCount) throws IOException {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -77,8 +78,11 @@ public final class TopologyReader {
         SortedMap<String, YamlValue> entries = root.getValue("sites").asEntries();
         if (entries.size() > TopologyRules.MAX_SITE_COUNT) {
             throw root.getValue("sites")
-                    .createError(
-                            "found %d sites; the limit is %d".formatted(entries.size(), TopologyRules.MAX_SITE_COUNT));
+                    .createError(String.format(
+                            Locale.ROOT,
+                            "found %d sites; the limit is %d",
+                            entries.size(),
+                            TopologyRules.MAX_SITE_COUNT));
         }
         List<String> names = List.copyOf(entries.keySet());
         entries.forEach((name, value) -> {

@@ -7,6 +7,7 @@ import io.causalkv.core.map.Site;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** The rules that a topology must satisfy. Each check throws {@link TopologyException} with the reason. */
@@ -22,10 +23,13 @@ public final class TopologyRules {
 
     public static void checkName(String noun, String name) {
         if (name.length() > Limits.MAX_NAME_BYTES || !NAME.matcher(name).matches()) {
-            throw new TopologyException(
-                    ("%s name '%s' must have 1 to %d ASCII letters, digits, '.', '_' or '-', and start with a letter"
-                                    + " or digit")
-                            .formatted(noun, name, Limits.MAX_NAME_BYTES));
+            throw new TopologyException(String.format(
+                    Locale.ROOT,
+                    "%s name '%s' must have 1 to %d ASCII letters, digits, '.', '_' or '-', and start with a letter"
+                            + " or digit",
+                    noun,
+                    name,
+                    Limits.MAX_NAME_BYTES));
         }
     }
 
@@ -43,8 +47,13 @@ public final class TopologyRules {
             if (!otherName.isEmpty()
                     && !otherName.equals(name)
                     && Locator.computeTag(otherName) == Locator.computeTag(name)) {
-                throw new TopologyException("%s names '%s' and '%s' hash to the same tag %d; rename one of them"
-                        .formatted(noun, otherName, name, Locator.computeTag(name)));
+                throw new TopologyException(String.format(
+                        Locale.ROOT,
+                        "%s names '%s' and '%s' hash to the same tag %d; rename one of them",
+                        noun,
+                        otherName,
+                        name,
+                        Locator.computeTag(name)));
             }
         }
     }
@@ -53,36 +62,41 @@ public final class TopologyRules {
     public static void checkPlaceable(Keyspace keyspace, List<Site> sites) {
         String subject = keyspace.name().isEmpty() ? "the default keyspace" : "keyspace '" + keyspace.name() + "'";
         if (keyspace.replicaCount() < MIN_REPLICA_COUNT || keyspace.replicaCount() > MAX_REPLICA_COUNT) {
-            throw new TopologyException("%s has %d replicas; it must have %d or %d"
-                    .formatted(subject, keyspace.replicaCount(), MIN_REPLICA_COUNT, MAX_REPLICA_COUNT));
+            throw new TopologyException(String.format(
+                    Locale.ROOT,
+                    "%s has %d replicas; it must have %d or %d",
+                    subject,
+                    keyspace.replicaCount(),
+                    MIN_REPLICA_COUNT,
+                    MAX_REPLICA_COUNT));
         }
         List<Site> allowed =
                 sites.stream().filter(site -> isAllowed(keyspace, site)).toList();
         List<Site> independent = findIndependentSites(List.of(), allowed, keyspace.replicaCount());
         if (independent.size() < keyspace.replicaCount()) {
             String scope = keyspace.regions().isEmpty() ? "" : " in " + String.join(", ", keyspace.regions());
-            throw new TopologyException(
-                    "%s needs %d sites%s that pairwise share no failure group, but the largest such set has %d: %s"
-                            .formatted(
-                                    subject,
-                                    keyspace.replicaCount(),
-                                    scope,
-                                    independent.size(),
-                                    independent.stream().map(Site::name).toList()));
+            throw new TopologyException(String.format(
+                    Locale.ROOT,
+                    "%s needs %d sites%s that pairwise share no failure group, but the largest such set has %d: %s",
+                    subject,
+                    keyspace.replicaCount(),
+                    scope,
+                    independent.size(),
+                    independent.stream().map(Site::name).toList()));
         }
         for (Site home : allowed) {
             List<Site> aroundHome = findIndependentSites(List.of(home), allowed, keyspace.replicaCount());
             if (aroundHome.size() < keyspace.replicaCount()) {
-                throw new TopologyException(
-                        ("%s needs %d sites that pairwise share no failure group for keys whose home is %s, but the"
-                                        + " largest such set that contains %s has %d: %s")
-                                .formatted(
-                                        subject,
-                                        keyspace.replicaCount(),
-                                        home.name(),
-                                        home.name(),
-                                        aroundHome.size(),
-                                        aroundHome.stream().map(Site::name).toList()));
+                throw new TopologyException(String.format(
+                        Locale.ROOT,
+                        "%s needs %d sites that pairwise share no failure group for keys whose home is %s, but the"
+                                + " largest such set that contains %s has %d: %s",
+                        subject,
+                        keyspace.replicaCount(),
+                        home.name(),
+                        home.name(),
+                        aroundHome.size(),
+                        aroundHome.stream().map(Site::name).toList()));
             }
         }
     }

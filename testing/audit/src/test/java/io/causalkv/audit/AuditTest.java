@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -61,7 +62,7 @@ class AuditTest {
             ClusterAccess access =
                     ClusterAccess.readSecrets(cluster.getDirectory().resolve("security"));
             long faultSeconds = Instant.now().getEpochSecond() + 20;
-            List<String> schedule = List.of("%d %<d %<d".formatted(faultSeconds));
+            List<String> schedule = List.of(String.format(Locale.ROOT, "%d %<d %<d", faultSeconds));
             var audit = new Audit(directory, 1, 1);
 
             assertNoSafetyViolation(audit.auditRunningCluster(address, access, schedule));

@@ -46,7 +46,7 @@ final class Findings {
 
     String describeRow(int row) {
         String key = rows.getType(row).hasKey() ? history.getKeyName(rows.getKey(row)) : "";
-        String version = "version (%d, %d)".formatted(rows.getTimestamp(row), rows.getVersionId(row));
+        String version = String.format(Locale.ROOT, "version (%d, %d)", rows.getTimestamp(row), rows.getVersionId(row));
         String outcome = rows.getOutcome(row).name().toLowerCase(Locale.ROOT);
         String action = switch (rows.getType(row)) {
             case PRELOAD -> "preload %s, %s".formatted(key, version);
@@ -58,8 +58,9 @@ final class Findings {
             case READ_REFUSED -> "read %s: refused".formatted(key);
             case EXPORT -> "export token " + rows.getTokenId(row);
             case IMPORT -> "import token " + rows.getTokenId(row);
-            case REPLICA_VALUE -> "node %d holds %s, %s".formatted(rows.getNode(row), key, version);
-            case REPLICA_TOMBSTONE -> "node %d holds a tombstone of %s, %s".formatted(rows.getNode(row), key, version);
+            case REPLICA_VALUE -> String.format(Locale.ROOT, "node %d holds %s, %s", rows.getNode(row), key, version);
+            case REPLICA_TOMBSTONE ->
+                String.format(Locale.ROOT, "node %d holds a tombstone of %s, %s", rows.getNode(row), key, version);
         };
         if (!rows.getType(row).hasSession()) {
             return action;

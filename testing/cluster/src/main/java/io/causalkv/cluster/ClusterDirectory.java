@@ -12,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Locale;
 import java.util.concurrent.locks.ReentrantLock;
 
 /** The files of a local cluster. They hold all its state, so any number of processes can operate on one cluster. */
@@ -89,8 +90,12 @@ final class ClusterDirectory {
         }
         ClusterState state = Json.decode(Files.readAllBytes(getStateFile()), ClusterState.class);
         if (state.formatVersion() != ClusterState.FORMAT_VERSION) {
-            throw new IllegalArgumentException("%s has format_version %d; expected %d"
-                    .formatted(getStateFile(), state.formatVersion(), ClusterState.FORMAT_VERSION));
+            throw new IllegalArgumentException(String.format(
+                    Locale.ROOT,
+                    "%s has format_version %d; expected %d",
+                    getStateFile(),
+                    state.formatVersion(),
+                    ClusterState.FORMAT_VERSION));
         }
         return state;
     }

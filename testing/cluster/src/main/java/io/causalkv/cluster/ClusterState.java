@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -59,7 +60,8 @@ record ClusterState(
         return nodes.stream()
                 .filter(local -> local.node().id() == nodeId)
                 .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("nodeId=%d is not a local node".formatted(nodeId)));
+                .orElseThrow(() -> new IllegalArgumentException(
+                        String.format(Locale.ROOT, "nodeId=%d is not a local node", nodeId)));
     }
 
     List<ProcessIdentity> findLiveProcesses(Collection<Integer> nodeIds) {

@@ -13,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.UnaryOperator;
 
 /** The initial map and the configuration files of a cluster on separate hosts. */
@@ -25,7 +26,7 @@ public final class Deployment {
 
     public Deployment(HostList hosts, int clusterId) {
         if (clusterId <= 0) {
-            throw new IllegalArgumentException("clusterId=%d is not positive".formatted(clusterId));
+            throw new IllegalArgumentException(String.format(Locale.ROOT, "clusterId=%d is not positive", clusterId));
         }
         map = Placement.createMap(
                 hosts.getTopology(),
@@ -81,8 +82,13 @@ public final class Deployment {
         Files.write(
                 outputDirectory.resolve("nodes.tsv"),
                 nodes.stream()
-                        .map(node ->
-                                "%s\t%s-%d\t%s".formatted(node.host(), node.site(), node.index(), node.configFile()))
+                        .map(node -> String.format(
+                                Locale.ROOT,
+                                "%s\t%s-%d\t%s",
+                                node.host(),
+                                node.site(),
+                                node.index(),
+                                node.configFile()))
                         .toList());
         return nodes;
     }

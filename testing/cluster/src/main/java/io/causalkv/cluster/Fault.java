@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -62,7 +63,7 @@ public record Fault(FaultAction action, FaultTarget target, List<FaultTarget> fr
                 + (from.isEmpty()
                         ? ""
                         : from.stream().map(FaultTarget::toString).collect(Collectors.joining(",", " from ", "")))
-                + (skewMillis == 0 ? "" : " by %d ms".formatted(skewMillis));
+                + (skewMillis == 0 ? "" : String.format(Locale.ROOT, " by %d ms", skewMillis));
     }
 
     private void addDroppedLinks(ClusterMap map, Set<Link> links) {

@@ -67,7 +67,8 @@ public record FaultTarget(Kind kind, String name, int nodeIndex) {
                 .filter(node -> siteIds.contains(node.siteId()) && (kind != Kind.NODE || node.index() == nodeIndex))
                 .toList();
         if (kind == Kind.NODE && nodes.isEmpty()) {
-            throw new IllegalArgumentException("site %s has no node with index %d".formatted(name, nodeIndex));
+            throw new IllegalArgumentException(
+                    String.format(Locale.ROOT, "site %s has no node with index %d", name, nodeIndex));
         }
         return nodes;
     }

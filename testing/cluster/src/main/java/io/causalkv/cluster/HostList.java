@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -45,7 +46,8 @@ public final class HostList {
                     hosts.addNode(line);
                 }
             } catch (IllegalArgumentException e) {
-                throw new IllegalArgumentException("%s:%d: %s".formatted(file, index + 1, e.getMessage()), e);
+                throw new IllegalArgumentException(
+                        String.format(Locale.ROOT, "%s:%d: %s", file, index + 1, e.getMessage()), e);
             }
         }
         for (Site site : topology.sites()) {
@@ -79,8 +81,8 @@ public final class HostList {
         if (!firstPorts
                 .subSet(port - NodePorts.PORTS_PER_NODE, false, port + NodePorts.PORTS_PER_NODE, false)
                 .isEmpty()) {
-            throw new IllegalArgumentException(
-                    "the four ports from %s:%d overlap those of an earlier node".formatted(host, port));
+            throw new IllegalArgumentException(String.format(
+                    Locale.ROOT, "the four ports from %s:%d overlap those of an earlier node", host, port));
         }
         firstPorts.add(port);
         addressesBySite.computeIfAbsent(site, _ -> new ArrayList<>()).add(NodePorts.createAddress(host, port, 0));

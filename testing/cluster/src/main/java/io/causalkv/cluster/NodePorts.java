@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.OptionalInt;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -42,7 +43,7 @@ public final class NodePorts {
                 return basePort;
             }
         }
-        throw new IOException("found no free range of ports for %d nodes".formatted(nodeCount));
+        throw new IOException(String.format(Locale.ROOT, "found no free range of ports for %d nodes", nodeCount));
     }
 
     /** Stays below the ephemeral range, in which an outgoing connection could take the port of a node that is down. */
@@ -55,7 +56,7 @@ public final class NodePorts {
         long lastPort = basePort + (long) nodeCount * PORTS_PER_NODE - 1;
         if (basePort < 1 || lastPort > 65_535) {
             throw new IllegalArgumentException(
-                    "ports %d to %d are not all in [1, 65535]".formatted(basePort, lastPort));
+                    String.format(Locale.ROOT, "ports %d to %d are not all in [1, 65535]", basePort, lastPort));
         }
     }
 
@@ -63,8 +64,12 @@ public final class NodePorts {
         checkRangeIsValid(basePort, nodeCount);
         OptionalInt usedPort = findUsedPort(basePort, nodeCount);
         if (usedPort.isPresent()) {
-            throw new IOException("port %d is in use or not permitted; the cluster needs ports %d to %d"
-                    .formatted(usedPort.getAsInt(), basePort, basePort + nodeCount * PORTS_PER_NODE - 1));
+            throw new IOException(String.format(
+                    Locale.ROOT,
+                    "port %d is in use or not permitted; the cluster needs ports %d to %d",
+                    usedPort.getAsInt(),
+                    basePort,
+                    basePort + nodeCount * PORTS_PER_NODE - 1));
         }
     }
 

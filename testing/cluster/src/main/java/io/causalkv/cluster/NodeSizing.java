@@ -5,6 +5,7 @@ import io.causalkv.protocol.ProtocolConfig;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * The share of one machine that each of its nodes gets.
@@ -40,7 +41,7 @@ record NodeSizing(long heapBytes, long storageMemoryBytes, int tickMultiplier) {
     /** Returns the JVM options that depend on the machine, followed by {@code overrides}. */
     List<String> createJvmOptions(boolean preTouchesHeap, List<String> overrides) {
         List<String> options = new ArrayList<>();
-        options.add("-Xmx%dm".formatted(heapBytes / MIB));
+        options.add(String.format(Locale.ROOT, "-Xmx%dm", heapBytes / MIB));
         if (!preTouchesHeap) {
             options.add("-XX:-AlwaysPreTouch");
         }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -110,7 +111,8 @@ final class ProcessController {
 
     private static void waitForSignal(Polling.Condition condition) throws IOException {
         if (!Polling.waitUntil(condition, SIGNAL_TIMEOUT)) {
-            throw new IOException("a node did not react to a signal within %d s".formatted(SIGNAL_TIMEOUT.toSeconds()));
+            throw new IOException(String.format(
+                    Locale.ROOT, "a node did not react to a signal within %d s", SIGNAL_TIMEOUT.toSeconds()));
         }
     }
 

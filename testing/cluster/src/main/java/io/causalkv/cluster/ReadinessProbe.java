@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 
 /** Waits until nodes report that they are available. */
 final class ReadinessProbe {
@@ -45,7 +46,8 @@ final class ReadinessProbe {
             return pending.isEmpty();
         };
         if (!Polling.waitUntil(allReady, timeout)) {
-            throw createFailure(pending.getFirst(), "is not ready after %d s".formatted(timeout.toSeconds()));
+            throw createFailure(
+                    pending.getFirst(), String.format(Locale.ROOT, "is not ready after %d s", timeout.toSeconds()));
         }
     }
 

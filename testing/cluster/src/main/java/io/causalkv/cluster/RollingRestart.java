@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -64,11 +65,12 @@ public final class RollingRestart {
             result.skippedNodes().addAll(getNames(byServing.getOrDefault(false, List.of())));
             if (!nodes.isEmpty()) {
                 waitUntilSafe(nodes, progress);
-                progress.accept("Restarting %s (%d of %d nodes done)"
-                        .formatted(
-                                formatNames(nodes),
-                                result.restartedNodes().size(),
-                                map.getNodes().size()));
+                progress.accept(String.format(
+                        Locale.ROOT,
+                        "Restarting %s (%d of %d nodes done)",
+                        formatNames(nodes),
+                        result.restartedNodes().size(),
+                        map.getNodes().size()));
                 restartAndWait(nodes);
                 result.restartedNodes().addAll(getNames(nodes));
             }
@@ -160,8 +162,8 @@ public final class RollingRestart {
     }
 
     private IOException createTimeout(String problem) {
-        return new IOException(
-                "%s after %d s; no further node was restarted".formatted(problem, stepTimeout.toSeconds()));
+        return new IOException(String.format(
+                Locale.ROOT, "%s after %d s; no further node was restarted", problem, stepTimeout.toSeconds()));
     }
 
     private String formatNames(List<Node> nodes) {

@@ -6,6 +6,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.util.List;
+import java.util.Locale;
 
 /** Linux signals. The JDK cannot send SIGSTOP, and starting kill(1) would delay a fault by milliseconds. */
 enum Signal {
@@ -30,7 +31,8 @@ enum Signal {
         for (ProcessIdentity process :
                 processes.stream().filter(ProcessIdentity::isAlive).toList()) {
             if (callKill(process.pid()) != 0 && process.isAlive()) {
-                throw new IOException("not permitted to send signal %d to pid %d".formatted(number, process.pid()));
+                throw new IOException(
+                        String.format(Locale.ROOT, "not permitted to send signal %d to pid %d", number, process.pid()));
             }
         }
     }
@@ -39,7 +41,7 @@ enum Signal {
         try {
             return (int) KILL_FUNCTION.invokeExact(pid, number);
         } catch (Throwable e) {
-            throw new IllegalStateException("kill(%d, %d) failed".formatted(pid, number), e);
+            throw new IllegalStateException(String.format(Locale.ROOT, "kill(%d, %d) failed", pid, number), e);
         }
     }
 }

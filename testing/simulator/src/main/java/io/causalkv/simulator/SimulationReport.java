@@ -4,6 +4,7 @@ import io.causalkv.simulator.oracle.Violation;
 import io.causalkv.simulator.runtime.Counters;
 import io.causalkv.simulator.scenario.ScenarioKind;
 import java.util.List;
+import java.util.Locale;
 import java.util.SortedMap;
 
 /**
@@ -31,7 +32,7 @@ public record SimulationReport(
 
         @Override
         public String toString() {
-            return "seed %d (%s): %s: %s".formatted(seed, scenario, kind, message);
+            return String.format(Locale.ROOT, "seed %d (%s): %s: %s", seed, scenario, kind, message);
         }
     }
 }

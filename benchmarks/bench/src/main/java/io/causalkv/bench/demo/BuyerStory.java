@@ -6,6 +6,7 @@ import io.causalkv.client.Session;
 import io.causalkv.client.model.CausalKvException;
 import io.causalkv.core.Key;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -67,11 +68,14 @@ final class BuyerStory implements AutoCloseable {
         checkText(buyer, LISTING, NEW_LISTING_TEXT);
         long elapsedMillis = (System.nanoTime() - startNanos) / 1_000_000;
         checkText(buyer, QUESTION, QUESTION_TEXT);
-        onEvent.accept(
-                "Ana's site is gone. In %d ms she reads her edit, and then her message".formatted(elapsedMillis));
+        onEvent.accept(String.format(
+                Locale.ROOT, "Ana's site is gone. In %d ms she reads her edit, and then her message", elapsedMillis));
         Thread.sleep(PAUSE);
-        onEvent.accept("Her session is now at %s. All it brought is a token of %d characters"
-                .formatted(buyerClient.getBoundSite(), buyer.exportToken().length()));
+        onEvent.accept(String.format(
+                Locale.ROOT,
+                "Her session is now at %s. All it brought is a token of %d characters",
+                buyerClient.getBoundSite(),
+                buyer.exportToken().length()));
         Thread.sleep(PAUSE);
         waitForText(seller, LISTING, NEW_LISTING_TEXT);
         checkText(seller, QUESTION, QUESTION_TEXT);

@@ -2,6 +2,7 @@ package io.causalkv.bench.load;
 
 import io.causalkv.bench.plan.GeneratorShare;
 import io.causalkv.client.engine.EngineConfig;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,15 +28,16 @@ public record GeneratorOptions(
 
     public GeneratorOptions {
         if (threadCount < 0 || threadCount > MAX_THREADS) {
-            throw new IllegalArgumentException(
-                    "thread count is %d, but must be from 0 to %d".formatted(threadCount, MAX_THREADS));
+            throw new IllegalArgumentException(String.format(
+                    Locale.ROOT, "thread count is %d, but must be from 0 to %d", threadCount, MAX_THREADS));
         }
         if (tickMicros < 1 || tickMicros > MAX_TICK_MICROS) {
-            throw new IllegalArgumentException(
-                    "tick is %d microseconds, but must be from 1 to %d".formatted(tickMicros, MAX_TICK_MICROS));
+            throw new IllegalArgumentException(String.format(
+                    Locale.ROOT, "tick is %d microseconds, but must be from 1 to %d", tickMicros, MAX_TICK_MICROS));
         }
         if (maxOperations < 1) {
-            throw new IllegalArgumentException("maxOperations is %d, but must be positive".formatted(maxOperations));
+            throw new IllegalArgumentException(
+                    String.format(Locale.ROOT, "maxOperations is %d, but must be positive", maxOperations));
         }
     }
 

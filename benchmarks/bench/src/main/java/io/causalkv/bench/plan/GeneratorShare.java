@@ -1,5 +1,6 @@
 package io.causalkv.bench.plan;
 
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -11,8 +12,8 @@ public record GeneratorShare(int index, int count) {
 
     public GeneratorShare {
         if (index < 0 || index >= count) {
-            throw new IllegalArgumentException(
-                    "generator index is %d, but must be from 0 and below the count of %d".formatted(index, count));
+            throw new IllegalArgumentException(String.format(
+                    Locale.ROOT, "generator index is %d, but must be from 0 and below the count of %d", index, count));
         }
     }
 

@@ -7,6 +7,7 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Shard;
 import io.causalkv.core.map.Site;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * A workload, applied to a cluster. Immutable.
@@ -24,8 +25,11 @@ public record RunPlan(
 
     public static RunPlan of(Workload workload, ClusterMap map, int warmUpSeconds) {
         if (warmUpSeconds < 0 || warmUpSeconds > Workload.MAX_DURATION_SECONDS) {
-            throw new IllegalArgumentException("the warm-up is %d s, but must be from 0 to %d s"
-                    .formatted(warmUpSeconds, Workload.MAX_DURATION_SECONDS));
+            throw new IllegalArgumentException(String.format(
+                    Locale.ROOT,
+                    "the warm-up is %d s, but must be from 0 to %d s",
+                    warmUpSeconds,
+                    Workload.MAX_DURATION_SECONDS));
         }
         List<Site> homes = listActiveSites(map);
         var dataset =
@@ -47,7 +51,8 @@ public record RunPlan(
     public static Shard getShard(ClusterMap currentMap, Key key) {
         Shard shard = currentMap.findShard(key.getLocator());
         if (shard == null) {
-            throw new IllegalStateException("key=%s has no shard in epoch %d".formatted(key, currentMap.getEpoch()));
+            throw new IllegalStateException(
+                    String.format(Locale.ROOT, "key=%s has no shard in epoch %d", key, currentMap.getEpoch()));
         }
         return shard;
     }

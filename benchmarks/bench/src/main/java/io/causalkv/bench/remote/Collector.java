@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ConcurrentHashMap;
@@ -57,7 +58,8 @@ public final class Collector implements LoadSource, Closeable {
     /** Listens on {@code address}. The generators' histories are appended to {@code history}. */
     public Collector(RunPlan plan, InetSocketAddress address, int generatorCount, History history) throws IOException {
         if (generatorCount < 1) {
-            throw new IllegalArgumentException("generator count is %d, but must be positive".formatted(generatorCount));
+            throw new IllegalArgumentException(
+                    String.format(Locale.ROOT, "generator count is %d, but must be positive", generatorCount));
         }
         this.plan = plan;
         this.generatorCount = generatorCount;
@@ -169,7 +171,7 @@ public final class Collector implements LoadSource, Closeable {
             return "its workload, overrides, warm-up or cluster map differ from the collector's";
         }
         if (count != generatorCount || index < 0 || index >= count) {
-            return "the collector expects %d generators".formatted(generatorCount);
+            return String.format(Locale.ROOT, "the collector expects %d generators", generatorCount);
         }
         return streams.containsKey(index) ? "another generator has index " + index : "";
     }
@@ -183,7 +185,13 @@ public final class Collector implements LoadSource, Closeable {
                     return reader.readStream(index, stream);
                 } catch (IOException | RuntimeException e) {
                     throw new IOException(
-                            "generator %d at %s failed: %s".formatted(index, stream.socket.getInetAddress(), e), e);
+                            String.format(
+                                    Locale.ROOT,
+                                    "generator %d at %s failed: %s",
+                                    index,
+                                    stream.socket.getInetAddress(),
+                                    e),
+                            e);
                 }
             });
         });
@@ -209,7 +217,8 @@ public final class Collector implements LoadSource, Closeable {
             throw new IOException(stream.input.readUTF());
         }
         if (tag != repeatedTag && tag != finalTag) {
-            throw new IOException("tag is %d; expected %d or %d".formatted(tag, repeatedTag, finalTag));
+            throw new IOException(
+                    String.format(Locale.ROOT, "tag is %d; expected %d or %d", tag, repeatedTag, finalTag));
         }
         return tag;
     }

@@ -64,7 +64,8 @@ public final class ReportSummary {
 
     /** {@code result} is null if the replicas never agreed. */
     static String formatLimitResult(Convergence.@Nullable LimitResult result) {
-        String limit = "promise P6's limit of %d s for convergence".formatted(Convergence.LIMIT_SECONDS);
+        String limit =
+                String.format(Locale.ROOT, "promise P6's limit of %d s for convergence", Convergence.LIMIT_SECONDS);
         return switch (result) {
             case null -> "; the replicas did not converge";
             case MET -> "";

@@ -1,5 +1,6 @@
 package io.causalkv.bench.workload;
 
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,7 @@ public record WorkloadOverrides(
     private static void checkRange(String name, @Nullable Number value, int minimum, double maximum) {
         if (value != null && !(value.doubleValue() >= minimum && value.doubleValue() <= maximum)) {
             throw new IllegalArgumentException(
-                    "%s is %s, but must be from %d to %.0f".formatted(name, value, minimum, maximum));
+                    String.format(Locale.ROOT, "%s is %s, but must be from %d to %.0f", name, value, minimum, maximum));
         }
     }
 }

@@ -14,6 +14,7 @@ import io.causalkv.topology.yaml.YamlValue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -97,8 +98,8 @@ public final class WorkloadReader {
         }
         long keyCount = keyspaces.stream().mapToLong(KeyspaceLoad::keyCount).sum();
         if (keyCount > Workload.MAX_KEYS) {
-            throw list.createError(
-                    "there are %d keys in all; the maximum is %d".formatted(keyCount, Workload.MAX_KEYS));
+            throw list.createError(String.format(
+                    Locale.ROOT, "there are %d keys in all; the maximum is %d", keyCount, Workload.MAX_KEYS));
         }
         return keyspaces;
     }
@@ -235,8 +236,8 @@ public final class WorkloadReader {
         YamlValue value = fields.getValue("at_s");
         double atSeconds = value.asDouble(0, Workload.MAX_DURATION_SECONDS);
         if (atSeconds >= durationSeconds) {
-            throw value.createError(
-                    "%s is not before the end of the run at %d s".formatted(value.asString(), durationSeconds));
+            throw value.createError(String.format(
+                    Locale.ROOT, "%s is not before the end of the run at %d s", value.asString(), durationSeconds));
         }
         return atSeconds;
     }

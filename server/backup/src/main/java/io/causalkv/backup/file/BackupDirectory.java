@@ -81,8 +81,12 @@ public record BackupDirectory(Path path) {
             JsonNode document = MAPPER.readTree(file);
             int formatVersion = document.path("format_version").asInt(0);
             if (formatVersion != Manifest.FORMAT_VERSION) {
-                throw new IOException("%s has format_version %d; this release reads version %d"
-                        .formatted(file, formatVersion, Manifest.FORMAT_VERSION));
+                throw new IOException(String.format(
+                        Locale.ROOT,
+                        "%s has format_version %d; this release reads version %d",
+                        file,
+                        formatVersion,
+                        Manifest.FORMAT_VERSION));
             }
             // Version 0.1.0 did not record this field.
             document.withObjectProperty("regions_by_keyspace");
@@ -115,7 +119,8 @@ public record BackupDirectory(Path path) {
                 }
             }
             if (itemCount != part.itemCount()) {
-                throw new IOException("%s has %d items; expected %d".formatted(file, itemCount, part.itemCount()));
+                throw new IOException(
+                        String.format(Locale.ROOT, "%s has %d items; expected %d", file, itemCount, part.itemCount()));
             }
         }
     }

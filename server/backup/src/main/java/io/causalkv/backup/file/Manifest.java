@@ -1,6 +1,7 @@
 package io.causalkv.backup.file;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /**
@@ -38,7 +39,7 @@ public record Manifest(
     }
 
     public static String formatClusterId(int clusterId) {
-        return "%08x".formatted(clusterId);
+        return String.format(Locale.ROOT, "%08x", clusterId);
     }
 
     /** Returns a text that no other backup has. */

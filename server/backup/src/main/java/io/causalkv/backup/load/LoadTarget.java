@@ -9,6 +9,7 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -49,6 +50,7 @@ public record LoadTarget(
 
     /** Returns the saved state of the load called {@code name} in this cluster, or an empty one. */
     public LoadState readState(String name) {
-        return LoadState.readState(stateDirectory.resolve("%08x-%s".formatted(map.getClusterId(), name)));
+        return LoadState.readState(
+                stateDirectory.resolve(String.format(Locale.ROOT, "%08x-%s", map.getClusterId(), name)));
     }
 }

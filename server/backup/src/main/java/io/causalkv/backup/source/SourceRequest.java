@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * The payload of the command {@code backup}: a call of a method of {@link io.causalkv.protocol.backup.BackupSource}.
@@ -41,8 +42,11 @@ record SourceRequest(Operation operation, long backupId, long argument, List<Int
         return Fields.decodeFully(Unpooled.wrappedBuffer(bytes), input -> {
             int formatVersion = input.readByte();
             if (formatVersion != FORMAT_VERSION) {
-                throw Fields.createMalformed("the backup request has format version %d; this node reads version %d"
-                        .formatted(formatVersion, FORMAT_VERSION));
+                throw Fields.createMalformed(String.format(
+                        Locale.ROOT,
+                        "the backup request has format version %d; this node reads version %d",
+                        formatVersion,
+                        FORMAT_VERSION));
             }
             return new SourceRequest(
                     Fields.readEnum(input, List.of(Operation.values())),

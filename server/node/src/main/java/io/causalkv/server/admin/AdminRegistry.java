@@ -7,6 +7,7 @@ import io.causalkv.core.wire.Fields;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.server.security.Principal;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -74,7 +75,8 @@ public final class AdminRegistry {
             return new Reply.Failure(
                     request.id(),
                     ErrorCode.FRAME_TOO_LARGE,
-                    "the result has %d bytes; the limit is %d".formatted(result.length, MAX_RESULT_BYTES));
+                    String.format(
+                            Locale.ROOT, "the result has %d bytes; the limit is %d", result.length, MAX_RESULT_BYTES));
         }
         return new Reply.AdminResult(request.id(), result);
     }

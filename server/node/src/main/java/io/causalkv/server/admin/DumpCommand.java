@@ -7,6 +7,7 @@ import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.host.VersionStore;
 import io.netty.channel.EventLoop;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -71,8 +72,11 @@ public final class DumpCommand implements AdminCommand {
     private ReplicaScan resumeScan(long cursorId) {
         IdleScan idle = idleScans.remove(cursorId);
         if (idle == null) {
-            throw Fields.createMalformed(
-                    "cursorId=%d is unknown or was idle for more than %d s".formatted(cursorId, IDLE_TIMEOUT_SECONDS));
+            throw Fields.createMalformed(String.format(
+                    Locale.ROOT,
+                    "cursorId=%d is unknown or was idle for more than %d s",
+                    cursorId,
+                    IDLE_TIMEOUT_SECONDS));
         }
         idle.expiry.cancel(false);
         return idle.scan;

@@ -14,6 +14,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -72,7 +73,8 @@ public final class LookupCommand implements AdminCommand {
         List<Key> keys =
                 Fields.decodeFully(Unpooled.wrappedBuffer(payload), input -> Fields.readList(input, Fields::readKey));
         if (keys.size() > MAX_KEY_COUNT) {
-            throw Fields.createMalformed("lookup has %d keys; the limit is %d".formatted(keys.size(), MAX_KEY_COUNT));
+            throw Fields.createMalformed(
+                    String.format(Locale.ROOT, "lookup has %d keys; the limit is %d", keys.size(), MAX_KEY_COUNT));
         }
         return keys;
     }

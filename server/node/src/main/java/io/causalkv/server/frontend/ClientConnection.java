@@ -15,6 +15,7 @@ import io.causalkv.server.net.FrameOutput;
 import io.causalkv.server.net.NodeLoop;
 import io.causalkv.server.security.Principal;
 import io.netty.buffer.ByteBuf;
+import java.util.Locale;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -157,7 +158,8 @@ final class ClientConnection
                 sendFailure(
                         requests.peekRequestId(),
                         ErrorCode.TIMEOUT,
-                        "the frame was still incomplete after %d ms".formatted(timeoutNanos / 1_000_000));
+                        String.format(
+                                Locale.ROOT, "the frame was still incomplete after %d ms", timeoutNanos / 1_000_000));
             }
             close();
         }

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -69,14 +70,15 @@ public final class LoopAffinity implements Closeable {
                 .syncUninterruptibly()
                 .getNow();
         if (cpu < 0 || cpu > MAX_CPU || !trySetAffinity(threadId, createMask(cpu))) {
-            throw new IllegalArgumentException("CPU %d is not available for an event loop".formatted(cpu));
+            throw new IllegalArgumentException(
+                    String.format(Locale.ROOT, "CPU %d is not available for an event loop", cpu));
         }
         loopThreadIds.add(threadId);
         loopCpus.set(cpu);
         otherCpus.clear(cpu);
         if (otherCpus.isEmpty()) {
             throw new IllegalArgumentException(
-                    "an event loop on CPU %d leaves no CPU for other threads".formatted(cpu));
+                    String.format(Locale.ROOT, "an event loop on CPU %d leaves no CPU for other threads", cpu));
         }
     }
 

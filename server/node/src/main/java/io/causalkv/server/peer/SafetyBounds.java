@@ -1,6 +1,7 @@
 package io.causalkv.server.peer;
 
 import io.causalkv.protocol.ProtocolConfig;
+import java.util.Locale;
 
 /**
  * The settings of {@link ProtocolConfig} that peers must share. A node with a lower bound than its peer's would purge a
@@ -13,7 +14,10 @@ public record SafetyBounds(long maxVersionAgeMicros, long maxClockAheadMicros) {
 
     @Override
     public String toString() {
-        return "max_version_age_micros=%d max_clock_ahead_micros=%d"
-                .formatted(maxVersionAgeMicros, maxClockAheadMicros);
+        return String.format(
+                Locale.ROOT,
+                "max_version_age_micros=%d max_clock_ahead_micros=%d",
+                maxVersionAgeMicros,
+                maxClockAheadMicros);
     }
 }

@@ -10,6 +10,7 @@ import io.causalkv.protocol.state.Replica;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -205,6 +206,7 @@ public final class BackupSource {
     }
 
     private IllegalStateException createFailure(String problem) {
-        return new IllegalStateException("node %d cannot serve the backup: %s".formatted(node.id(), problem));
+        return new IllegalStateException(
+                String.format(Locale.ROOT, "node %d cannot serve the backup: %s", node.id(), problem));
     }
 }

@@ -3,6 +3,7 @@ package io.causalkv.storage.cache;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
+import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -101,7 +102,8 @@ final class RecordIndex {
         long slot = getHomeSlot(hash);
         for (long entry; (entry = getEntry(slot)) != expectedEntry; slot = getNextSlot(slot)) {
             if (entry == EMPTY) {
-                throw new IllegalStateException("the cache index lacks entry=%016x".formatted(expectedEntry));
+                throw new IllegalStateException(
+                        String.format(Locale.ROOT, "the cache index lacks entry=%016x", expectedEntry));
             }
         }
         return slot;

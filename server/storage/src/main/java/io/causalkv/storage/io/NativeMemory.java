@@ -9,6 +9,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.util.Locale;
 
 /**
  * Large native allocations. {@link Arena#allocate} does not fit, because it commits every page at once and cannot
@@ -31,7 +32,8 @@ public final class NativeMemory {
         long paddedBytes = byteCount + HUGE_PAGE_BYTES;
         var block = (MemorySegment) callFunction(CALLOC, 1L, paddedBytes);
         if (block.address() == 0) {
-            throw new OutOfMemoryError("cannot allocate %d bytes of native memory".formatted(paddedBytes));
+            throw new OutOfMemoryError(
+                    String.format(Locale.ROOT, "cannot allocate %d bytes of native memory", paddedBytes));
         }
         MemorySegment segment = block.reinterpret(paddedBytes, arena, address -> callFunction(FREE, address))
                 .asSlice(-block.address() & (HUGE_PAGE_BYTES - 1), byteCount);

@@ -11,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +83,7 @@ final class FrameReader implements AutoCloseable {
         ValidFrame frame = findFrame(offset);
         if (frame == null || frame.number() != expectedNumber) {
             throw new CorruptStorageException(
-                    "frame %d at offset %d of %s is damaged".formatted(expectedNumber, offset, file));
+                    String.format(Locale.ROOT, "frame %d at offset %d of %s is damaged", expectedNumber, offset, file));
         }
         return frame;
     }
@@ -101,7 +102,8 @@ final class FrameReader implements AutoCloseable {
             windowOffset = offset;
             while (window.hasRemaining()) {
                 if (channel.read(window, offset + window.position()) < 0) {
-                    throw new IOException("%s shrank below %d bytes during replay".formatted(file, fileSize));
+                    throw new IOException(
+                            String.format(Locale.ROOT, "%s shrank below %d bytes during replay", file, fileSize));
                 }
             }
         }

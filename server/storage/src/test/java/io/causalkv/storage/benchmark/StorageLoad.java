@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -163,8 +164,12 @@ final class StorageLoad implements AutoCloseable {
         if (row.position() < minTimestamp
                 || value.getInt(0) != keyIndex
                 || value.getInt(valueBytes - Integer.BYTES) != row.position()) {
-            throw new IllegalStateException("keyIndex=%d has position=%d or a wrong value; expected at least %d"
-                    .formatted(keyIndex, row.position(), minTimestamp));
+            throw new IllegalStateException(String.format(
+                    Locale.ROOT,
+                    "keyIndex=%d has position=%d or a wrong value; expected at least %d",
+                    keyIndex,
+                    row.position(),
+                    minTimestamp));
         }
     }
 

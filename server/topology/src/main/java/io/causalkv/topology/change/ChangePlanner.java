@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -100,7 +101,8 @@ public final class ChangePlanner {
     public ChangePlanner replaceNode(int nodeId, AddressAllocator addresses) {
         Node node = previous.placement().findNode(nodeId);
         if (node == null || !nodes.contains(node)) {
-            throw new TopologyException("the node with id %d is unknown or already being removed".formatted(nodeId));
+            throw new TopologyException(
+                    String.format(Locale.ROOT, "the node with id %d is unknown or already being removed", nodeId));
         }
         successorsByNodeId.put(
                 nodeId,
@@ -111,7 +113,7 @@ public final class ChangePlanner {
     /** Declares that a node which is being removed, by this change or an earlier one, will never return. */
     public ChangePlanner markDead(int nodeId) {
         if (nodes.stream().anyMatch(node -> node.id() == nodeId)) {
-            throw new TopologyException("the node with id %d is not being removed".formatted(nodeId));
+            throw new TopologyException(String.format(Locale.ROOT, "the node with id %d is not being removed", nodeId));
         }
         deadNodeIds.set(nodeId);
         return this;
@@ -174,7 +176,8 @@ public final class ChangePlanner {
     /** See {@link Target#maxCopiesPerNode()}. */
     public ChangePlanner setMaxCopiesPerNode(int value) {
         if (value < 1) {
-            throw new TopologyException("the number of copies per node is %d; it must be at least 1".formatted(value));
+            throw new TopologyException(
+                    String.format(Locale.ROOT, "the number of copies per node is %d; it must be at least 1", value));
         }
         maxCopiesPerNode = value;
         return this;
@@ -195,8 +198,11 @@ public final class ChangePlanner {
 
     private Node createNode(Site site, AddressAllocator addresses) {
         if (nextNodeId > Limits.MAX_NODE_ID || countNodes(site) >= Placement.MAX_NODES_PER_SITE) {
-            throw new TopologyException("a site can have %d nodes, and a cluster can use %d node ids in its lifetime"
-                    .formatted(Placement.MAX_NODES_PER_SITE, Limits.MAX_NODE_ID + 1));
+            throw new TopologyException(String.format(
+                    Locale.ROOT,
+                    "a site can have %d nodes, and a cluster can use %d node ids in its lifetime",
+                    Placement.MAX_NODES_PER_SITE,
+                    Limits.MAX_NODE_ID + 1));
         }
         int index = nextIndexes.get(site.id());
         Node node = addresses.allocateAddress(nextNodeId, site, index).toNode(nextNodeId, site.id(), index);
@@ -206,8 +212,12 @@ public final class ChangePlanner {
                         && other.host().equals(node.host()))
                 .findFirst()
                 .ifPresent(other -> {
-                    throw new TopologyException("the address %s:%d belongs to node %s"
-                            .formatted(node.host(), node.port(), formatNode(other)));
+                    throw new TopologyException(String.format(
+                            Locale.ROOT,
+                            "the address %s:%d belongs to node %s",
+                            node.host(),
+                            node.port(),
+                            formatNode(other)));
                 });
         nextNodeId++;
         nextIndexes.set(site.id(), index + 1);

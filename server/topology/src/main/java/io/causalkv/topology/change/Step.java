@@ -3,6 +3,7 @@ package io.causalkv.topology.change;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.topology.placement.PlacementReport;
 import java.util.List;
+import java.util.Locale;
 
 /** What to do next in a change. */
 public sealed interface Step {
@@ -19,7 +20,8 @@ public sealed interface Step {
     record Reason(int shardId, int nodeId, Condition condition) {
         public String describeReason(ClusterMap map) {
             String node = map.findNode(nodeId) == null ? "a removed node" : PlacementReport.formatNode(map, nodeId);
-            return "shard %d waits for %s (id %d) %s".formatted(shardId, node, nodeId, condition.description);
+            return String.format(
+                    Locale.ROOT, "shard %d waits for %s (id %d) %s", shardId, node, nodeId, condition.description);
         }
     }
 

@@ -13,6 +13,7 @@ import io.causalkv.topology.Topology;
 import io.causalkv.topology.TopologyException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.ToIntFunction;
 
@@ -38,8 +39,11 @@ public final class Placement {
         for (Site site : topology.sites()) {
             int nodeCount = countNodes.applyAsInt(site);
             if (nodeCount < 1 || nodeCount > maxNodesPerSite) {
-                throw new TopologyException(
-                        "the number of nodes per site is %d; it must be 1 to %d".formatted(nodeCount, maxNodesPerSite));
+                throw new TopologyException(String.format(
+                        Locale.ROOT,
+                        "the number of nodes per site is %d; it must be 1 to %d",
+                        nodeCount,
+                        maxNodesPerSite));
             }
             for (int index = 0; index < nodeCount; index++) {
                 int nodeId = nodes.size();

@@ -10,6 +10,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.Optional;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.lowlevel.Compose;
@@ -40,7 +41,8 @@ public final class YamlParser {
             throw new YamlException(sourceName, "cannot read the file: " + exception.getMessage());
         }
         if (bytes.length > MAX_FILE_BYTES) {
-            throw new YamlException(sourceName, "the file is larger than %d bytes".formatted(MAX_FILE_BYTES));
+            throw new YamlException(
+                    sourceName, String.format(Locale.ROOT, "the file is larger than %d bytes", MAX_FILE_BYTES));
         }
         return parseText(sourceName, decodeText(sourceName, bytes));
     }
@@ -65,7 +67,7 @@ public final class YamlParser {
             throw new YamlException(
                     sourceName,
                     findLine(normalized, normalized.indexOf(exception.getCodePoint())),
-                    "character U+%04X is not allowed in YAML".formatted(exception.getCodePoint()));
+                    String.format(Locale.ROOT, "character U+%04X is not allowed in YAML", exception.getCodePoint()));
         } catch (YamlEngineException exception) {
             throw new YamlException(sourceName, "invalid YAML: " + exception.getMessage());
         } catch (StackOverflowError error) {
@@ -81,14 +83,20 @@ public final class YamlParser {
         if (context == null || context.isEmpty() || contextMark.isEmpty()) {
             return exception.getProblem();
         }
-        return "%s (%s at line %d)"
-                .formatted(exception.getProblem(), context, contextMark.get().getLine() + 1);
+        return String.format(
+                Locale.ROOT,
+                "%s (%s at line %d)",
+                exception.getProblem(),
+                context,
+                contextMark.get().getLine() + 1);
     }
 
     /** Text that was copied from a web page may have no-break spaces, which look like spaces but separate nothing. */
     private static String describeNoBreakSpace(String text) {
         int offset = text.indexOf('\u00A0');
-        return offset < 0 ? "" : "; line %d has a no-break space (U+00A0)".formatted(findLine(text, offset));
+        return offset < 0
+                ? ""
+                : String.format(Locale.ROOT, "; line %d has a no-break space (U+00A0)", findLine(text, offset));
     }
 
     private static String decodeText(String sourceName, byte[] bytes) {

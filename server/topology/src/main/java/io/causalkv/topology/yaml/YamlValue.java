@@ -73,7 +73,8 @@ public final class YamlValue {
             if (previous != null) {
                 throw createError(
                         value.getLine(),
-                        "duplicate key '%s', first defined at line %d".formatted(key, previous.getLine()));
+                        String.format(
+                                Locale.ROOT, "duplicate key '%s', first defined at line %d", key, previous.getLine()));
             }
         }
         return entries;
@@ -88,7 +89,8 @@ public final class YamlValue {
             throw createTypeError("a list");
         }
         for (Node element : sequence.getValue()) {
-            elements.add(new YamlValue(sourceName, "%s[%d]".formatted(path, elements.size()), element, element));
+            elements.add(new YamlValue(
+                    sourceName, String.format(Locale.ROOT, "%s[%d]", path, elements.size()), element, element));
         }
         return elements;
     }

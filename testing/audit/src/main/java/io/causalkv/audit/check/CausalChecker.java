@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -226,16 +227,17 @@ public final class CausalChecker {
         findings.addViolation(
                 rule,
                 operation.endMicros(),
-                "cohort %d, session %d, %s %s of %d keys at %s: key %d %s"
-                        .formatted(
-                                cohort,
-                                operation.session(),
-                                operation.protocol(),
-                                operation.kind(),
-                                operation.items().size(),
-                                operation.site(),
-                                item.key(),
-                                detail));
+                String.format(
+                        Locale.ROOT,
+                        "cohort %d, session %d, %s %s of %d keys at %s: key %d %s",
+                        cohort,
+                        operation.session(),
+                        operation.protocol(),
+                        operation.kind(),
+                        operation.items().size(),
+                        operation.site(),
+                        item.key(),
+                        detail));
     }
 
     private static boolean containsPut(Collection<Write> writes) {

@@ -6,6 +6,7 @@ import io.causalkv.audit.history.Window;
 import io.causalkv.core.ErrorCode;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -83,17 +84,15 @@ public final class OutcomeChecker {
         findings.addViolation(
                 rule,
                 operation.startMicros(),
-                "cohort %d, session %d, %s %s at %s of keys %s: %s"
-                        .formatted(
-                                cohort,
-                                operation.session(),
-                                operation.protocol(),
-                                operation.kind(),
-                                operation.site(),
-                                operation.items().stream()
-                                        .map(Item::key)
-                                        .limit(8)
-                                        .toList(),
-                                operation.error()));
+                String.format(
+                        Locale.ROOT,
+                        "cohort %d, session %d, %s %s at %s of keys %s: %s",
+                        cohort,
+                        operation.session(),
+                        operation.protocol(),
+                        operation.kind(),
+                        operation.site(),
+                        operation.items().stream().map(Item::key).limit(8).toList(),
+                        operation.error()));
     }
 }

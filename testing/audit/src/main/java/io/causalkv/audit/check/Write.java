@@ -4,6 +4,7 @@ import io.causalkv.audit.history.HistoryClock;
 import io.causalkv.audit.history.Item;
 import io.causalkv.audit.history.Operation;
 import io.causalkv.core.Version;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** A put or delete, with what the whole history reveals about it. */
@@ -47,15 +48,16 @@ final class Write {
 
     @Override
     public String toString() {
-        return "%s %d (session %d, %s at %s, %s, completed %s, %s)"
-                .formatted(
-                        isDelete() ? "delete" : "put",
-                        item.valueId(),
-                        operation.session(),
-                        operation.protocol(),
-                        operation.site(),
-                        item.outcome(),
-                        HistoryClock.formatTime(operation.endMicros()),
-                        version);
+        return String.format(
+                Locale.ROOT,
+                "%s %d (session %d, %s at %s, %s, completed %s, %s)",
+                isDelete() ? "delete" : "put",
+                item.valueId(),
+                operation.session(),
+                operation.protocol(),
+                operation.site(),
+                item.outcome(),
+                HistoryClock.formatTime(operation.endMicros()),
+                version);
     }
 }

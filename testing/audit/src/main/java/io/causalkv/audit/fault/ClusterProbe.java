@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -123,7 +124,7 @@ final class ClusterProbe {
             }
             long pollMillis = (HistoryClock.readMicros() - startMicros) / 1000;
             if (pollMillis > SLOW_POLL_MILLIS) {
-                FaultControl.logEvent("a poll of the replicas took %d ms".formatted(pollMillis));
+                FaultControl.logEvent(String.format(Locale.ROOT, "a poll of the replicas took %d ms", pollMillis));
             }
             if (comparison.findDifference().isPresent()) {
                 Thread.sleep(POLL_INTERVAL);
@@ -159,8 +160,11 @@ final class ClusterProbe {
     private Map<Key, Optional<DumpEntry>> fetchEntries(ClusterMap map, int nodeId, List<Key> keys) throws IOException {
         try (AdminClient client = access.connectAdminClient(Address.of(map.getNode(nodeId)))) {
             if (!client.fetchState().available()) {
-                throw new IOException("node %d at %s is not available"
-                        .formatted(nodeId, map.getSiteOf(nodeId).name()));
+                throw new IOException(String.format(
+                        Locale.ROOT,
+                        "node %d at %s is not available",
+                        nodeId,
+                        map.getSiteOf(nodeId).name()));
             }
             Map<Key, Optional<DumpEntry>> entries = new HashMap<>();
             keys.forEach(key -> entries.put(key, Optional.empty()));

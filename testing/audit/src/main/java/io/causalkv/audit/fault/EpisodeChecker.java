@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 
@@ -78,7 +79,8 @@ final class EpisodeChecker {
         if (difference.isPresent()) {
             throw new IOException("the cluster did not recover from %s: %s".formatted(episodeName, difference.get()));
         }
-        FaultControl.logEvent("converged in %.1f s".formatted((HistoryClock.readMicros() - healMicros) / 1e6));
+        FaultControl.logEvent(
+                String.format(Locale.ROOT, "converged in %.1f s", (HistoryClock.readMicros() - healMicros) / 1e6));
         recordWindow(HistoryClock.readMicros(), Set.of(), true, () -> traffic.readAllKeys(readerSite));
     }
 }

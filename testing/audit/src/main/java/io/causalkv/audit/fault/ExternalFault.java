@@ -6,6 +6,7 @@ import io.causalkv.topology.Topology;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -40,13 +41,15 @@ public record ExternalFault(
             try {
                 ExternalFault fault = parseLine(line, topology);
                 if (!faults.isEmpty() && fault.beginMicros < faults.getLast().healMicros + MIN_GAP_MICROS) {
-                    throw new IllegalArgumentException("BEGIN must be at least %d s after the previous HEAL"
-                            .formatted(MIN_GAP_MICROS / 1_000_000));
+                    throw new IllegalArgumentException(String.format(
+                            Locale.ROOT,
+                            "BEGIN must be at least %d s after the previous HEAL",
+                            MIN_GAP_MICROS / 1_000_000));
                 }
                 faults.add(fault);
             } catch (IllegalArgumentException e) {
                 throw new IllegalArgumentException(
-                        "line %d of the schedule: %s".formatted(index + 1, e.getMessage()), e);
+                        String.format(Locale.ROOT, "line %d of the schedule: %s", index + 1, e.getMessage()), e);
             }
         }
         if (faults.isEmpty()) {

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -75,10 +76,11 @@ final class FaultControl {
     void runAddingCommand(String site, String... arguments) throws IOException, InterruptedException {
         List<String> allArguments = new ArrayList<>(List.of(arguments));
         if (basePort != 0) {
-            allArguments.add("--address=%s=127.0.0.1:%d"
-                    .formatted(
-                            site,
-                            basePort + PORTS_PER_NODE * cluster.listNodes().size()));
+            allArguments.add(String.format(
+                    Locale.ROOT,
+                    "--address=%s=127.0.0.1:%d",
+                    site,
+                    basePort + PORTS_PER_NODE * cluster.listNodes().size()));
         }
         runTopologyCommand(allArguments.toArray(String[]::new));
     }

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -40,8 +41,8 @@ final class ReplicaComparison {
                 hasConverged(key, Objects.requireNonNull(replicas.get(key)).values()));
         pendingKeys.stream()
                 .findAny()
-                .ifPresent(key ->
-                        difference = "%d keys differ, such as %s".formatted(pendingKeys.size(), replicas.get(key)));
+                .ifPresent(key -> difference = String.format(
+                        Locale.ROOT, "%d keys differ, such as %s", pendingKeys.size(), replicas.get(key)));
     }
 
     void addFailedPoll(String reason) {

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -97,6 +98,7 @@ public final class ResourceSampler implements Closeable {
                     files.mapToLong(file -> file.toFile().length()).sum() >> 20);
             samples.add(sample);
             output.printf(
+                    Locale.ROOT,
                     "%d,%s/%d,%d,%d,%d,%d%n",
                     sample.seconds(),
                     node.site(),

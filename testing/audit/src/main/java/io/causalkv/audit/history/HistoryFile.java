@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import tools.jackson.databind.json.JsonMapper;
@@ -28,7 +29,7 @@ public final class HistoryFile<T> implements Closeable {
     }
 
     public static Path getCohortPath(Path directory, int cohort) {
-        return directory.resolve("cohort-%d.jsonl.gz".formatted(cohort));
+        return directory.resolve(String.format(Locale.ROOT, "cohort-%d.jsonl.gz", cohort));
     }
 
     public static Path getWindowsPath(Path directory) {

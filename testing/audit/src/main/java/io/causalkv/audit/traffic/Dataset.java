@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,7 @@ public record Dataset(int cohort, List<String> homeSites) {
         return Key.of(
                 KEYSPACES.get(partition % KEYSPACES.size()),
                 home,
-                "c%d-p%d".formatted(cohort, partition),
+                String.format(Locale.ROOT, "c%d-p%d", cohort, partition),
                 getSortKey(key));
     }
 

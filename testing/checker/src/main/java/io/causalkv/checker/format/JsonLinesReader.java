@@ -74,10 +74,12 @@ public final class JsonLinesReader {
             throw new IllegalArgumentException(file + ": not UTF-8 text", exception);
         } catch (JacksonException exception) {
             throw new IllegalArgumentException(
-                    "%s:%d: invalid JSON: %s".formatted(file, lineNumber, exception.getOriginalMessage()), exception);
+                    String.format(
+                            Locale.ROOT, "%s:%d: invalid JSON: %s", file, lineNumber, exception.getOriginalMessage()),
+                    exception);
         } catch (IllegalArgumentException exception) {
             throw new IllegalArgumentException(
-                    "%s:%d: %s".formatted(file, lineNumber, exception.getMessage()), exception);
+                    String.format(Locale.ROOT, "%s:%d: %s", file, lineNumber, exception.getMessage()), exception);
         }
         if (!reader.hasHeader) {
             throw new IllegalArgumentException(file + ": the history is empty");
@@ -122,8 +124,8 @@ public final class JsonLinesReader {
     private void readHeader(LineFields line) {
         int version = line.takeInt("format_version");
         if (version != JsonLinesWriter.FORMAT_VERSION) {
-            throw new IllegalArgumentException(
-                    "format_version is %d; expected %d".formatted(version, JsonLinesWriter.FORMAT_VERSION));
+            throw new IllegalArgumentException(String.format(
+                    Locale.ROOT, "format_version is %d; expected %d", version, JsonLinesWriter.FORMAT_VERSION));
         }
         history.setClockErrorMicros(line.takeLong("clock_error_us", 0));
         hasHeader = true;

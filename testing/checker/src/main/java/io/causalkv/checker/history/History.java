@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntFunction;
 
@@ -61,8 +62,8 @@ public final class History implements AutoCloseable {
      */
     public void setClockErrorMicros(long clockErrorMicros) {
         if (clockErrorMicros < 0 || clockErrorMicros > Integer.MAX_VALUE) {
-            throw new IllegalArgumentException(
-                    "clock error %d is outside [0, %d]".formatted(clockErrorMicros, Integer.MAX_VALUE));
+            throw new IllegalArgumentException(String.format(
+                    Locale.ROOT, "clock error %d is outside [0, %d]", clockErrorMicros, Integer.MAX_VALUE));
         }
         this.clockErrorMicros = clockErrorMicros;
     }
@@ -101,7 +102,8 @@ public final class History implements AutoCloseable {
         var buffer = new byte[BUFFER_BYTES];
         long magic = input.readLong();
         if (magic != BINARY_MAGIC) {
-            throw new IOException("binary history starts with %016x; expected %016x".formatted(magic, BINARY_MAGIC));
+            throw new IOException(String.format(
+                    Locale.ROOT, "binary history starts with %016x; expected %016x", magic, BINARY_MAGIC));
         }
         for (int remainingRecorders = input.readInt(); remainingRecorders > 0; remainingRecorders--) {
             Recorder recorder = createRecorder();

@@ -7,6 +7,7 @@ import static io.causalkv.checker.history.RowLayout.ROW_BYTES;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * Appends to a {@link History} without locks or heap allocation. Not thread-safe: each thread has its own.
@@ -184,7 +185,8 @@ public final class Recorder {
 
     private static void checkRange(String field, long value, long min, long max) {
         if (value < min || value > max) {
-            throw new IllegalArgumentException("%s %d is outside [%d, %d]".formatted(field, value, min, max));
+            throw new IllegalArgumentException(
+                    String.format(Locale.ROOT, "%s %d is outside [%d, %d]", field, value, min, max));
         }
     }
 }

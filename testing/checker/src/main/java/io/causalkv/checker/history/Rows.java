@@ -6,6 +6,7 @@ import static io.causalkv.checker.history.RowLayout.CHUNK_SHIFT;
 import it.unimi.dsi.fastutil.longs.LongHeaps;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
@@ -26,8 +27,8 @@ public final class Rows {
     Rows(List<Recorder> recorders) {
         chunks = recorders.stream().flatMap(each -> each.getChunks().stream()).toArray(MemorySegment[]::new);
         if ((long) chunks.length * CHUNK_ROWS > Integer.MAX_VALUE || recorders.size() > MAX_RECORDERS) {
-            throw new IllegalStateException(
-                    "history has more than %d rows or %d recorders".formatted(Integer.MAX_VALUE, MAX_RECORDERS));
+            throw new IllegalStateException(String.format(
+                    Locale.ROOT, "history has more than %d rows or %d recorders", Integer.MAX_VALUE, MAX_RECORDERS));
         }
         chunkRowCounts = new int[chunks.length];
         firstRows = new int[recorders.size()];

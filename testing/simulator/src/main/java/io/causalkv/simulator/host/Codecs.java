@@ -10,6 +10,7 @@ import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.PeerMessageCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.Locale;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -40,7 +41,8 @@ final class Codecs {
         writer.accept(buffer, value);
         T copy = reader.apply(buffer);
         if (buffer.isReadable()) {
-            throw new IllegalStateException("decoding left %d bytes of %s".formatted(buffer.readableBytes(), value));
+            throw new IllegalStateException(
+                    String.format(Locale.ROOT, "decoding left %d bytes of %s", buffer.readableBytes(), value));
         }
         return copy;
     }

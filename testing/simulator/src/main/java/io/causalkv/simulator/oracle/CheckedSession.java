@@ -17,6 +17,7 @@ import io.causalkv.simulator.oracle.ReadChecker.Observation;
 import io.causalkv.simulator.runtime.Environment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -266,7 +267,7 @@ public final class CheckedSession {
         if (itemIndex < items.size() || items.size() > limit || !items.stream().allMatch(ReadResult::isFound)) {
             throw new Violation(
                     Violation.Kind.CORRUPT_DATA,
-                    "a scan of %s with limit=%d returned %s".formatted(rangeKeys, limit, page));
+                    String.format(Locale.ROOT, "a scan of %s with limit=%d returned %s", rangeKeys, limit, page));
         }
         return observations;
     }

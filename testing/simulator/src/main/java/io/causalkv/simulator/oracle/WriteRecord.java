@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +97,12 @@ public final class WriteRecord {
 
     @Override
     public String toString() {
-        return "w%d(%s %s%s)"
-                .formatted(id, isDelete() ? "delete" : "put", key, version == null ? "" : " @" + version.timestamp());
+        return String.format(
+                Locale.ROOT,
+                "w%d(%s %s%s)",
+                id,
+                isDelete() ? "delete" : "put",
+                key,
+                version == null ? "" : " @" + version.timestamp());
     }
 }

@@ -1,6 +1,7 @@
 package io.causalkv.simulator.runtime;
 
 import java.util.ArrayDeque;
+import java.util.Locale;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
@@ -40,7 +41,8 @@ public final class EventQueue implements Scheduler {
 
     public void scheduleAt(long timeMicros, Runnable action) {
         if (timeMicros < nowMicros) {
-            throw new IllegalArgumentException("timeMicros=%d is before nowMicros=%d".formatted(timeMicros, nowMicros));
+            throw new IllegalArgumentException(
+                    String.format(Locale.ROOT, "timeMicros=%d is before nowMicros=%d", timeMicros, nowMicros));
         }
         events.add(new Event(timeMicros, scheduledCount++, action));
     }

@@ -1,5 +1,6 @@
 package io.causalkv.simulator.runtime;
 
+import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -22,8 +23,12 @@ public record Trace(Level level, Consumer<String> output) {
 
     void printLine(Level required, long timeMicros, Supplier<String> text) {
         if (includesLevel(required)) {
-            output.accept("%3d.%06d %s"
-                    .formatted(timeMicros / EventQueue.SECOND, timeMicros % EventQueue.SECOND, text.get()));
+            output.accept(String.format(
+                    Locale.ROOT,
+                    "%3d.%06d %s",
+                    timeMicros / EventQueue.SECOND,
+                    timeMicros % EventQueue.SECOND,
+                    text.get()));
         }
     }
 }

@@ -22,6 +22,7 @@ import io.causalkv.topology.change.Step;
 import io.causalkv.topology.change.Target;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -81,8 +82,11 @@ public final class TopologyChanger {
     public Optional<String> findPendingStep() {
         return ChangeStepper.isComplete(cluster.getMap(), target)
                 ? Optional.empty()
-                : Optional.of("the change is unfinished at epoch %d: %s"
-                        .formatted(cluster.getMap().getEpoch(), lastStep));
+                : Optional.of(String.format(
+                        Locale.ROOT,
+                        "the change is unfinished at epoch %d: %s",
+                        cluster.getMap().getEpoch(),
+                        lastStep));
     }
 
     private void requestChange() {
@@ -98,7 +102,7 @@ public final class TopologyChanger {
             environment.counters().incrementSum("topology.refused");
             return;
         }
-        environment.traceOperation(() -> "CHANGE %s at n%d".formatted(edit, node.id()));
+        environment.traceOperation(() -> String.format(Locale.ROOT, "CHANGE %s at n%d", edit, node.id()));
         environment.counters().incrementSum("topology", edit);
         if (killsNode) {
             SimulatedNode deadNode = cluster.getNode(node.id());
@@ -146,7 +150,8 @@ public final class TopologyChanger {
         }
         lastStep = stepper.computeStep(cluster.getMap(), target, reports, cluster.getTrueTimeMicros());
         if (lastStep instanceof Step.Install(ClusterMap map)) {
-            environment.traceOperation(() -> "MAP epoch=%d %s".formatted(map.getEpoch(), MapText.describeShards(map)));
+            environment.traceOperation(
+                    () -> String.format(Locale.ROOT, "MAP epoch=%d %s", map.getEpoch(), MapText.describeShards(map)));
             environment.counters().incrementSum("topology.maps");
             cluster.commitMap(map);
         } else if (lastStep instanceof Step.Wait(List<Step.Reason> reasons)
