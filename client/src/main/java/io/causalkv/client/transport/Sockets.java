@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.EpollChannelOption;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -47,9 +48,10 @@ public final class Sockets {
         });
     }
 
-    public static ServerBootstrap createServerBootstrap(EventLoop loop) {
+    public static ServerBootstrap createServerBootstrap(EventLoopGroup loops) {
+        EventLoop loop = loops.next();
         ServerBootstrap bootstrap = new ServerBootstrap()
-                .group(loop)
+                .group(loops)
                 .channel(EventLoops.getServerChannelClass(loop))
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.TCP_NODELAY, true)

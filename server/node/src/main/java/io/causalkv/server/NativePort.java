@@ -1,6 +1,5 @@
 package io.causalkv.server;
 
-import io.causalkv.client.transport.Sockets;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.map.ClusterMap;
@@ -11,6 +10,7 @@ import io.causalkv.core.wire.Request;
 import io.causalkv.core.wire.RequestCodec;
 import io.causalkv.core.wire.WireVersion;
 import io.causalkv.server.admission.AdmissionControl;
+import io.causalkv.server.admission.ConnectionAcceptor;
 import io.causalkv.server.admission.ReadAllocator;
 import io.causalkv.server.config.ServerLimits;
 import io.causalkv.server.emulation.Emulator;
@@ -23,21 +23,19 @@ import io.causalkv.server.net.SocketStream;
 import io.causalkv.server.peer.PeerHello;
 import io.causalkv.server.security.NodeSecurity;
 import io.causalkv.server.security.Principal;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelInitializer;
-import java.io.IOException;
-import java.net.InetSocketAddress;
+import io.netty.handler.ssl.SslContext;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Accepts connections, authenticates them by their first frame, and passes them on as clients or peers. */
-final class NativePort {
+final class NativePort implements ConnectionAcceptor.Port {
     private static final Logger LOGGER = LoggerFactory.getLogger(NativePort.class);
     private static final int MAX_HELLO_BYTES = 4096;
     private static final int MAX_READ_BYTES = 256 << 10;
@@ -59,18 +57,18 @@ final class NativePort {
         admission = runtime.getAdmission();
     }
 
-    /** Starts to listen. Blocks. The port closes with the loop. */
-    void bindPort(InetSocketAddress address) throws IOException {
-        ServerBootstrap bootstrap = Sockets.createServerBootstrap(loop).childHandler(new ChannelInitializer<Channel>() {
-            @Override
-            protected void initChannel(Channel channel) {
-                startHandshake(channel);
-            }
-        });
-        Sockets.bindSocket(bootstrap, address, "clients and peers");
+    @Override
+    public @Nullable SslContext getSslContext() {
+        return security.getNativeServerContext();
     }
 
-    private void startHandshake(Channel channel) {
+    @Override
+    public void configureChannel(Channel channel) {
+        channel.config().setRecvByteBufAllocator(new ReadAllocator(admission.memory(), MAX_READ_BYTES, MAX_READ_COUNT));
+    }
+
+    @Override
+    public void acceptChannel(Channel channel) {
         if (handshakes.size() >= admission.limits().handshakeCount()) {
             // Evicting the oldest keeps idle sockets from locking out peers and working clients.
             handshakes
@@ -78,7 +76,6 @@ final class NativePort {
                     .next()
                     .rejectConnection(ErrorCode.OVERLOADED, "too many connections are in their handshake");
         }
-        security.addServerTls(channel);
         var handshake = new Handshake(channel);
         channel.pipeline().addLast(handshake.socket);
         handshakes.add(handshake);
@@ -89,14 +86,13 @@ final class NativePort {
         private final Channel channel;
         private final SocketStream socket;
         private final FrameInput input = new FrameInput();
-        private final ReadAllocator readAllocator =
-                new ReadAllocator(admission.memory(), MAX_READ_BYTES, MAX_READ_COUNT);
+        private final ReadAllocator readAllocator;
         private final Future<?> timeout;
         private boolean finished;
 
         Handshake(Channel channel) {
             this.channel = channel;
-            channel.config().setRecvByteBufAllocator(readAllocator);
+            readAllocator = channel.config().getRecvByteBufAllocator();
             socket = new SocketStream(loop, channel, this);
             timeout = loop.schedule(
                     () -> rejectConnection(

@@ -12,6 +12,7 @@ import io.causalkv.protocol.site.SiteSession;
 import io.causalkv.server.admin.AdminCommand;
 import io.causalkv.server.admin.NodeStatus;
 import io.causalkv.server.admission.AdmissionControl;
+import io.causalkv.server.admission.ConnectionAcceptor;
 import io.causalkv.server.config.NodeConfig;
 import io.causalkv.server.security.NodeSecurity;
 import io.netty.channel.EventLoop;
@@ -52,6 +53,8 @@ public interface NodeContext {
     SiteSession getSiteSession();
 
     NodeSecurity getSecurity();
+
+    ConnectionAcceptor getAcceptor();
 
     /** Returns the limits that a service must apply to its clients. Use them on the event loop. */
     AdmissionControl getAdmission();

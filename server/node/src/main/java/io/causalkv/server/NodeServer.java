@@ -22,6 +22,7 @@ import io.causalkv.server.admin.ShardDigest;
 import io.causalkv.server.admin.SnapshotCommands;
 import io.causalkv.server.admin.TokenKeysCommand;
 import io.causalkv.server.admission.AdmissionControl;
+import io.causalkv.server.admission.ConnectionAcceptor;
 import io.causalkv.server.config.NodeConfig;
 import io.causalkv.server.emulation.Emulator;
 import io.causalkv.server.net.LoopAffinity;
@@ -64,6 +65,7 @@ public final class NodeServer implements NodeContext, AutoCloseable {
     private final NodeLoop loop;
     private final NodeStorage storage;
     private final NodeRuntime runtime;
+    private final ConnectionAcceptor acceptor;
     private final Node self;
     private final StatusReader statusReader;
 
@@ -92,6 +94,12 @@ public final class NodeServer implements NodeContext, AutoCloseable {
         });
         self = loop.callAndWait(() -> Objects.requireNonNullElse(
                 runtime.getProtocol().getMap().findNode(config.nodeId()), initialMap.getNode(config.nodeId())));
+        acceptor = new ConnectionAcceptor(
+                loop,
+                security.isEnabled(),
+                runtime.getAdmission(),
+                config.limits().stallTimeoutMillis());
+        resources.addResource(acceptor);
         statusReader = new StatusReader(
                 self,
                 runtime,
@@ -200,6 +208,11 @@ public final class NodeServer implements NodeContext, AutoCloseable {
     }
 
     @Override
+    public ConnectionAcceptor getAcceptor() {
+        return acceptor;
+    }
+
+    @Override
     public NodeSecurity getSecurity() {
         return security;
     }
@@ -232,8 +245,10 @@ public final class NodeServer implements NodeContext, AutoCloseable {
         watchSecurityFiles();
         registerBuiltInCommands();
         startProtocol();
-        new NativePort(runtime, loop, security, config.limits())
-                .bindPort(new InetSocketAddress(config.listenAddress(), self.port()));
+        acceptor.bindPort(
+                new InetSocketAddress(config.listenAddress(), self.port()),
+                "clients and peers",
+                new NativePort(runtime, loop, security, config.limits()));
         LOGGER.info(
                 "event=listening node={} address={} port={} tls={} emulation={} max_connections={} client_buffer_bytes={}",
                 self.id(),

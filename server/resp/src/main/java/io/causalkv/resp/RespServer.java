@@ -9,13 +9,16 @@ import io.causalkv.client.token.TokenCodec;
 import io.causalkv.core.map.Node;
 import io.causalkv.protocol.site.SiteSession;
 import io.causalkv.server.NodeContext;
+import io.causalkv.server.admission.ConnectionAcceptor;
 import io.causalkv.server.admission.MemoryAccount;
+import io.causalkv.server.admission.ReadAllocator;
 import io.causalkv.server.admission.RequestScheduler;
 import io.causalkv.server.metrics.ServerMetrics.Counter;
 import io.causalkv.server.security.NodeSecurity;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashSet;
@@ -26,7 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What the connections of one node share. */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing a channel cannot fail in a way that matters.
-final class RespServer {
+final class RespServer implements ConnectionAcceptor.Port {
+    private static final int MAX_READ_BYTES = 64 << 10;
+
     private final NodeContext node;
     private final Node self;
     private final Set<RespConnection> connections = new LinkedHashSet<>();
@@ -101,17 +106,27 @@ final class RespServer {
                                 failure -> onToken.accept(RespErrors.createError(failure))));
     }
 
-    void acceptChannel(Channel channel) {
+    @Override
+    public @Nullable SslContext getSslContext() {
+        return getSecurity().getServerContext();
+    }
+
+    @Override
+    public void configureChannel(Channel channel) {
+        // One read in each iteration, so that a deep pipeline does not hold up replication.
+        channel.config()
+                .setRecvByteBufAllocator(new ReadAllocator(node.getAdmission().memory(), MAX_READ_BYTES, 1));
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    }
+
+    @Override
+    public void acceptChannel(Channel channel) {
         if (!node.getAdmission().clientConnections().tryAdmit(channel)) {
             getScheduler().addCount(Counter.REJECTED_CONNECTIONS, 1);
             channel.writeAndFlush(
                             Unpooled.copiedBuffer("-ERR max number of clients reached\r\n", StandardCharsets.US_ASCII))
                     .addListener(ChannelFutureListener.CLOSE);
             return;
-        }
-        SslContext sslContext = getSecurity().getServerContext();
-        if (sslContext != null) {
-            channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
         }
         var connection = new RespConnection(this, channel, ++acceptedCount);
         connections.add(connection);

@@ -1,7 +1,12 @@
 package io.causalkv.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import io.causalkv.client.CausalKvClient;
+import io.causalkv.client.ClientBuilder;
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.client.token.TokenCodec;
 import io.causalkv.cluster.LocalCluster;
@@ -17,9 +22,11 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import javax.net.ssl.SSLSocketFactory;
+import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -122,6 +129,41 @@ class RespSecurityTest {
             assertThat(other.runPipeline(List.of("AUTH shop " + password, "SESSION IMPORT " + token, "GET carts@d/3")))
                     .containsExactly("+OK", "+OK", "x");
             assertThat(other.runCommand("SESSION", "IMPORT", unsigned)).startsWith("-TOKEN_INVALID");
+        }
+    }
+
+    @Test
+    void exchangesSignedTokensWithJavaClientThroughKeyRotations() throws IOException {
+        String unsigned = new TokenCodec(cluster.getMap().getClusterId(), List.of()).encodeText(new SessionState());
+        ClientBuilder builder = CausalKvClient.createBuilder()
+                .setSeeds(cluster.getSeedAddresses().toArray(String[]::new))
+                .setTrustedCertificates(store.getNodeFiles().getAuthorityFile())
+                .setCredentials("shop", password)
+                .setTimeout(Duration.ofMinutes(1));
+        try (RawClient redis = openClient();
+                CausalKvClient client = builder.connect();
+                CausalKvClient migrating =
+                        builder.setUnsignedTokensAccepted(true).connect()) {
+            redis.runCommand("AUTH", "shop", password);
+            ThrowingRunnable exchangeTokens = () -> {
+                client.checkHealth(); // An idle client fetches the keys less often.
+                String token = client.resumeSession(redis.runCommand("SESSION", "EXPORT"))
+                        .exportToken();
+                assertThat(redis.runCommand("SESSION", "IMPORT", token)).isEqualTo("+OK");
+                new TokenCodec(
+                                cluster.getMap().getClusterId(),
+                                store.getNodeFiles().readTokenKeys().subList(0, 1))
+                        .decodeText(token, 0);
+            };
+            assertThatCode(exchangeTokens::run).doesNotThrowAnyException();
+            assertThatThrownBy(() -> client.resumeSession(unsigned)).hasMessageContaining("not signed");
+            assertThat(TokenCodec.inspectText(migrating.resumeSession(unsigned).exportToken())
+                            .signed())
+                    .isTrue();
+
+            store.rotateTokenKeys(4);
+
+            await().atMost(Duration.ofMinutes(1)).ignoreExceptions().untilAsserted(exchangeTokens);
         }
     }
 

@@ -5,7 +5,8 @@ import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 /**
  * Sizes the reads of a socket by its recent reads, and limits them to the guaranteed share while the {@link
  * MemoryAccount} is exhausted. A connection can pause only after a read, so without that limit thousands of connections
- * would each take one buffer of the maximum size.
+ * would each take one buffer of the maximum size. A TLS handshake reads on another thread, which may see an outdated
+ * account; that only changes the size of a read.
  */
 public final class ReadAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
     private static final int MIN_READ_BYTES = 2 << 10;

@@ -37,6 +37,7 @@ public final class Emulator {
     private final List<EmulatedStream> streams = new ArrayList<>();
     private final Executor blockingExecutor;
     private final WatchedFile rulesFile;
+    private int nextCleanupSize;
     private long nextPollNanos;
     private EmulationRules rules = EmulationRules.NONE;
     private long clockSkewMicros;
@@ -131,7 +132,11 @@ public final class Emulator {
         var stream = new EmulatedStream(loop, socket, remote, client, delayNanos);
         socket.setListener(stream);
         stream.applyRules(rules, local);
-        streams.removeIf(EmulatedStream::isClosed);
+        // A scan for each new stream would take quadratic time when thousands of clients reconnect.
+        if (streams.size() >= nextCleanupSize) {
+            streams.removeIf(EmulatedStream::isClosed);
+            nextCleanupSize = 2 * streams.size();
+        }
         streams.add(stream);
         return stream;
     }

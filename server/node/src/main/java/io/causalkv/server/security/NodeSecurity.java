@@ -97,11 +97,9 @@ public final class NodeSecurity {
         return isEnabled() ? users.authenticate(userName, password) : Principal.UNRESTRICTED;
     }
 
-    /** Adds TLS, if it is enabled, to a connection that the native port accepted. */
-    public void addServerTls(Channel channel) {
-        if (tls != null) {
-            channel.pipeline().addLast(tls.getContexts().nativeServer().newHandler(channel.alloc()));
-        }
+    /** Returns the context for the native port, where nodes present a certificate, or null if security is off. */
+    public @Nullable SslContext getNativeServerContext() {
+        return tls == null ? null : tls.getContexts().nativeServer();
     }
 
     /** Adds TLS, if it is enabled, to a connection to a peer. */
