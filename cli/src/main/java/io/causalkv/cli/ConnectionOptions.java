@@ -121,6 +121,7 @@ public final class ConnectionOptions {
     public ClientBuilder createClientBuilder() throws IOException {
         ClientBuilder builder = CausalKvClient.createBuilder()
                 .setSeeds(getSeedAddresses())
+                .setClusterId(getClusterId())
                 .setCredentials(getUser(), getPassword())
                 .setTimeout(getTimeout());
         SslContext sslContext = getSslContext();

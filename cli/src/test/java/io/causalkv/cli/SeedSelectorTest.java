@@ -2,6 +2,8 @@ package io.causalkv.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.client.CausalKvClient;
+import io.causalkv.client.model.Address;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.wire.ClusterMapCodec;
 import io.causalkv.server.NodeServer;
@@ -29,11 +31,28 @@ class SeedSelectorTest {
     void refusesSeedsOfDifferentClusters() throws IOException {
         try (NodeServer first = startFirstNode(1);
                 NodeServer second = startFirstNode(2)) {
-            CommandResult result =
-                    CommandResult.runCommand("topology", "remove-node", "a/0", formatSeed(first), formatSeed(second));
+            CommandResult result = CommandResult.runCommand(
+                    "topology", "remove-node", "a/0", "--seed=" + getAddress(first) + "," + getAddress(second));
 
             assertThat(result.exitStatus()).isEqualTo(ExitStatus.BAD_INPUT);
             assertThat(result.errors()).contains("belong to different clusters, with the ids [1, 2]");
+        }
+    }
+
+    @Test
+    void aClientWithAClusterIdIgnoresForeignSeeds() throws IOException {
+        try (NodeServer foreign = startFirstNode(1);
+                NodeServer own = startFirstNode(2);
+                CausalKvClient client = CausalKvClient.createBuilder()
+                        .setSeeds(List.of(getAddress(foreign), getAddress(foreign), getAddress(own)))
+                        .setClusterId(2)
+                        .connect();
+                CausalKvClient ownClient = CausalKvClient.createBuilder()
+                        .setSeeds(List.of(getAddress(own)))
+                        .connect()) {
+            // The token of an empty session depends only on the cluster id.
+            assertThat(client.openSession().exportToken())
+                    .isEqualTo(ownClient.openSession().exportToken());
         }
     }
 
@@ -54,7 +73,7 @@ class SeedSelectorTest {
                 List.of());
     }
 
-    private static String formatSeed(NodeServer server) {
-        return "--seed=" + HOST + ":" + server.getMap().getNode(0).port();
+    private static Address getAddress(NodeServer server) {
+        return Address.of(server.getMap().getNode(0));
     }
 }

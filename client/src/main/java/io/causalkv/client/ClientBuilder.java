@@ -43,6 +43,12 @@ public final class ClientBuilder {
         return this;
     }
 
+    /** Ignores seeds that belong to another cluster. The default is the cluster of the first seed that answers. */
+    public ClientBuilder setClusterId(int clusterId) {
+        config = config.withClusterId(clusterId);
+        return this;
+    }
+
     /** Sets the site nearest to this process. The default is the site of the first seed that answers. */
     public ClientBuilder setSite(String site) {
         config = config.withSite(site);

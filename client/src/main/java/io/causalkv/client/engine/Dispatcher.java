@@ -224,7 +224,7 @@ final class Dispatcher {
         return new Request.Hello(
                 NodeLink.HELLO_ID,
                 RequestCodec.WIRE_VERSION,
-                map == null ? 0 : map.getClusterId(),
+                map == null ? config.clusterId() : map.getClusterId(),
                 site,
                 config.user(),
                 config.password(),

@@ -16,6 +16,7 @@ import java.util.Locale;
  * @param maxOperations the bound on operations in flight or queued; further ones fail with OVERLOADED
  * @param rebindEnabled whether the engine moves to another site while the preferred one is unavailable
  * @param returnPeriodMicros the period over which traffic moves back to the preferred site
+ * @param clusterId the cluster that the seeds must belong to, or 0 for that of the first to answer
  */
 public record EngineConfig(
         List<Address> seeds,
@@ -25,9 +26,10 @@ public record EngineConfig(
         long timeoutMicros,
         int maxOperations,
         boolean rebindEnabled,
-        long returnPeriodMicros) {
+        long returnPeriodMicros,
+        int clusterId) {
     public static final EngineConfig DEFAULT =
-            new EngineConfig(List.of(), "", "", "", 5_000_000, 65_536, true, 5_000_000);
+            new EngineConfig(List.of(), "", "", "", 5_000_000, 65_536, true, 5_000_000, 0);
 
     public EngineConfig {
         seeds = List.copyOf(seeds);
@@ -45,36 +47,69 @@ public record EngineConfig(
 
     public EngineConfig withSeeds(List<Address> value) {
         return new EngineConfig(
-                value, site, user, password, timeoutMicros, maxOperations, rebindEnabled, returnPeriodMicros);
+                value,
+                site,
+                user,
+                password,
+                timeoutMicros,
+                maxOperations,
+                rebindEnabled,
+                returnPeriodMicros,
+                clusterId);
     }
 
     public EngineConfig withSite(String value) {
         return new EngineConfig(
-                seeds, value, user, password, timeoutMicros, maxOperations, rebindEnabled, returnPeriodMicros);
+                seeds,
+                value,
+                user,
+                password,
+                timeoutMicros,
+                maxOperations,
+                rebindEnabled,
+                returnPeriodMicros,
+                clusterId);
     }
 
     public EngineConfig withCredentials(String newUser, String newPassword) {
         return new EngineConfig(
-                seeds, site, newUser, newPassword, timeoutMicros, maxOperations, rebindEnabled, returnPeriodMicros);
+                seeds,
+                site,
+                newUser,
+                newPassword,
+                timeoutMicros,
+                maxOperations,
+                rebindEnabled,
+                returnPeriodMicros,
+                clusterId);
     }
 
     public EngineConfig withTimeoutMicros(long value) {
-        return new EngineConfig(seeds, site, user, password, value, maxOperations, rebindEnabled, returnPeriodMicros);
+        return new EngineConfig(
+                seeds, site, user, password, value, maxOperations, rebindEnabled, returnPeriodMicros, clusterId);
     }
 
     public EngineConfig withMaxOperations(int value) {
-        return new EngineConfig(seeds, site, user, password, timeoutMicros, value, rebindEnabled, returnPeriodMicros);
+        return new EngineConfig(
+                seeds, site, user, password, timeoutMicros, value, rebindEnabled, returnPeriodMicros, clusterId);
     }
 
     public EngineConfig withRebindEnabled(boolean value) {
-        return new EngineConfig(seeds, site, user, password, timeoutMicros, maxOperations, value, returnPeriodMicros);
+        return new EngineConfig(
+                seeds, site, user, password, timeoutMicros, maxOperations, value, returnPeriodMicros, clusterId);
     }
 
     public EngineConfig withReturnPeriodMicros(long value) {
-        return new EngineConfig(seeds, site, user, password, timeoutMicros, maxOperations, rebindEnabled, value);
+        return new EngineConfig(
+                seeds, site, user, password, timeoutMicros, maxOperations, rebindEnabled, value, clusterId);
     }
 
     /** Omits the password. */
+    public EngineConfig withClusterId(int value) {
+        return new EngineConfig(
+                seeds, site, user, password, timeoutMicros, maxOperations, rebindEnabled, returnPeriodMicros, value);
+    }
+
     @Override
     public String toString() {
         return "EngineConfig[seeds=%s, site=%s, user=%s]".formatted(seeds, site, user);

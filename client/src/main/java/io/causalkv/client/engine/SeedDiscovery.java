@@ -180,7 +180,7 @@ final class SeedDiscovery {
                 Node node = current.map().findNode(nodeId);
                 dispatcher.installMap(current.map(), node == null ? 0 : node.siteId());
             } else if (reply instanceof Reply.Failure failure) {
-                if (failure.code().isRetryable() || map != null) {
+                if (failure.code().isRetryable() || failure.code() == ErrorCode.FOREIGN_CLUSTER || map != null) {
                     failConnection(failure.message());
                 } else {
                     dispatcher.stopEngine(new Failure(failure.code(), address + ": " + failure.message()));

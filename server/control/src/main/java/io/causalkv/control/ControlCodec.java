@@ -21,6 +21,7 @@ import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -36,7 +37,10 @@ record ControlCodec<T>(BiConsumer<ByteBuf, T> writer, Function<ByteBuf, T> reade
             new ControlCodec<>(ControlCodec::writeReport, ControlCodec::readReport);
     static final ControlCodec<Start> START = new ControlCodec<>(ControlCodec::writeStart, ControlCodec::readStart);
 
-    private static final int FORMAT_VERSION = 1;
+    /** The Raft entries of release 0.1.0, whose targets have no blocks of node ids. */
+    private static final int FIRST_FORMAT_VERSION = 1;
+
+    private static final int FORMAT_VERSION = 2;
 
     byte[] encode(T value) {
         ByteBuf output = Unpooled.buffer().writeByte(FORMAT_VERSION);
@@ -47,7 +51,7 @@ record ControlCodec<T>(BiConsumer<ByteBuf, T> writer, Function<ByteBuf, T> reade
     T decode(byte[] bytes) {
         return Fields.decodeFully(Unpooled.wrappedBuffer(bytes), input -> {
             int formatVersion = input.readUnsignedByte();
-            if (formatVersion != FORMAT_VERSION) {
+            if (formatVersion < FIRST_FORMAT_VERSION || formatVersion > FORMAT_VERSION) {
                 throw new InvalidInputException(
                         ErrorCode.UNSUPPORTED_VERSION,
                         String.format(
@@ -62,7 +66,9 @@ record ControlCodec<T>(BiConsumer<ByteBuf, T> writer, Function<ByteBuf, T> reade
 
     private static void writeTarget(ByteBuf output, Target target) {
         ClusterMapCodec.writeMap(output.writeInt(target.version()), target.placement());
-        writeList(output.writeInt(target.nextNodeId()), target.nextIndexes(), ByteBuf::writeInt);
+        writeEntries(
+                output.writeInt(target.nextNodeId()), new TreeMap<>(target.nextBlockIdsBySiteId()), ByteBuf::writeInt);
+        writeList(output, target.nextIndexes(), ByteBuf::writeInt);
         writeNodeIds(output, target.deadNodes().stream().boxed().toList());
         output.writeBoolean(target.forced()).writeInt(target.maxCopiesPerNode());
     }
@@ -72,6 +78,7 @@ record ControlCodec<T>(BiConsumer<ByteBuf, T> writer, Function<ByteBuf, T> reade
                 input.readInt(),
                 ClusterMapCodec.readMap(input),
                 input.readInt(),
+                input.getUnsignedByte(0) == FIRST_FORMAT_VERSION ? Map.of() : readEntries(input, ByteBuf::readInt),
                 readList(input, ByteBuf::readInt),
                 NodeSet.of(readList(input, Fields::readNodeId).stream()
                         .mapToInt(Integer::intValue)

@@ -28,11 +28,11 @@ public final class ChangePlanner {
     private final ClusterMap current;
     private final Target previous;
     private final List<Node> nodes;
+    private final NodeIdAllocator nodeIds;
     private final List<Integer> nextIndexes;
     private final Map<Integer, Integer> successorsByNodeId = new HashMap<>();
     private final BitSet deadNodeIds = new BitSet();
     private Topology topology;
-    private int nextNodeId;
     private int maxCopiesPerNode = Target.DEFAULT_MAX_COPIES_PER_NODE;
     private boolean rebalanceSites;
     private boolean forced;
@@ -43,7 +43,7 @@ public final class ChangePlanner {
         this.previous = previous;
         nodes = new ArrayList<>(previous.placement().getNodes());
         topology = Topology.fromMap(previous.placement());
-        nextNodeId = previous.nextNodeId();
+        nodeIds = new NodeIdAllocator(previous);
         nextIndexes = new ArrayList<>(previous.nextIndexes());
         previous.deadNodes().stream()
                 .filter(nodeId -> current.findNode(nodeId) != null)
@@ -189,7 +189,8 @@ public final class ChangePlanner {
         return new Target(
                 previous.version() + 1,
                 placement,
-                nextNodeId,
+                nodeIds.getNextNodeId(),
+                nodeIds.getNextBlockIdsBySiteId(),
                 List.copyOf(nextIndexes),
                 NodeSet.copyOf(deadNodeIds),
                 forced,
@@ -197,7 +198,8 @@ public final class ChangePlanner {
     }
 
     private Node createNode(Site site, AddressAllocator addresses) {
-        if (nextNodeId > Limits.MAX_NODE_ID || countNodes(site) >= Placement.MAX_NODES_PER_SITE) {
+        int nodeId = nodeIds.allocateId(site.id(), countNodes(site));
+        if (nodeId > Limits.MAX_NODE_ID || countNodes(site) >= Placement.MAX_NODES_PER_SITE) {
             throw new TopologyException(String.format(
                     Locale.ROOT,
                     "a site can have %d nodes, and a cluster can use %d node ids in its lifetime",
@@ -205,7 +207,7 @@ public final class ChangePlanner {
                     Limits.MAX_NODE_ID + 1));
         }
         int index = nextIndexes.get(site.id());
-        Node node = addresses.allocateAddress(nextNodeId, site, index).toNode(nextNodeId, site.id(), index);
+        Node node = addresses.allocateAddress(nodeId, site, index).toNode(nodeId, site.id(), index);
         streamKnownNodes()
                 .filter(other -> node.port() != 0
                         && other.port() == node.port()
@@ -219,7 +221,6 @@ public final class ChangePlanner {
                             node.port(),
                             formatNode(other)));
                 });
-        nextNodeId++;
         nextIndexes.set(site.id(), index + 1);
         nodes.add(node);
         return node;

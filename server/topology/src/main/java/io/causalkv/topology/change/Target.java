@@ -5,13 +5,15 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.ClusterProperties;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The state that a cluster is moving to, or has reached.
  *
  * @param version 0 for a cluster that was never changed, and one more for each change
  * @param placement the final sites, nodes, rings and members; its epochs and roles have no meaning
- * @param nextNodeId above every node id that the cluster has ever used
+ * @param nextNodeId above every node id that the cluster has ever used or reserved
+ * @param nextBlockIdsBySiteId the next id of each site that has a partly used block; see {@link NodeIdAllocator}
  * @param nextIndexes by site id, above every node index that the site has ever used
  * @param deadNodes removed nodes that will not return, so nothing waits for them
  * @param forced whether to proceed where {@link LossRisk acknowledged writes may be lost}
@@ -21,6 +23,7 @@ public record Target(
         int version,
         ClusterMap placement,
         int nextNodeId,
+        Map<Integer, Integer> nextBlockIdsBySiteId,
         List<Integer> nextIndexes,
         NodeSet deadNodes,
         boolean forced,
@@ -41,6 +44,7 @@ public record Target(
                 0,
                 map,
                 nextNodeId,
+                Map.of(),
                 Arrays.stream(nextIndexes).boxed().toList(),
                 NodeSet.EMPTY,
                 false,
@@ -53,6 +57,7 @@ public record Target(
                 version,
                 placement,
                 nextNodeId,
+                nextBlockIdsBySiteId,
                 nextIndexes,
                 deadNodes.subtract(runningNodes),
                 forced,
