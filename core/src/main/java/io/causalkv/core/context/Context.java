@@ -101,6 +101,14 @@ public final class Context {
         return getLimit(origin) < timestamp;
     }
 
+    public NodeSet getCappedOrigins() {
+        NodeSet origins = NodeSet.EMPTY;
+        for (Cap cap : caps) {
+            origins = origins.uniteWith(cap.origins());
+        }
+        return origins;
+    }
+
     /** Returns the highest position of any covered write. */
     public long getMaxPosition() {
         return dots.length == 0 ? timestamp : Math.max(timestamp, dots[dots.length - 1].position());

@@ -99,6 +99,17 @@ public final class NodeSet {
         return byteCount;
     }
 
+    /** Returns a 64-bit hash of the set and {@code seed}. */
+    public long computeHash(long seed) {
+        long hash = seed + words.length;
+        for (long word : words) {
+            hash = (hash ^ word) * 0x9E3779B97F4A7C15L;
+            hash = (hash ^ hash >>> 32) * 0x9E3779B97F4A7C15L;
+            hash ^= hash >>> 29;
+        }
+        return hash;
+    }
+
     public BitSet toBitSet() {
         return BitSet.valueOf(words);
     }

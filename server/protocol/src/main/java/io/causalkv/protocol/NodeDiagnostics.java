@@ -10,7 +10,8 @@ import java.util.List;
  * A node's condition at one instant, for status pages, metrics and the control plane.
  *
  * @param timeMicros cluster time, or 0 if it is not established
- * @param available as in {@link Reply.NodeState}
+ * @param available whether the node takes writes, and all of its replicas follow the frontier
+ * @param liveNodes the nodes that report to the frontier
  * @param logStallMicros for how long the current log batch has been in flight
  * @param pendingReadCount requests that wait for replication or for the disk
  */

@@ -112,8 +112,8 @@ public final class ProtocolNode {
         peers = new PeerMonitor(node);
         streams = new Streams(node);
         splitRouter = new SplitRouter(node, this::handleShardMessage);
-        frontier = new FrontierTracker(node, peers);
-        verifier = new DiskVerifier(node, peers);
+        frontier = new FrontierTracker(node);
+        verifier = new DiskVerifier(node, peers, frontier);
         resumer = new StreamResumer(node, peers);
         gapCloser = new GapCloser(node, peers);
         repair = new RangeRepair(node, peers);
@@ -197,8 +197,8 @@ public final class ProtocolNode {
                         getMap().getClusterId(),
                         getMap().getEpoch(),
                         node.clock().getTimeMicros(),
-                        isAvailable(),
-                        frontier.getLiveNodes()));
+                        !shuttingDown && frontier.isReporting(),
+                        frontier.getReportingNodes()));
             case Request.FetchMap _ -> onReply.accept(new Reply.CurrentMap(request.id(), getMap()));
             case Request.Admin _ -> throw new IllegalArgumentException("the host serves admin requests");
         }
@@ -215,7 +215,19 @@ public final class ProtocolNode {
     }
 
     public void handleMessage(int senderId, PeerMessage message) {
+        if (message instanceof PeerMessage.RouteEnvelope envelope) {
+            if (node.router().acceptEnvelope(senderId, envelope)) {
+                dispatchMessage(envelope.sourceId(), envelope.content());
+            }
+        } else if (node.router().acceptDirectMessage(senderId, message)) {
+            dispatchMessage(senderId, message);
+        }
+    }
+
+    private void dispatchMessage(int senderId, PeerMessage message) {
         switch (message) {
+            case PeerMessage.RouteEnvelope _,
+                    PeerMessage.RouteProbe _ -> {} // The router has handled any that is valid.
             case PeerMessage.Append append -> {
                 maps.observeEpoch(senderId, append.rangeEpoch());
                 splitRouter.routeMessage(senderId, append);
@@ -236,7 +248,7 @@ public final class ProtocolNode {
             case PeerMessage.SiteSession session -> siteSession.handleMessage(senderId, session);
             case PeerMessage.GapEnvelope envelope -> {
                 if (node.gaps().acceptEnvelope(senderId, envelope)) {
-                    handleMessage(senderId, envelope.content());
+                    dispatchMessage(senderId, envelope.content());
                 } else {
                     node.sendMessage(senderId, new PeerMessage.GapTableRequest());
                 }
@@ -249,6 +261,7 @@ public final class ProtocolNode {
 
     /** Call every {@link ProtocolConfig#tickMicros()}. */
     public void handleTick() {
+        node.router().sendProbes(getMap(), frontier.getReportingNodes());
         siteSession.handleTick();
         parked.retryRequests();
         if (tickAwaitsCommit) {
@@ -260,7 +273,7 @@ public final class ProtocolNode {
         tickCount++;
         streams.requestHeartbeats();
         if (tickCount % STATUS_INTERVAL_TICKS == 0) {
-            peers.sendStatuses();
+            peers.sendStatuses(frontier.getAggregatorIds());
         }
         node.commits().runAfterCommit(this::finishTick);
     }
@@ -313,6 +326,7 @@ public final class ProtocolNode {
     public void beginShutdown() {
         shuttingDown = true;
         writes.beginShutdown();
+        frontier.beginShutdown();
     }
 
     /** Returns whether every request has been answered. */
@@ -327,10 +341,10 @@ public final class ProtocolNode {
                 node.clock().getTimeMicros(),
                 verifier.isVerified(),
                 frontier.isConnected(),
-                isAvailable(),
+                frontier.isCurrent(),
                 frontier.isAggregator(),
                 node.state().getFrontier(),
-                frontier.getLiveNodes(),
+                frontier.getReportingNodes(),
                 node.commits().getBatchAgeMicros(),
                 handoffRequester.getHandoffCount(),
                 parked.getCount() + readAdmission.getDiskReadCount(),
@@ -512,10 +526,6 @@ public final class ProtocolNode {
 
     private boolean isStreaming() {
         return verifier.isVerified() && node.clock().isEstablished();
-    }
-
-    private boolean isAvailable() {
-        return !shuttingDown && frontier.isLive();
     }
 
     private NodeDiagnostics.ReplicaDiagnostics describeReplica(Replica replica) {

@@ -21,6 +21,7 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.NodeDiagnostics;
 import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.simulator.host.HostProfile;
 import io.causalkv.simulator.host.SimulatedClient;
 import io.causalkv.simulator.host.SimulatedCluster;
@@ -84,15 +85,22 @@ final class ScriptedCluster {
     }
 
     static ClusterMap createMap(List<List<Integer>> replicaSets) {
+        return createMap(replicaSets, 1);
+    }
+
+    /** Further nodes take the following ids, site by site in turn. */
+    static ClusterMap createMap(List<List<Integer>> replicaSets, int nodesPerSite) {
         List<Site> sites = new ArrayList<>();
         List<Node> nodes = new ArrayList<>();
         for (int id = 0; id < SITE_COUNT; id++) {
             var roundTrips = new ArrayList<>(Collections.nCopies(SITE_COUNT, ROUND_TRIP_MICROS));
             roundTrips.set(id, 0);
             sites.add(new Site(id, "site" + id, "region", List.of(), roundTrips));
+        }
+        for (int id = 0; id < SITE_COUNT * nodesPerSite; id++) {
             nodes.add(SimulatedClient.ADDRESSES
-                    .allocateAddress(id, sites.get(id), 0)
-                    .toNode(id, id, 0));
+                    .allocateAddress(id, sites.get(id % SITE_COUNT), id / SITE_COUNT)
+                    .toNode(id, id % SITE_COUNT, id / SITE_COUNT));
         }
         List<Shard> shards = IntStream.range(0, replicaSets.size())
                 .mapToObj(id -> new Shard(
@@ -166,8 +174,18 @@ final class ScriptedCluster {
         runFor(0);
     }
 
-    /** Drops all messages between one node and some others, but not those of clients. */
+    /** Separates one node from some others: it neither reaches them directly nor through a relay. */
     void cutLinks(long durationMicros, int nodeId, int... peerIds) {
+        injectFault(
+                Fault.LinkAction.dropMessages(Scope.EVERYTHING, Fault.Direction.BOTH)
+                        .restrictToType(PeerMessage.RouteEnvelope.class),
+                durationMicros,
+                nodeId);
+        cutDirectLinks(durationMicros, nodeId, peerIds);
+    }
+
+    /** Drops all messages on the links between one node and some others, but not those of clients. */
+    void cutDirectLinks(long durationMicros, int nodeId, int... peerIds) {
         injectFault(
                 Fault.LinkAction.dropMessages(Scope.ofNodes(peerIds), Fault.Direction.BOTH), durationMicros, nodeId);
     }

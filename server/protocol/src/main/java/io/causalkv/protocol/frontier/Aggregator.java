@@ -5,255 +5,229 @@ import io.causalkv.core.context.Context;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
+import io.causalkv.protocol.message.Holdings;
+import io.causalkv.protocol.message.NodeStates;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.SiteSummary;
 import io.causalkv.protocol.node.GroupQuorum;
 import io.causalkv.protocol.node.LocalNode;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Summarizes the reports of one site, exchanges summaries with the other sites, and intersects them into the frontier.
- * Summaries are relayed, so a broken link between two sites leaves nobody out.
+ * Summaries are relayed over silent links, so a broken link between two sites leaves nobody out.
  */
 final class Aggregator {
-    private record Report(@Nullable Context limits, long heardAtMicros) {}
-
-    private record HeardSummary(SiteSummary summary, long heardAtMicros) {}
+    private record HeardReport(Holdings holdings, long heardAtMicros) {}
 
     private static final long NEVER = -1;
-    /** The number of ticks for which one node of a silent site is tried. */
+    /** The number of ticks for which one node of a silent site is probed. */
     private static final int PROBE_TICKS = 4;
+    /** Without a quorum, one in this many probes goes to a random node instead of a first candidate. */
+    private static final int RANDOM_PROBE_PERIOD = 256;
 
     private final LocalNode node;
+    private final TakeoverOrder order;
     private final int incarnation;
-    private final Map<Integer, Report> reports = new TreeMap<>();
-    private final Map<Integer, HeardSummary> summaries = new TreeMap<>();
-    /** Until this time a new aggregator repeats its predecessor's view, while the others learn of it. */
-    private final long takeoverEndMicros;
+    private final Map<Integer, HeardReport> reportsByNodeId = new TreeMap<>();
+    /** The hash of the {@link NodeStates} that each node of the site has. */
+    private final Map<Integer, Long> statesHashByNodeId = new HashMap<>();
 
-    private PeerMessage.FrontierView view;
+    private final SummaryTable summaries;
+    private final ShardBounds shardBounds = new ShardBounds();
+    /** Until this time a new aggregator repeats its predecessor's view, while the others learn of it. */
+    private long takeoverEndMicros;
+    /** For one timeout after it connects, the aggregator advances the frontier only if all of these report. */
+    private NodeSet expectedNodes;
+
+    private NodeStates states;
+    private NodeSet aggregatorIds;
     private Context frontier;
     private long connectedSinceMicros = NEVER;
+    private long isolatedSinceMicros;
     private long sequence;
-    private @Nullable ClusterMap indexedMap;
-    private Map<Integer, List<Node>> nodesBySite = Map.of();
+    private int quorumEpoch;
     private GroupQuorum quorum;
 
-    /** Creates an aggregator that takes over from {@code lastView}, which is disconnected if it is not recent. */
-    Aggregator(LocalNode node, PeerMessage.FrontierView lastView) {
+    /** Creates an aggregator that continues {@code lastView}, which is disconnected if it is not recent. */
+    Aggregator(LocalNode node, TakeoverOrder order, PeerMessage.FrontierView lastView) {
         this.node = node;
+        this.order = order;
         incarnation = node.host().random().nextInt();
-        view = lastView;
+        summaries = new SummaryTable(node);
         frontier = lastView.frontier();
-        quorum = new GroupQuorum(node.getMap(), IntStream.empty());
-        takeoverEndMicros = node.getMonotonicMicros() + (lastView.connected() ? node.getTimeoutMicros() * 3 / 4 : 0);
-        if (lastView.connected()) {
-            connectedSinceMicros = node.getMonotonicMicros();
+        states = Objects.requireNonNull(lastView.states());
+        aggregatorIds = lastView.aggregators();
+        quorumEpoch = node.getMap().getEpoch();
+        quorum = new GroupQuorum(node.getMap(), listAllNodes(node.getMap()).stream());
+        long nowMicros = node.getMonotonicMicros();
+        isolatedSinceMicros = nowMicros;
+        takeoverEndMicros = nowMicros + (lastView.connected() ? node.getTimeoutMicros() * 3 / 4 : 0);
+        connectedSinceMicros = lastView.connected() ? nowMicros : NEVER;
+        expectedNodes = lastView.connected() && !states.reporting().isEmpty()
+                ? states.reporting()
+                : listAllNodes(node.getMap());
+    }
+
+    void handleNodeReport(int senderId, PeerMessage.NodeReport report) {
+        statesHashByNodeId.put(senderId, report.statesHash());
+        Holdings holdings = report.holdings();
+        if (holdings == null) {
+            reportsByNodeId.remove(senderId);
+        } else {
+            reportsByNodeId.put(senderId, new HeardReport(holdings, node.getMonotonicMicros()));
         }
     }
 
-    void handleNodeReport(int senderId, @Nullable Context limits) {
-        reports.put(senderId, new Report(limits, node.getMonotonicMicros()));
-    }
-
-    void handleSiteReport(PeerMessage.SiteReport report) {
-        long nowMicros = node.getMonotonicMicros();
+    void handleSiteReport(int senderId, PeerMessage.SiteReport report) {
         for (SiteSummary summary : report.summaries()) {
-            HeardSummary known = summaries.get(summary.aggregatorId());
-            // Incarnations have no order, and a relay may still hold a summary of the previous one.
-            boolean isNew = known == null
-                    || (summary.incarnation() == known.summary.incarnation()
-                            ? summary.sequence() > known.summary.sequence()
-                            : summary.ageMicros() == 0 || isSilent(known.heardAtMicros, node.getTimeoutMicros() / 2));
-            if (isNew && summary.aggregatorId() != node.id()) {
-                summaries.put(summary.aggregatorId(), new HeardSummary(summary, nowMicros - summary.ageMicros()));
+            if (summary.aggregatorId() != node.id()) {
+                summaries.addSummary(senderId, summary);
             }
         }
         adoptHigherCaps(report.frontier());
     }
 
     /** Sends this tick's summary and view, and returns the view. */
-    PeerMessage.FrontierView runTick(Context ownFrontier) {
-        indexMap();
+    PeerMessage.FrontierView runTick(Context ownFrontier, boolean shuttingDown) {
         frontier = frontier.uniteWith(ownFrontier);
-        long nowMicros = node.getMonotonicMicros();
-        summaries.put(node.id(), new HeardSummary(summarizeReports(), nowMicros));
-        List<HeardSummary> current = selectCurrent(summaries.values(), HeardSummary::heardAtMicros);
-        view = nowMicros < takeoverEndMicros
-                ? new PeerMessage.FrontierView(
-                        node.getMap().getEpoch(), frontier, view.liveNodes(), true, view.aggregators())
-                : computeView(current);
-        sendSiteReport(current);
-        for (Node member :
-                nodesBySite.getOrDefault(node.getMap().getNode(node.id()).siteId(), List.of())) {
-            if (member.id() != node.id()) {
-                node.sendMessage(member.id(), view);
+        summaries.addSummary(node.id(), summarizeReports());
+        summaries.selectCurrent();
+        updateView();
+        sendSiteReports();
+        // If only this machine has lost its links to the other sites, a successor reconnects the site.
+        boolean resigning = shuttingDown
+                || (connectedSinceMicros == NEVER
+                        && node.getMonotonicMicros() - isolatedSinceMicros > node.getTimeoutMicros() * 3 / 2);
+        var view = new PeerMessage.FrontierView(
+                node.getMap().getEpoch(), frontier, states, connectedSinceMicros != NEVER, resigning, aggregatorIds);
+        PeerMessage.FrontierView shortView = view.withStates(null);
+        Long statesHash = states.computeHash();
+        for (int memberId : order.getOwnSiteNodeIds()) {
+            if (memberId != node.id()) {
+                node.sendMessage(memberId, statesHash.equals(statesHashByNodeId.get(memberId)) ? shortView : view);
             }
         }
         return view;
     }
 
     private SiteSummary summarizeReports() {
-        var intersection = new Intersection();
-        var liveNodes = new BitSet();
-        reports.values().removeIf(report -> report.limits == null);
-        for (Map.Entry<Integer, Report> entry :
-                selectCurrent(reports.entrySet(), entry -> entry.getValue().heardAtMicros)) {
-            intersection.addLimits(Objects.requireNonNull(entry.getValue().limits));
-            liveNodes.set(entry.getKey());
-        }
+        List<Holdings> reports =
+                Expiry.selectCurrent(node, reportsByNodeId.values(), HeardReport::heardAtMicros).stream()
+                        .map(HeardReport::holdings)
+                        .toList();
         return new SiteSummary(
                 node.id(),
                 incarnation,
                 ++sequence,
                 0,
-                NodeSet.copyOf(findSiteIds(summaries.values(), node.getTimeoutMicros())),
-                NodeSet.copyOf(liveNodes),
-                intersection.toContext(node.getTimeoutMicros() / 2));
+                summaries.findHeardSiteIds(node.getTimeoutMicros()),
+                summaries.getDirectAggregatorIds(),
+                Intersection.intersectHoldings(reports, getCapWindowMicros()));
     }
 
-    /**
-     * Returns the elements that have not timed out. In the half timeout after one times out, those that have been
-     * silent for almost as long are dropped with it, so that nodes which fail together are capped together.
-     */
-    private <T> List<T> selectCurrent(Collection<T> elements, ToLongFunction<T> getHeardAt) {
-        long timeoutMicros = node.getTimeoutMicros();
-        long lastExpiredMicros = elements.stream()
-                .mapToLong(getHeardAt)
-                .filter(heardAt -> isSilent(heardAt, timeoutMicros))
-                .max()
-                .orElse(Long.MIN_VALUE);
-        return elements.stream()
-                .filter(element -> getHeardAt.applyAsLong(element) > lastExpiredMicros + timeoutMicros / 2)
-                .toList();
-    }
-
-    private PeerMessage.FrontierView computeView(List<HeardSummary> current) {
+    private void updateView() {
         long nowMicros = node.getMonotonicMicros();
-        boolean connected = hasQuorum(current, node.getTimeoutMicros());
-        if (!connected || connectedSinceMicros == NEVER) {
-            connectedSinceMicros = connected ? nowMicros : NEVER;
-        }
-        NodeSet liveNodes = view.liveNodes();
+        Holdings holdings = Intersection.intersectHoldings(summaries.listHoldings(), getCapWindowMicros());
+        boolean hasExpectedNodes =
+                holdings != null && holdings.nodes().reporting().containsAll(expectedNodes);
         // Others are left out only on evidence that is newer than their silence.
         // Otherwise this site may be the one that is isolated.
-        if (hasQuorum(current, node.getTimeoutMicros() / 2)) {
-            var intersection = new Intersection();
-            liveNodes = NodeSet.EMPTY;
-            for (HeardSummary heard : current) {
-                liveNodes = liveNodes.uniteWith(heard.summary.liveNodes());
-                if (heard.summary.limits() != null) {
-                    intersection.addLimits(heard.summary.limits());
-                }
-            }
-            Context limits = intersection.toContext(node.getTimeoutMicros() / 2);
-            if (limits != null && nowMicros - connectedSinceMicros >= node.getTimeoutMicros()) {
-                frontier = frontier.uniteWith(limits);
+        boolean hasRecentQuorum = hasQuorum(node.getTimeoutMicros() / 2);
+        if (nowMicros < takeoverEndMicros && !(hasExpectedNodes && hasRecentQuorum)) {
+            return;
+        }
+        takeoverEndMicros = nowMicros;
+        aggregatorIds = summaries.getAggregatorIds();
+        setConnected(hasRecentQuorum || hasQuorum(node.getTimeoutMicros()));
+        if (hasRecentQuorum) {
+            states = holdings == null ? NodeStates.NONE : holdings.nodes();
+            if (holdings != null && (hasExpectedNodes || nowMicros - connectedSinceMicros >= node.getTimeoutMicros())) {
+                advanceFrontier(holdings);
             }
         }
-        return new PeerMessage.FrontierView(
-                node.getMap().getEpoch(),
-                frontier,
-                liveNodes,
-                connected,
-                NodeSet.of(getAggregatorIds(current).toArray()));
+    }
+
+    private void setConnected(boolean connected) {
+        if (connected && connectedSinceMicros == NEVER) {
+            connectedSinceMicros = node.getMonotonicMicros();
+        } else if (!connected && connectedSinceMicros != NEVER) {
+            connectedSinceMicros = NEVER;
+            isolatedSinceMicros = node.getMonotonicMicros();
+            expectedNodes = listAllNodes(node.getMap());
+        }
+    }
+
+    private void advanceFrontier(Holdings holdings) {
+        var caps = new ArrayList<>(holdings.limits().getCaps());
+        caps.addAll(shardBounds.listCaps(node.getMap(), holdings, frontier));
+        frontier = frontier.uniteWith(
+                Intersection.mergeCaps(holdings.limits().getTimestamp(), caps, getCapWindowMicros()));
     }
 
     /** A site counts only if it hears this one too, so a site that can receive but not send is isolated. */
-    private boolean hasQuorum(List<HeardSummary> current, long windowMicros) {
-        int siteId = node.getMap().getNode(node.id()).siteId();
-        return quorum.isMetBy(getAggregatorIds(current.stream()
-                .filter(heard -> !isSilent(heard.heardAtMicros, windowMicros))
-                .filter(heard -> heard.summary.aggregatorId() == node.id()
-                        || heard.summary.heardSiteIds().contains(siteId))
-                .toList()));
-    }
-
-    /** Returns the sites of the summaries that were heard within {@code windowMicros}. */
-    private BitSet findSiteIds(Collection<HeardSummary> heardSummaries, long windowMicros) {
-        var siteIds = new BitSet();
-        for (HeardSummary heard : heardSummaries) {
-            Node aggregator = node.getMap().findNode(heard.summary.aggregatorId());
-            if (aggregator != null && !isSilent(heard.heardAtMicros, windowMicros)) {
-                siteIds.set(aggregator.siteId());
-            }
+    private boolean hasQuorum(long windowMicros) {
+        if (quorumEpoch != node.getMap().getEpoch()) {
+            quorumEpoch = node.getMap().getEpoch();
+            quorum = new GroupQuorum(node.getMap(), listAllNodes(node.getMap()).stream());
         }
-        return siteIds;
+        return quorum.isMetBy(summaries.findMutualAggregatorIds(windowMicros).stream());
     }
 
-    /**
-     * Raises each cap to that of {@code other}, if it has one too, so that all sites converge on the highest one
-     * issued.
-     */
+    /** Raises each cap to that of {@code other}, if it has one too, so that all sites converge on the highest one issued. */
     private void adoptHigherCaps(Context other) {
-        if (frontier.getCapCount() == 0 || other.getCapCount() == 0) {
+        if (frontier.getCapCount() == 0
+                || other.getCapCount() == 0
+                || frontier.getCaps().equals(other.getCaps())) {
             return;
         }
         var caps = new ArrayList<>(other.getCaps());
-        caps.add(new Cap(0, listCappedOrigins(frontier).subtract(listCappedOrigins(other))));
+        caps.add(new Cap(0, frontier.getCappedOrigins().subtract(other.getCappedOrigins())));
         frontier = frontier.uniteWith(Context.of(0, Math.min(frontier.getTimestamp(), other.getTimestamp()), caps));
     }
 
-    private void sendSiteReport(List<HeardSummary> current) {
-        long nowMicros = node.getMonotonicMicros();
-        var report = new PeerMessage.SiteReport(
-                node.getMap().getEpoch(),
-                frontier,
-                current.stream()
-                        .map(heard -> new SiteSummary(
-                                heard.summary.aggregatorId(),
-                                heard.summary.incarnation(),
-                                heard.summary.sequence(),
-                                heard.summary.aggregatorId() == node.id()
-                                        ? 0
-                                        : Math.max(1, nowMicros - heard.heardAtMicros),
-                                heard.summary.heardSiteIds(),
-                                heard.summary.liveNodes(),
-                                heard.summary.limits()))
-                        .toList());
-        BitSet targetIds = view.aggregators().toBitSet();
-        getAggregatorIds(current).forEach(targetIds::set);
-        BitSet responsiveSiteIds = findSiteIds(current, node.getTimeoutMicros() / 3);
-        nodesBySite.forEach((siteId, nodes) -> {
-            if (!responsiveSiteIds.get(siteId)) {
-                targetIds.set(
-                        nodes.get((int) (sequence / PROBE_TICKS % nodes.size())).id());
+    /**
+     * Sends a report to each known aggregator, and to the first candidates of each site whose aggregator is silent or is not reached. They forward it. If a site has lost
+     * those, its aggregator finds this one.
+     */
+    private void sendSiteReports() {
+        BitSet targetIds = aggregatorIds.uniteWith(summaries.getAggregatorIds()).toBitSet();
+        NodeSet responsiveSiteIds = summaries.findHeardSiteIds(node.getTimeoutMicros() / 3);
+
+        summaries.findUnreachedAggregatorIds().stream()
+                .mapToObj(node.getMap()::findNode)
+                .filter(Objects::nonNull)
+                .forEach(unreached -> order.listCandidateIds(unreached.siteId()).forEach(targetIds::set));
+        order.getNodeIdsBySiteId().forEach((siteId, nodeIds) -> {
+            if (!responsiveSiteIds.contains(siteId)) {
+                int candidateCount = Math.min(nodeIds.size(), TakeoverOrder.CANDIDATE_COUNT);
+                boolean isRandom =
+                        connectedSinceMicros == NEVER && node.host().random().nextInt(RANDOM_PROBE_PERIOD) == 0;
+                targetIds.set(nodeIds.get(
+                        isRandom
+                                ? node.host().random().nextInt(nodeIds.size())
+                                : (int) (sequence / PROBE_TICKS % candidateCount)));
             }
         });
         targetIds.stream()
                 .filter(id -> id != node.id() && node.getMap().findNode(id) != null)
-                .forEach(id -> node.sendMessage(id, report));
+                .forEach(id -> node.sendMessage(
+                        id,
+                        new PeerMessage.SiteReport(
+                                node.getMap().getEpoch(), frontier, summaries.listSummariesFor(id))));
     }
 
-    private void indexMap() {
-        ClusterMap map = node.getMap();
-        if (indexedMap == null || indexedMap.getEpoch() != map.getEpoch()) {
-            indexedMap = map;
-            nodesBySite = map.getNodes().stream()
-                    .collect(Collectors.groupingBy(Node::siteId, TreeMap::new, Collectors.toList()));
-            quorum = new GroupQuorum(map, map.getNodes().stream().mapToInt(Node::id));
-        }
+    private long getCapWindowMicros() {
+        return node.getTimeoutMicros() / 2;
     }
 
-    private boolean isSilent(long heardAtMicros, long windowMicros) {
-        return node.getMonotonicMicros() - heardAtMicros > windowMicros;
-    }
-
-    private static IntStream getAggregatorIds(List<HeardSummary> heardSummaries) {
-        return heardSummaries.stream().mapToInt(heard -> heard.summary.aggregatorId());
-    }
-
-    private static NodeSet listCappedOrigins(Context context) {
-        return context.getCaps().stream().map(Cap::origins).reduce(NodeSet.EMPTY, NodeSet::uniteWith);
+    private static NodeSet listAllNodes(ClusterMap map) {
+        return NodeSet.of(map.getNodes().stream().mapToInt(Node::id).toArray());
     }
 }

@@ -2,54 +2,86 @@ package io.causalkv.protocol.frontier;
 
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.NodeSet;
-import io.causalkv.core.map.Node;
 import io.causalkv.protocol.host.NodeEvent;
+import io.causalkv.protocol.message.Holdings;
 import io.causalkv.protocol.message.LogRecord;
+import io.causalkv.protocol.message.NodeStates;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.node.LocalNode;
-import io.causalkv.protocol.node.PeerMonitor;
 import org.jspecify.annotations.Nullable;
 
 /**
  * This node's side of the frontier: it reports to the site's aggregator, follows its views, and becomes the aggregator
- * if it hears none. Of two aggregators in a site, a connected one prevails, and then the lower id.
+ * if it hears none. Of two aggregators in a site, one that is not resigning prevails, then a connected one, and then the
+ * first in {@link TakeoverOrder}.
  */
 public final class FrontierTracker {
     private static final int NO_AGGREGATOR = -1;
-    /** Bounds the takeover delay in a large site. */
-    private static final int MAX_TAKEOVER_RANK = 6;
 
     private final LocalNode node;
-    private final Membership membership;
+    private final Reporter reporter;
+    private final TakeoverOrder order;
     private @Nullable Aggregator aggregator;
     private int aggregatorId = NO_AGGREGATOR;
     private PeerMessage.FrontierView view =
-            new PeerMessage.FrontierView(0, Context.EMPTY, NodeSet.EMPTY, false, NodeSet.EMPTY);
+            new PeerMessage.FrontierView(0, Context.EMPTY, null, false, false, NodeSet.EMPTY);
+    private NodeStates states = NodeStates.NONE;
+    private long statesHash = states.computeHash();
+    private NodeSet liveNodes = NodeSet.EMPTY;
     private long viewAtMicros;
-    private long connectedSinceMicros;
+    /** When the first node in takeover order becomes the aggregator, unless another view arrives. */
+    private long takeoverAtMicros;
+
+    private long lastTickMicros;
+    private boolean shuttingDown;
     /** The highest frontier heard of. It takes effect once it is logged. */
     private Context frontier = Context.EMPTY;
 
-    public FrontierTracker(LocalNode node, PeerMonitor peers) {
+    public FrontierTracker(LocalNode node) {
         this.node = node;
-        membership = new Membership(node, peers);
+        reporter = new Reporter(node);
+        order = new TakeoverOrder(node);
         viewAtMicros = node.getMonotonicMicros();
+        lastTickMicros = viewAtMicros;
+        postponeTakeover();
     }
 
     public boolean isAggregator() {
         return aggregator != null;
     }
 
+    /** Returns the aggregator whose views this node follows, or -1. */
+    public int getAggregatorId() {
+        return aggregatorId;
+    }
+
+    /** Returns the aggregators of all sites that this one hears. */
+    public NodeSet getAggregatorIds() {
+        return view.aggregators();
+    }
+
     public boolean isConnected() {
         return view.connected() && node.getMonotonicMicros() - viewAtMicros <= node.getTimeoutMicros();
     }
 
-    public NodeSet getLiveNodes() {
-        return view.liveNodes();
+    /** Returns the nodes whose reports bound the frontier. They serve reads. */
+    public NodeSet getReportingNodes() {
+        return states.reporting();
     }
 
-    public boolean isLive() {
-        return membership.isLive() && isConnected() && view.liveNodes().contains(node.id());
+    /** Returns the reporting nodes whose streams the frontier waits for. */
+    public NodeSet getLiveNodes() {
+        return liveNodes;
+    }
+
+    /** Returns whether this node's report bounds the frontier, so that its own frontier is recent. */
+    public boolean isReporting() {
+        return isConnected() && states.reporting().contains(node.id());
+    }
+
+    /** Returns whether this node is live, and none of its replicas lags. */
+    public boolean isCurrent() {
+        return reporter.isCurrent() && isConnected() && liveNodes.contains(node.id());
     }
 
     public void raiseFrontier(Context other) {
@@ -72,12 +104,11 @@ public final class FrontierTracker {
 
     public void handleMessage(int senderId, PeerMessage.FrontierMessage message) {
         switch (message) {
-            case PeerMessage.NodeReport report
-            when aggregator != null -> aggregator.handleNodeReport(senderId, report.limits());
+            case PeerMessage.NodeReport report when aggregator != null -> aggregator.handleNodeReport(senderId, report);
             case PeerMessage.NodeReport _ -> {}
-            case PeerMessage.SiteReport report when aggregator != null -> aggregator.handleSiteReport(report);
+            case PeerMessage.SiteReport report when aggregator != null -> aggregator.handleSiteReport(senderId, report);
             case PeerMessage.SiteReport report -> {
-                if (aggregatorId != NO_AGGREGATOR && !isInOwnSite(senderId)) {
+                if (aggregatorId != NO_AGGREGATOR && !order.getOwnSiteNodeIds().contains(senderId)) {
                     node.sendMessage(aggregatorId, report);
                 }
             }
@@ -85,18 +116,27 @@ public final class FrontierTracker {
         }
     }
 
+    /** Leaves the frontier and passes on the aggregator's role, so that nobody waits for this node's timeout. */
+    public void beginShutdown() {
+        shuttingDown = true;
+        sendReport(false);
+        aggregateReports();
+    }
+
     /** Reports this node's durable watermarks. */
     public void sendReport(boolean diskVerified) {
-        // A view that has only just become connected may not list all live nodes.
-        boolean eligible = diskVerified
-                && isConnected()
-                && node.getMonotonicMicros() - connectedSinceMicros >= node.getTimeoutMicros() / 3;
-        Context limits = membership.createReport(
-                eligible, view.liveNodes(), frontier.uniteWith(node.state().getFrontier()));
+        Holdings holdings = null;
+        if (diskVerified && !shuttingDown && isConnected() && node.clock().isEstablished()) {
+            holdings = reporter.createReport(
+                    liveNodes, frontier.uniteWith(node.state().getFrontier()));
+        } else {
+            reporter.withdrawReport();
+        }
+        var report = new PeerMessage.NodeReport(holdings, statesHash);
         if (aggregator != null) {
-            aggregator.handleNodeReport(node.id(), limits);
+            aggregator.handleNodeReport(node.id(), report);
         } else if (aggregatorId != NO_AGGREGATOR) {
-            node.sendMessage(aggregatorId, new PeerMessage.NodeReport(limits));
+            node.sendMessage(aggregatorId, report);
         }
     }
 
@@ -105,32 +145,55 @@ public final class FrontierTracker {
         if (node.getMap().findNode(node.id()) == null) {
             return;
         }
-        long silenceMicros = node.getMonotonicMicros() - viewAtMicros;
-        long minSilenceMicros = node.getTimeoutMicros() / 4;
-        if (aggregator == null
-                && silenceMicros > minSilenceMicros
-                && silenceMicros > minSilenceMicros + 2 * node.config().tickMicros() * computeTakeoverRank()) {
+        // Silence during this node's own stall is no evidence against the aggregator.
+        if (node.getMonotonicMicros() - lastTickMicros > getTakeoverSilenceMicros()) {
+            postponeTakeover();
+        }
+        lastTickMicros = node.getMonotonicMicros();
+        if (aggregator == null && !shuttingDown && isTakeoverDue()) {
             aggregator = new Aggregator(
                     node,
+                    order,
                     new PeerMessage.FrontierView(
-                            view.epoch(), frontier, view.liveNodes(), isConnected(), view.aggregators()));
+                            view.epoch(), frontier, states, isConnected(), false, view.aggregators()));
             aggregatorId = node.id();
             node.reportEvent(NodeEvent.Type.BECAME_AGGREGATOR, "node=" + node.id());
         }
         if (aggregator != null) {
-            adoptView(aggregator.runTick(node.state().getFrontier()));
+            adoptView(aggregator.runTick(node.state().getFrontier(), shuttingDown));
         }
     }
 
+    private boolean isTakeoverDue() {
+        long overdueMicros = node.getMonotonicMicros() - takeoverAtMicros;
+        return overdueMicros >= 0
+                && overdueMicros
+                        >= order.computeDelayMicros(id -> id != aggregatorId
+                                && (!view.connected()
+                                        || !states.reporting().contains(node.id())
+                                        || states.reporting().contains(id)));
+    }
+
     private void handleView(int senderId, PeerMessage.FrontierView offered) {
-        boolean isBetter = offered.connected() != view.connected() ? offered.connected() : senderId < aggregatorId;
         boolean isCurrentSilent =
                 aggregator == null && node.getMonotonicMicros() - viewAtMicros > node.getTimeoutMicros() / 5;
-        if (senderId == aggregatorId || aggregatorId == NO_AGGREGATOR || isBetter || isCurrentSilent) {
+        if (senderId == aggregatorId
+                || aggregatorId == NO_AGGREGATOR
+                || isCurrentSilent
+                || isBetterView(senderId, offered)) {
             aggregator = null;
             aggregatorId = senderId;
             adoptView(offered);
         }
+    }
+
+    private boolean isBetterView(int senderId, PeerMessage.FrontierView offered) {
+        if (offered.resigning() != view.resigning()) {
+            return view.resigning();
+        }
+        return offered.connected() != view.connected()
+                ? offered.connected()
+                : TakeoverOrder.precedesNode(senderId, aggregatorId);
     }
 
     private void adoptView(PeerMessage.FrontierView adopted) {
@@ -139,29 +202,28 @@ public final class FrontierTracker {
                     adopted.connected() ? NodeEvent.Type.RECONNECTED : NodeEvent.Type.ISOLATED,
                     "aggregator=" + aggregatorId);
         }
-        if (!isConnected()) {
-            connectedSinceMicros = node.getMonotonicMicros();
-        }
         view = adopted;
         viewAtMicros = node.getMonotonicMicros();
+        if (adopted.resigning()) {
+            takeoverAtMicros = Math.min(takeoverAtMicros, viewAtMicros);
+        } else {
+            postponeTakeover();
+        }
+        NodeStates adoptedStates = adopted.states();
+        if (adoptedStates != null && !adoptedStates.equals(states)) {
+            states = adoptedStates;
+            statesHash = states.computeHash();
+            liveNodes = states.computeLiveNodes();
+        }
         raiseFrontier(adopted.frontier());
     }
 
-    /** Returns the number of nodes in this site that take over before this one. */
-    private long computeTakeoverRank() {
-        return node.getMap().getNodes().stream()
-                .mapToInt(Node::id)
-                .filter(id -> id < node.id()
-                        && id != aggregatorId
-                        && isInOwnSite(id)
-                        && (!view.connected() || view.liveNodes().contains(id)))
-                .limit(MAX_TAKEOVER_RANK)
-                .count();
+    private void postponeTakeover() {
+        takeoverAtMicros = node.getMonotonicMicros() + getTakeoverSilenceMicros();
     }
 
-    private boolean isInOwnSite(int nodeId) {
-        Node self = node.getMap().findNode(node.id());
-        Node other = node.getMap().findNode(nodeId);
-        return self != null && other != null && self.siteId() == other.siteId();
+    /** Longer than a usual pause, and short enough for a successor to be heard before the site's summary times out. */
+    private long getTakeoverSilenceMicros() {
+        return node.getTimeoutMicros() * 3 / 8;
     }
 }

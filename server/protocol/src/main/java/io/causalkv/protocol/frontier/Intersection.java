@@ -2,30 +2,49 @@ package io.causalkv.protocol.frontier;
 
 import io.causalkv.core.context.Cap;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.context.NodeSet;
+import io.causalkv.protocol.message.Holdings;
+import io.causalkv.protocol.message.NodeStates;
+import io.causalkv.protocol.message.ReplicaLag;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Intersects the limits of contexts. */
+/** Intersects the limits of reports. */
 final class Intersection {
-    private final List<Cap> caps = new ArrayList<>();
-    private long timestamp = Long.MAX_VALUE;
+    private Intersection() {}
 
-    void addLimits(Context limits) {
-        timestamp = Math.min(timestamp, limits.getTimestamp());
-        caps.addAll(limits.getCaps());
+    /** Returns what the nodes of all {@code parts} hold, with {@link #mergeCaps merged caps}; null if there is no part. */
+    static @Nullable Holdings intersectHoldings(List<Holdings> parts, long windowMicros) {
+        long timestamp = Long.MAX_VALUE;
+        var caps = new ArrayList<Cap>();
+        var lags = new ArrayList<ReplicaLag>();
+        NodeSet reporting = NodeSet.EMPTY;
+        NodeSet stopped = NodeSet.EMPTY;
+        Context hiddenLimits = Context.EMPTY;
+        for (Holdings part : parts) {
+            timestamp = Math.min(timestamp, part.limits().getTimestamp());
+            caps.addAll(part.limits().getCaps());
+            lags.addAll(part.lags());
+            reporting = reporting.uniteWith(part.nodes().reporting());
+            stopped = stopped.uniteWith(part.nodes().stopped());
+            hiddenLimits = hiddenLimits.uniteWith(part.hiddenLimits());
+        }
+        return parts.isEmpty()
+                ? null
+                : new Holdings(
+                        new NodeStates(reporting, stopped),
+                        mergeCaps(timestamp, caps, windowMicros),
+                        lags,
+                        hiddenLimits);
     }
 
     /**
-     * Returns the intersection, or null if nothing was added. Limits within {@code windowMicros} of a lower cap are
-     * lowered to it, so that origins that fail together share one cap in every token. That includes the timestamp: an
-     * origin that is capped later must not get a cap below a limit that sessions already have.
+     * Returns the limits with each that is within {@code windowMicros} of a lower cap lowered to it, so that origins that
+     * fail together share one cap in every token. That includes the timestamp: an origin that is capped later must not get
+     * a cap below a limit that sessions already have.
      */
-    @Nullable
-    Context toContext(long windowMicros) {
-        if (timestamp == Long.MAX_VALUE) {
-            return null;
-        }
+    static Context mergeCaps(long timestamp, List<Cap> caps, long windowMicros) {
         var shared = new ArrayList<Cap>();
         for (Cap cap : Context.of(0, timestamp, caps).getCaps()) {
             shared.add(new Cap(lowerLimit(cap.position(), shared, windowMicros), cap.origins()));

@@ -10,7 +10,10 @@ public enum Lane {
 
     public static Lane selectFor(PeerMessage message) {
         PeerMessage content = message.unwrapContent();
-        if (content instanceof PeerMessage.FrontierMessage || content instanceof PeerMessage.SiteSession) {
+        // A probe does not queue behind appends, so congestion never looks like a failed link.
+        if (content instanceof PeerMessage.FrontierMessage
+                || content instanceof PeerMessage.RouteProbe
+                || content instanceof PeerMessage.SiteSession) {
             return FRONTIER;
         }
         return content instanceof PeerMessage.TransferChunk ? TRANSFER : REPLICATION;

@@ -15,6 +15,8 @@ public record NodeEvent(Type type, String detail) {
         ISOLATED,
         RECONNECTED,
         BECAME_AGGREGATOR,
+        /** The messages for a peer now take another relay, or the direct link again. */
+        ROUTE_CHANGED,
         CLOCK_CORRECTED,
         ROLLBACK_DETECTED,
         /** The store has dropped damaged blocks, whose ranges the node refuses until a peer has supplied them. */

@@ -41,6 +41,26 @@ public sealed interface PeerMessage {
     /** States that the sender has dropped a {@link GapEnvelope} whose table it lacks. */
     record GapTableRequest() implements PeerMessage {}
 
+    /**
+     * A message between two peers, which a third node may relay.
+     *
+     * @param incarnation identifies the start of the source, as in {@link Status}
+     * @param echoedNonce the nonce of the destination's latest {@link RouteProbe}
+     */
+    record RouteEnvelope(int sourceId, int destinationId, long incarnation, long echoedNonce, PeerMessage content)
+            implements Envelope {}
+
+    /**
+     * Tests a path to a peer, inside a {@link RouteEnvelope}.
+     *
+     * @param sequence orders the probes of one start of the sender, which take different paths
+     * @param inboundRelayId the node through which the sender hears the peer, {@link #DIRECT} or {@link #NO_PATH}
+     */
+    record RouteProbe(long sequence, int inboundRelayId, long nonce) implements PeerMessage {
+        public static final int DIRECT = -1;
+        public static final int NO_PATH = -2;
+    }
+
     /** A message between the replicas of one shard. It is ignored unless both have the same {@code rangeEpoch}. */
     sealed interface ShardMessage extends PeerMessage {
         int shardId();
@@ -198,9 +218,10 @@ public sealed interface PeerMessage {
     /**
      * A node's report to its site's aggregator.
      *
-     * @param limits the writes that the node holds, or null if it is left out of the frontier
+     * @param holdings null if the node takes no part in the frontier
+     * @param statesHash the hash of the {@link NodeStates} that the node has
      */
-    record NodeReport(@Nullable Context limits) implements FrontierMessage {}
+    record NodeReport(@Nullable Holdings holdings, long statesHash) implements FrontierMessage {}
 
     /** An aggregator's message to the others: its own summary, those that it relays, and its frontier. */
     record SiteReport(int epoch, Context frontier, List<SiteSummary> summaries) implements FrontierMessage {}
@@ -208,9 +229,21 @@ public sealed interface PeerMessage {
     /**
      * An aggregator's message to the nodes of its site.
      *
+     * @param states null if the addressee has them already
      * @param connected false if the aggregator hears from too few failure groups
+     * @param resigning whether another node should take over now, because the aggregator is shutting down or isolated
      * @param aggregators the aggregators that it hears from, for a successor to contact
      */
-    record FrontierView(int epoch, Context frontier, NodeSet liveNodes, boolean connected, NodeSet aggregators)
-            implements FrontierMessage {}
+    record FrontierView(
+            int epoch,
+            Context frontier,
+            @Nullable NodeStates states,
+            boolean connected,
+            boolean resigning,
+            NodeSet aggregators)
+            implements FrontierMessage {
+        public FrontierView withStates(@Nullable NodeStates newStates) {
+            return new FrontierView(epoch, frontier, newStates, connected, resigning, aggregators);
+        }
+    }
 }

@@ -1,17 +1,12 @@
 package io.causalkv.protocol.message;
 
-import static io.causalkv.core.wire.ContextCodec.readContext;
 import static io.causalkv.core.wire.ContextCodec.readDot;
 import static io.causalkv.core.wire.ContextCodec.readNodeSet;
-import static io.causalkv.core.wire.ContextCodec.writeContext;
 import static io.causalkv.core.wire.ContextCodec.writeDot;
 import static io.causalkv.core.wire.ContextCodec.writeNodeSet;
 import static io.causalkv.core.wire.Fields.createMalformed;
 import static io.causalkv.core.wire.Fields.readList;
-import static io.causalkv.core.wire.Fields.readNodeId;
-import static io.causalkv.core.wire.Fields.readVarLong;
 import static io.causalkv.core.wire.Fields.writeList;
-import static io.causalkv.core.wire.Fields.writeVarLong;
 import static io.causalkv.protocol.message.ReplicaFields.readAppend;
 import static io.causalkv.protocol.message.ReplicaFields.readNullable;
 import static io.causalkv.protocol.message.ReplicaFields.writeAppend;
@@ -45,6 +40,8 @@ public final class PeerMessageCodec {
 
     private static final int GAP_ENVELOPE = 70;
     private static final int GAP_TABLE_REQUEST = 71;
+    private static final int ROUTE_ENVELOPE = 72;
+    private static final int ROUTE_PROBE = 73;
     private static final int MAX_ENVELOPE_DEPTH = 2;
 
     private PeerMessageCodec() {}
@@ -125,17 +122,19 @@ public final class PeerMessageCodec {
             case PeerMessage.GapTableRequest _ -> output.writeByte(GAP_TABLE_REQUEST);
             case PeerMessage.MapRequest _ -> output.writeByte(MAP_REQUEST);
             case PeerMessage.MapUpdate update -> ClusterMapCodec.writeMap(output.writeByte(MAP_UPDATE), update.map());
-            case PeerMessage.NodeReport report ->
-                writeNullable(output.writeByte(NODE_REPORT), report.limits(), ContextCodec::writeContext);
-            case PeerMessage.SiteReport report -> {
-                writeContext(output.writeByte(SITE_REPORT).writeInt(report.epoch()), report.frontier());
-                writeList(output, report.summaries(), PeerMessageCodec::writeSummary);
+            case PeerMessage.NodeReport report -> FrontierFields.writeNodeReport(output.writeByte(NODE_REPORT), report);
+            case PeerMessage.SiteReport report -> FrontierFields.writeSiteReport(output.writeByte(SITE_REPORT), report);
+            case PeerMessage.FrontierView view -> FrontierFields.writeView(output.writeByte(FRONTIER_VIEW), view);
+            case PeerMessage.RouteEnvelope envelope -> {
+                output.writeByte(ROUTE_ENVELOPE).writeShort(envelope.sourceId()).writeShort(envelope.destinationId());
+                writeMessage(
+                        output.writeLong(envelope.incarnation()).writeLong(envelope.echoedNonce()), envelope.content());
             }
-            case PeerMessage.FrontierView view -> {
-                writeContext(output.writeByte(FRONTIER_VIEW).writeInt(view.epoch()), view.frontier());
-                writeNodeSet(output, view.liveNodes());
-                writeNodeSet(output.writeBoolean(view.connected()), view.aggregators());
-            }
+            case PeerMessage.RouteProbe probe ->
+                output.writeByte(ROUTE_PROBE)
+                        .writeLong(probe.sequence())
+                        .writeInt(probe.inboundRelayId())
+                        .writeLong(probe.nonce());
         }
     }
 
@@ -212,43 +211,22 @@ public final class PeerMessageCodec {
             case GAP_TABLE_REQUEST -> new PeerMessage.GapTableRequest();
             case MAP_REQUEST -> new PeerMessage.MapRequest();
             case MAP_UPDATE -> new PeerMessage.MapUpdate(ClusterMapCodec.readMap(input));
-            case NODE_REPORT -> new PeerMessage.NodeReport(readNullable(input, ContextCodec::readContext));
-            case SITE_REPORT ->
-                new PeerMessage.SiteReport(
-                        input.readInt(), readContext(input), readList(input, PeerMessageCodec::readSummary));
-            case FRONTIER_VIEW ->
-                new PeerMessage.FrontierView(
-                        input.readInt(),
-                        readContext(input),
-                        readNodeSet(input),
-                        input.readBoolean(),
-                        readNodeSet(input));
+            case NODE_REPORT -> FrontierFields.readNodeReport(input);
+            case SITE_REPORT -> FrontierFields.readSiteReport(input);
+            case FRONTIER_VIEW -> FrontierFields.readView(input);
+            case ROUTE_ENVELOPE ->
+                new PeerMessage.RouteEnvelope(
+                        input.readUnsignedShort(),
+                        input.readUnsignedShort(),
+                        input.readLong(),
+                        input.readLong(),
+                        readNestedMessage(input, depth + 1));
+            case ROUTE_PROBE -> new PeerMessage.RouteProbe(input.readLong(), input.readInt(), input.readLong());
             default -> throw createMalformed("unknown peer message type " + type);
         };
     }
 
     private static ByteBuf writeHeader(ByteBuf output, int type, PeerMessage.ShardMessage message) {
         return output.writeByte(type).writeInt(message.shardId()).writeInt(message.rangeEpoch());
-    }
-
-    private static void writeSummary(ByteBuf output, SiteSummary summary) {
-        writeVarLong(output, summary.aggregatorId());
-        output.writeInt(summary.incarnation());
-        writeVarLong(output, summary.sequence());
-        writeVarLong(output, summary.ageMicros());
-        writeNodeSet(output, summary.heardSiteIds());
-        writeNodeSet(output, summary.liveNodes());
-        writeNullable(output, summary.limits(), ContextCodec::writeContext);
-    }
-
-    private static SiteSummary readSummary(ByteBuf input) {
-        return new SiteSummary(
-                readNodeId(input),
-                input.readInt(),
-                readVarLong(input),
-                readVarLong(input),
-                readNodeSet(input),
-                readNodeSet(input),
-                readNullable(input, ContextCodec::readContext));
     }
 }

@@ -1,6 +1,5 @@
 package io.causalkv.protocol.message;
 
-import io.causalkv.core.context.Context;
 import io.causalkv.core.context.NodeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param sequence increases with each summary of the incarnation
  * @param ageMicros how long relays have held the summary; 0 only if it comes from the aggregator itself
  * @param heardSiteIds the sites whose summaries reach the aggregator
- * @param liveNodes the nodes whose reports count
- * @param limits null if {@code liveNodes} is empty
+ * @param directAggregatorIds the aggregators whose summaries reach it without a relay
+ * @param holdings null if no node reports
  */
 public record SiteSummary(
         int aggregatorId,
@@ -20,5 +19,14 @@ public record SiteSummary(
         long sequence,
         long ageMicros,
         NodeSet heardSiteIds,
-        NodeSet liveNodes,
-        @Nullable Context limits) {}
+        NodeSet directAggregatorIds,
+        @Nullable Holdings holdings) {
+    public NodeSet getReportingNodes() {
+        return holdings == null ? NodeSet.EMPTY : holdings.nodes().reporting();
+    }
+
+    public SiteSummary withAge(long newAgeMicros) {
+        return new SiteSummary(
+                aggregatorId, incarnation, sequence, newAgeMicros, heardSiteIds, directAggregatorIds, holdings);
+    }
+}

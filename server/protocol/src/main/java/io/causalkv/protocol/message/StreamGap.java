@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * The positions {@code (start, end)} that an origin skipped when it resumed its stream without an answer from every
  * member. If its disk was an old copy, a member that did not answer may hold acknowledged writes there. The watermarks
- * therefore make no claim about these positions until all members have merged what they hold.
+ * therefore make no claim about these positions until all members have merged what they hold. Undecided writes stay hidden until then, and then commit, because the origin may have acknowledged them.
  *
  * @param start the origin's {@code complete} watermark at its restart
  * @param held this replica has every committed entry up to this position, which is in {@code [start, end)}
@@ -36,13 +36,16 @@ public record StreamGap(long start, long held, long end, NodeSet unansweredIds, 
 
     /** Returns the gap as it is at {@code nodeId} when that node learns of it while it has {@code watermarks}. */
     public StreamGap deriveForMember(int nodeId, Watermarks watermarks) {
-        if (watermarks.complete() > start) {
-            // The member knows decisions that the origin has lost, and may lack entries that the origin then committed.
-            return new StreamGap(start, start, end, unansweredIds, NodeSet.of(nodeId));
+        if (watermarks.received() <= held && watermarks.complete() <= start) {
+            return this;
         }
-        return watermarks.received() > held
-                ? uniteWith(new StreamGap(
-                        start, Math.min(watermarks.received(), end - 1), end, unansweredIds, NodeSet.of(nodeId)))
-                : this;
+        // A member that knows later decisions may have dropped entries that the other sources hold.
+        NodeSet mergedIds = watermarks.complete() > start ? NodeSet.EMPTY : sourceIds;
+        return new StreamGap(
+                start,
+                Math.clamp(watermarks.received(), held, end - 1),
+                end,
+                unansweredIds,
+                mergedIds.uniteWith(NodeSet.of(nodeId)));
     }
 }

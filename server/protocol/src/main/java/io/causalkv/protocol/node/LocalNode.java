@@ -17,7 +17,8 @@ public record LocalNode(
         DurableState state,
         CommitQueue commits,
         ClusterClock clock,
-        GapExchange gaps) {
+        GapExchange gaps,
+        PeerRouter router) {
     public static LocalNode create(int id, ClusterMap initialMap, ProtocolConfig config, Host host) {
         var state = new DurableState(id, initialMap, config, host.store());
         var commits = new CommitQueue(state, host.log(), host.clock());
@@ -28,7 +29,8 @@ public record LocalNode(
                 state,
                 commits,
                 new ClusterClock(config, host.clock(), host.events()),
-                new GapExchange(state, commits, host));
+                new GapExchange(state, commits, host),
+                new PeerRouter(id, config, host));
     }
 
     public ClusterMap getMap() {
@@ -52,7 +54,7 @@ public record LocalNode(
     }
 
     public void sendMessage(int nodeId, PeerMessage message) {
-        host.network().sendMessage(nodeId, gaps.wrapMessage(nodeId, message));
+        router.sendMessage(nodeId, gaps.wrapMessage(nodeId, message));
     }
 
     public void reportEvent(NodeEvent.Type type, String detail) {

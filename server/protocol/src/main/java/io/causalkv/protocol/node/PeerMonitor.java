@@ -1,5 +1,6 @@
 package io.causalkv.protocol.node;
 
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.message.PeerMessage;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Exchanges {@link PeerMessage.Status} with every node that shares a shard with this one, and keeps the latest. */
@@ -26,7 +28,7 @@ public final class PeerMonitor {
 
     public PeerMonitor(LocalNode node) {
         this.node = node;
-        incarnation = node.host().random().nextLong() | 1;
+        incarnation = node.router().getIncarnation();
     }
 
     public Set<Integer> getPeerIds() {
@@ -43,6 +45,7 @@ public final class PeerMonitor {
             }
         }
         statuses.keySet().retainAll(replicasByPeer.keySet());
+        node.router().setPeerIds(replicasByPeer.keySet());
     }
 
     /** Returns whether {@code status} is the first from this start of its sender. */
@@ -59,19 +62,19 @@ public final class PeerMonitor {
     }
 
     /**
-     * Handles the status of a node that shares no shard with this one. A node with no replica has no peer to confirm
-     * its clock, so it sends empty statuses to the members of one shard, which answer with theirs.
+     * Handles the status of a node that shares no shard with this one. A node that has no peer to confirm its clock sends empty statuses to the members of another shard, which answer with theirs.
      */
     public void handleNonPeerStatus(int senderId, PeerMessage.Status status) {
-        if (replicasByPeer.isEmpty()) {
+        if (replicasByPeer.isEmpty() || !node.clock().isEstablished()) {
             addClockSample(senderId, status);
-        } else if (status.replicas().isEmpty() && status.echoedIncarnation() == 0) {
+        }
+        if (status.replicas().isEmpty() && status.echoedIncarnation() == 0) {
             sendEmptyStatus(senderId, status.incarnation());
         }
     }
 
-    /** Sends a status to every peer after the next commit. */
-    public void sendStatuses() {
+    /** Sends a status to every peer after the next commit. {@code upNodes} may confirm the clock if no peer does. */
+    public void sendStatuses(NodeSet upNodes) {
         // The epoch and the echoes are taken before the commit and the watermarks after it, so the watermarks include
         // every record that was accepted from an older incarnation or from a member that this epoch dropped.
         int epoch = node.getMap().getEpoch();
@@ -92,7 +95,9 @@ public final class PeerMonitor {
                                     .map(replica -> replicaStatuses.computeIfAbsent(replica, Replica::getStatus))
                                     .toList(),
                             node.state().getHolds().listHoldsForPeer(replicas, getReportedHolds(peerId)))));
-            node.clock().updateOffset(replicasByPeer.isEmpty() ? requestClockSamples() : replicasByPeer.size());
+            boolean needsSamples = replicasByPeer.isEmpty()
+                    || (statuses.isEmpty() && !node.clock().isEstablished());
+            node.clock().updateOffset(replicasByPeer.size() + (needsSamples ? requestClockSamples(upNodes) : 0));
         });
     }
 
@@ -166,10 +171,12 @@ public final class PeerMonitor {
     }
 
     /** Returns the number of nodes that were asked. */
-    private int requestClockSamples() {
+    private int requestClockSamples(NodeSet upNodes) {
         List<Shard> shards = node.getMap().getShards();
-        List<Integer> memberIds = shards.get(node.id() % shards.size()).members().stream()
-                .map(Member::nodeId)
+        List<Integer> memberIds = Stream.concat(
+                        shards.get(node.id() % shards.size()).members().stream().map(Member::nodeId),
+                        upNodes.stream().boxed())
+                .distinct()
                 .filter(nodeId -> nodeId != node.id())
                 .toList();
         memberIds.forEach(nodeId -> sendEmptyStatus(nodeId, 0));

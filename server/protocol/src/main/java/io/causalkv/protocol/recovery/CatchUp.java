@@ -117,7 +117,7 @@ public final class CatchUp {
      * it has to leave the frontier. One that has just started is slow itself, and a second request only adds work.
      */
     private double getStallTimeouts(IncomingTransfer transfer) {
-        if (!tracker.isLive() && transfer.isAccepted()) {
+        if (!tracker.isCurrent() && transfer.isAccepted()) {
             return 5;
         }
         return transfer.hasStarted() ? 3 : 1.5;

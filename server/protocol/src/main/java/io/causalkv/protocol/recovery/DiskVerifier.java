@@ -1,5 +1,6 @@
 package io.causalkv.protocol.recovery;
 
+import io.causalkv.protocol.frontier.FrontierTracker;
 import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
@@ -21,15 +22,17 @@ import java.util.stream.Stream;
 public final class DiskVerifier {
     private final LocalNode node;
     private final PeerMonitor peers;
+    private final FrontierTracker tracker;
     private boolean rollbackDetected;
     private boolean verified;
     private long quorumSinceMicros = -1;
     private boolean concluded;
     private long startedAtMicros;
 
-    public DiskVerifier(LocalNode node, PeerMonitor peers) {
+    public DiskVerifier(LocalNode node, PeerMonitor peers, FrontierTracker tracker) {
         this.node = node;
         this.peers = peers;
+        this.tracker = tracker;
     }
 
     public void start() {
@@ -82,10 +85,20 @@ public final class DiskVerifier {
             return true;
         }
         var quorum = new GroupQuorum(node.getMap(), withSelf(peerIds.stream()));
-        if (quorumSinceMicros < 0 && quorum.isMetBy(withSelf(peerIds.stream().filter(peers::hasEchoed)))) {
+        if (quorumSinceMicros < 0
+                && (canRelyOnFrontier()
+                        || quorum.isMetBy(withSelf(peerIds.stream().filter(peers::hasEchoed))))) {
             quorumSinceMicros = node.getMonotonicMicros();
         }
         return quorumSinceMicros >= 0 && node.getMonotonicMicros() - quorumSinceMicros > node.getTimeoutMicros() / 2;
+    }
+
+    /** A node whose other peers are down learns from the frontier how far its streams had come. */
+    private boolean canRelyOnFrontier() {
+        return tracker.isConnected()
+                && peers.getPeerIds().stream().filter(peers::isResponsive).allMatch(peers::hasEchoed)
+                && node.clock().isEstablished()
+                && node.state().getFrontier().getTimestamp() > node.clock().getTimeMicros() - node.getTimeoutMicros();
     }
 
     private IntStream withSelf(Stream<Integer> nodeIds) {

@@ -1,5 +1,6 @@
 package io.causalkv.protocol.recovery;
 
+import io.causalkv.core.map.Member;
 import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.GapTable;
 import io.causalkv.protocol.message.LogRecord;
@@ -92,7 +93,7 @@ public final class GapCloser {
                                 (own, theirs) -> own.sourceIds().equals(theirs.sourceIds())));
     }
 
-    /** Removes this node's closed gaps from the gap table. Only the origin knows the gaps of all its shards. */
+    /** Removes this node's gaps from the gap table once every replica has closed them. Only the origin knows the gaps of all its shards. */
     private void closeOwnRanges() {
         List<GapTable.Range> ranges = node.gaps().getTable().getOpenRanges(node.id());
         if (ranges.isEmpty()) {
@@ -102,11 +103,12 @@ public final class GapCloser {
         for (Replica replica : node.state().getReplicas()) {
             OriginStream own = replica.findStream(node.id());
             if (own != null) {
-                closedThrough = Math.min(
-                        closedThrough,
-                        own.getGaps().isEmpty()
-                                ? own.getComplete()
-                                : own.getGaps().getFirst().end() - 1);
+                closedThrough = Math.min(closedThrough, own.getGaplessComplete());
+                for (Member peer : replica.listPeers()) {
+                    ReplicaStatus status = peers.findStatus(peer.nodeId(), replica);
+                    Watermarks theirs = status == null ? null : status.findStream(node.id());
+                    closedThrough = Math.min(closedThrough, theirs == null ? 0 : theirs.getGaplessComplete());
+                }
             }
         }
         if (closedThrough >= ranges.getFirst().end() && !isDeadMember()) {

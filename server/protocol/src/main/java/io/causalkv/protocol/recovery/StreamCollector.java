@@ -74,7 +74,13 @@ public final class StreamCollector {
     }
 
     private void collectOwnStream(Replica replica) {
-        if (!tryCollect(replica, replica.getSelf(), computeOwnPositionBound(node))) {
+        long positionBound = computeOwnPositionBound(node);
+        // A member that was activated after this process started has no earlier stream, so it needs no peer's answer.
+        boolean isUnused = replica.getSelf().startPosition() > positionBound
+                && !replica.getPhase().mayLackAcknowledgedWrites();
+        if (isUnused
+                ? node.clock().getTimeMicros() <= replica.getSelf().startPosition()
+                : !tryCollect(replica, replica.getSelf(), positionBound)) {
             return;
         }
         if (replica.getPhase() != ReplicaPhase.COLLECTED) {

@@ -13,8 +13,6 @@ import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.PeerMonitor;
 import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
-import io.causalkv.protocol.state.UnsettledWrite;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -53,25 +51,23 @@ public final class StreamResumer {
 
     private void resumeStream(Replica replica, OriginStream stream) {
         var unansweredIds = new BitSet();
-        long acknowledgedPosition = stream.getComplete();
+
         for (Member peer : replica.listPeers()) {
             ReplicaStatus status = peers.findStatus(peer.nodeId(), replica);
             Watermarks theirs = status == null ? null : status.findStream(node.id());
-            if (status == null || theirs == null) {
+            if (theirs == null) {
                 unansweredIds.set(peer.nodeId());
             } else if (!stream.getWatermarks().includes(theirs)) {
                 int shardId = replica.getShard().id();
                 node.reportEvent(NodeEvent.Type.ROLLBACK_DETECTED, "shard=" + shardId + " witness=" + peer.nodeId());
                 node.commits().stageRecord(new LogRecord.ReplicaMarked(shardId, false, true));
                 return;
-            } else if (status.initialized() && peer.isSecondCopyFor(node.id(), node.getMap())) {
-                acknowledgedPosition = Math.max(acknowledgedPosition, theirs.received());
             }
         }
         if (unansweredIds.isEmpty() || stream.getComplete() == Watermarks.SEALED) {
             replica.setSuspended(false);
         } else if (canOpenGap(replica, stream)) {
-            openGap(replica, stream, acknowledgedPosition, NodeSet.copyOf(unansweredIds));
+            openGap(replica, stream, NodeSet.copyOf(unansweredIds));
         }
     }
 
@@ -82,20 +78,15 @@ public final class StreamResumer {
                 // The gap must end above the positions of the previous start, which can be ahead of the time.
                 && node.getMonotonicMicros() - startedAtMicros > node.config().maxClockAheadMicros()
                 // A frontier above the disk's watermark is evidence of an old disk, and may have replaced lost dots.
-                && peers.getHighestOwnLimit() <= stream.getComplete();
+                && Math.max(
+                                peers.getHighestOwnLimit(),
+                                node.state().getFrontier().getLimit(node.id()))
+                        <= stream.getComplete();
     }
 
-    /** Commits the undecided writes up to {@code acknowledgedPosition}, drops the others, and skips to the present. */
-    private void openGap(Replica replica, OriginStream stream, long acknowledgedPosition, NodeSet unansweredIds) {
-        var droppedPositions = new ArrayList<Long>();
-        for (UnsettledWrite write = stream.findNextWrite(acknowledgedPosition);
-                write != null;
-                write = stream.findNextWrite(write.getPosition())) {
-            droppedPositions.add(write.getPosition());
-        }
-        long held = droppedPositions.isEmpty() ? stream.getReceived() : droppedPositions.getFirst() - 1;
+    private void openGap(Replica replica, OriginStream stream, NodeSet unansweredIds) {
         long end = node.clock().assignPosition(stream.getReceived());
-        var gap = new StreamGap(stream.getComplete(), held, end, unansweredIds, NodeSet.of(node.id()));
+        var gap = new StreamGap(stream.getComplete(), stream.getReceived(), end, unansweredIds, NodeSet.of(node.id()));
         Shard shard = replica.getShard();
         var append = new PeerMessage.Append(
                 shard.id(),
@@ -103,7 +94,7 @@ public final class StreamResumer {
                 stream.getWatermarks(),
                 new Watermarks(node.id(), end, end, List.of(gap)),
                 List.of(),
-                droppedPositions);
+                List.of());
         node.commits().stageRecord(append);
         node.commits().runAfterCommit(() -> {
             replica.setSuspended(false);

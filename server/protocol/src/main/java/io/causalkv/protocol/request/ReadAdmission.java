@@ -84,7 +84,8 @@ public final class ReadAdmission {
                             + replica.getShard().id());
         }
         if (!lastResort
-                && (!tracker.isLive() || replica.findStreamBehind(node.state().getFrontier()) != null)) {
+                && (!tracker.isReporting()
+                        || replica.findStreamBehind(node.state().getFrontier()) != null)) {
             return Refusal.of(
                     ErrorCode.REPLICA_BEHIND,
                     "node " + node.id() + " lags the frontier and answers only if no other replica can");

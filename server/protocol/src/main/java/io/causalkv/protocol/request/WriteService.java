@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Admits writes to this node's streams. A write that it refuses has left no trace. */
 public final class WriteService {
+    private static final int HIDDEN_SHARE_DIVISOR = 16;
+
     private final LocalNode node;
     private final FrontierTracker tracker;
     private final DiskVerifier verifier;
@@ -163,7 +165,7 @@ public final class WriteService {
                     ErrorCode.NOT_ENOUGH_REPLICAS,
                     "node " + node.id() + " reaches no replica of the key in another failure group");
         }
-        if (!tracker.isLive() && node.state().getFrontier().hasCap(node.id())) {
+        if (node.state().getFrontier().hasCap(node.id())) {
             return Refusal.of(
                     ErrorCode.ORIGIN_CAPPED, "other replicas have not caught up with the stream of node " + node.id());
         }
@@ -199,16 +201,23 @@ public final class WriteService {
                 : null;
     }
 
-    /** Refuses dependencies that the frontier will not cover during this outage, since the write would stay hidden. */
+    /**
+     * A write whose dependencies exceed a cap stays in memory, hidden from other sessions, until the cap rises. It is
+     * refused once such writes have used their share of the unsettled table, so that they never displace others.
+     */
     private @Nullable Refusal checkCaps(Context dependencies) {
+        if (node.state().getHiddenWrites().byteCount() <= node.config().maxUnsettledBytes() / HIDDEN_SHARE_DIVISOR) {
+            return null;
+        }
         Context frontier = node.state().getFrontier();
         for (int index = 0; index < frontier.getCapCount(); index++) {
             Cap cap = frontier.getCap(index);
-            if (dependencies.exceedsCap(new Cap(cap.position(), cap.origins().subtract(tracker.getLiveNodes())))) {
+            if (dependencies.exceedsCap(cap)) {
                 return new Refusal(
                         ErrorCode.CONTEXT_EXCEEDS_CAP,
-                        "the session depends on writes of unreachable nodes " + cap.origins()
-                                + " that the reachable replicas lack",
+                        "the session depends on writes of unreachable nodes " + cap.origins() + ", and node "
+                                + node.id() + " already holds "
+                                + node.state().getHiddenWrites().byteCount() + " bytes of writes that wait for them",
                         true);
             }
         }

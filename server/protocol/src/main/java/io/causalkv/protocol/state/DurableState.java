@@ -56,6 +56,7 @@ public final class DurableState {
     private Context frontier = Context.EMPTY;
     private Context settleFrontier = Context.EMPTY;
     private GapTable gaps = GapTable.EMPTY;
+    private HiddenWrites hiddenWrites = HiddenWrites.NONE;
     /** The unsettled writes in the snapshot of the checkpoint in flight, or 0. */
     private long snapshotBytes;
     /** A bound on those that have settled since, which the snapshot keeps on the heap. */
@@ -141,6 +142,15 @@ public final class DurableState {
     /** Returns whether {@code limits}, which are part of this node's frontier, may replace {@code dot}. */
     public boolean coversDot(Context limits, Dot dot) {
         return limits.coversByLimit(dot) && !gaps.containsDot(dot);
+    }
+
+    /** Returns the hidden writes as of the last attempt to settle them. */
+    public HiddenWrites getHiddenWrites() {
+        return hiddenWrites;
+    }
+
+    void setHiddenWrites(HiddenWrites current) {
+        hiddenWrites = current;
     }
 
     public long getUnsettledBytes() {

@@ -25,7 +25,7 @@ public final class OriginStream {
     private final UnsettledTable table;
     /** In position order. Those at or below {@code complete} are committed. */
     private final SlidingList<UnsettledWrite> writes = new SlidingList<>();
-    /** Committed writes that the frontier's timestamp has passed but that could not settle yet. */
+    /** Writes that the frontier's timestamp has passed but that could not settle yet, and undecided ones inside gaps. */
     private final List<UnsettledWrite> blockedWrites = new ArrayList<>();
 
     private final SettledKeys settledKeys = new SettledKeys();
@@ -77,8 +77,7 @@ public final class OriginStream {
         for (int index = 0; index < watermarks.gaps().size(); index++) {
             StreamGap gap = watermarks.gaps().get(index);
             if (complete < gap.end() && gap.end() <= watermarks.complete()) {
-                // The origin has dropped what it had received above the gap's held position.
-                gaps.mergeGap(nodeId == origin ? gap : gap.deriveForMember(nodeId, getWatermarks()));
+                gaps.mergeGap(gap.deriveForMember(nodeId, getWatermarks()));
             }
         }
     }
@@ -98,6 +97,9 @@ public final class OriginStream {
 
     void closeGap(long end) {
         gaps.removeGap(end);
+        blockedWrites.stream()
+                .filter(write -> !gaps.containsPosition(write.getPosition()))
+                .forEach(table::commitWrite);
     }
 
     /** See {@link SettledBound}. */
@@ -109,20 +111,24 @@ public final class OriginStream {
         return settledKeys;
     }
 
-    /** Returns the write at {@code position}, unless it is blocked, settled or unknown. */
+    /** Returns the write at {@code position}, unless it is settled, unknown, or blocked outside a gap. */
     public @Nullable UnsettledWrite findWrite(long position) {
         int index = findFirstAbove(position - 1);
-        return index < writes.size() && writes.getSortKey(index) == position ? writes.get(index) : null;
+        if (index < writes.size() && writes.getSortKey(index) == position) {
+            return writes.get(index);
+        }
+        return gaps.containsPosition(position)
+                ? blockedWrites.stream()
+                        .filter(write -> write.getPosition() == position)
+                        .findFirst()
+                        .orElse(null)
+                : null;
     }
 
     /** Returns the first write above {@code position} that is not blocked, or null. */
     public @Nullable UnsettledWrite findNextWrite(long position) {
         int index = findFirstAbove(position);
         return index < writes.size() ? writes.get(index) : null;
-    }
-
-    boolean isInGap(long position) {
-        return gaps.containsPosition(position);
     }
 
     /** Returns the position up to which every committed write is settled. */
@@ -146,12 +152,12 @@ public final class OriginStream {
         }
     }
 
-    /** Adds a write unless the stream has it or has passed it. A write inside a gap may be acknowledged, so it commits. */
+    /** Adds a write unless the stream has it or has passed it outside a gap. */
     void addWrite(Entry.Write entry, boolean committed) {
-        boolean isInGap = gaps.containsPosition(entry.position());
-        if (isInGap
-                ? blockedWrites.stream().anyMatch(write -> write.getPosition() == entry.position())
-                : entry.position() <= complete) {
+        if (entry.position() <= complete) {
+            if (gaps.containsPosition(entry.position())) {
+                addGapWrite(entry, committed);
+            }
             return;
         }
         int index = findFirstAbove(entry.position() - 1);
@@ -165,13 +171,13 @@ public final class OriginStream {
                 "origin=%d has two different writes at position=%d",
                 origin,
                 entry.position());
-        if (committed || isInGap) {
+        if (committed) {
             table.commitWrite(writes.get(index));
         }
     }
 
     /**
-     * Raises the watermarks and decides the writes that {@code complete} passes.
+     * Raises the watermarks and decides the writes that {@code complete} passes outside gaps.
      *
      * @param isDropped tells, by position, which of the undecided writes to drop; the others are committed
      */
@@ -190,7 +196,10 @@ public final class OriginStream {
         complete = watermarks.complete();
         while (index < writes.size() && writes.getSortKey(index) <= complete) {
             UnsettledWrite write = writes.get(index);
-            if (!write.isCommitted() && isDropped.test(write.getPosition())) {
+            if (!write.isCommitted() && gaps.containsPosition(write.getPosition())) {
+                writes.remove(index);
+                blockedWrites.add(write);
+            } else if (!write.isCommitted() && isDropped.test(write.getPosition())) {
                 writes.remove(index);
                 table.removeWrite(write);
             } else {
@@ -229,7 +238,19 @@ public final class OriginStream {
     }
 
     void settleBlockedWrites(Predicate<UnsettledWrite> settler) {
-        blockedWrites.removeIf(write -> trySettle(write, settler));
+        blockedWrites.removeIf(write -> write.isCommitted() && trySettle(write, settler));
+    }
+
+    private void addGapWrite(Entry.Write entry, boolean committed) {
+        UnsettledWrite write = findWrite(entry.position());
+        if (write == null) {
+            write = new UnsettledWrite(origin, entry);
+            blockedWrites.add(write);
+            table.addUndecided(write);
+        }
+        if (committed) {
+            table.commitWrite(write);
+        }
     }
 
     private boolean trySettle(UnsettledWrite write, Predicate<UnsettledWrite> settler) {

@@ -275,12 +275,9 @@ public final class Replica {
         }
         List<Long> aborted = append.abortedPositions();
         stream.enterGaps(append.to(), self.nodeId());
-        // An origin with an old disk can abort a write that it has acknowledged, so a follower keeps any inside a gap.
+
         stream.advanceWatermarks(
-                append.to(),
-                position -> !aborted.isEmpty()
-                        && Collections.binarySearch(aborted, position) >= 0
-                        && (stream.getOrigin() == self.nodeId() || !stream.isInGap(position)));
+                append.to(), position -> !aborted.isEmpty() && Collections.binarySearch(aborted, position) >= 0);
         meetRequirements();
     }
 
@@ -308,7 +305,7 @@ public final class Replica {
                 if (!hasAllRows()) {
                     retainUndecidedWrites(stream, Math.min(adopted.complete(), missingRows.getBound(adopted.origin())));
                 }
-                stream.advanceWatermarks(adopted, position -> !stream.isInGap(position));
+                stream.advanceWatermarks(adopted, _ -> true);
             }
         }
         meetRequirements();

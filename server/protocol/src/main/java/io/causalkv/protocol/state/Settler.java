@@ -58,9 +58,18 @@ public final class Settler {
 
     /** Retries the writes that wait for a handoff or for a cap to be lifted. */
     public void settleBlockedWrites() {
+        state.setHiddenWrites(HiddenWrites.NONE);
         for (Replica replica : state.getReplicas()) {
-            replica.getStreams().forEach(stream -> stream.settleBlockedWrites(trySettle));
+            replica.getStreams().forEach(stream -> stream.settleBlockedWrites(this::retryBlockedWrite));
         }
+    }
+
+    private boolean retryBlockedWrite(UnsettledWrite write) {
+        if (state.getFrontier().containsLimits(write.getEntry().dependencies())) {
+            return trySettle(write);
+        }
+        state.setHiddenWrites(state.getHiddenWrites().addWrite(write));
+        return false;
     }
 
     private long countWrites() {

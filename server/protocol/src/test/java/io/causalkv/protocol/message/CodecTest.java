@@ -53,6 +53,11 @@ class CodecTest {
     private static final PurgeHold HOLD = PurgeHold.createActive("catalog", "alice", 100, 200, 3)
             .withFinishedPart(1)
             .withEnd(300);
+    private static final Holdings HOLDINGS = new Holdings(
+            new NodeStates(NodeSet.of(1, 2), NodeSet.of(2)),
+            FRONTIER,
+            List.of(new ReplicaLag(1, 2, true, NodeSet.of(3))),
+            Context.of(0, 4));
     private static final StreamGap GAP = new StreamGap(100, 150, 200, NodeSet.of(2), NodeSet.of(1, 3));
     private static final GapTable GAPS =
             GapTable.EMPTY.uniteWith(List.of(new GapTable.OriginGaps(1, 50, List.of(new GapTable.Range(100, 200)))));
@@ -84,11 +89,14 @@ class CodecTest {
                 new PeerMessage.DigestRequest(1, 2, new PeerMessage.DigestRange(3, 4, 5), List.of(-6L, 7L)),
                 new PeerMessage.DigestReply(1, 2, 3, SETTLED),
                 new PeerMessage.MapRequest(),
-                new PeerMessage.NodeReport(null),
-                new PeerMessage.NodeReport(FRONTIER),
+                new PeerMessage.NodeReport(null, -1),
+                new PeerMessage.NodeReport(HOLDINGS, 2),
                 new PeerMessage.SiteReport(
-                        1, FRONTIER, List.of(new SiteSummary(2, -3, 4, 5, NodeSet.of(6), NodeSet.of(7), FRONTIER))),
-                new PeerMessage.FrontierView(1, FRONTIER, NodeSet.of(2), true, NodeSet.of(3)));
+                        1, FRONTIER, List.of(new SiteSummary(2, -3, 4, 5, NodeSet.of(6), NodeSet.of(7), HOLDINGS))),
+                new PeerMessage.RouteEnvelope(
+                        1, 2, -3, 4, new PeerMessage.GapEnvelope(5, null, new PeerMessage.MapRequest())),
+                new PeerMessage.RouteProbe(1, PeerMessage.RouteProbe.NO_PATH, -2),
+                new PeerMessage.FrontierView(1, FRONTIER, HOLDINGS.nodes(), true, false, NodeSet.of(3)));
     }
 
     static List<LogRecord> listRecords() {

@@ -10,6 +10,7 @@ import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.simulator.runtime.Environment;
@@ -52,8 +53,9 @@ public final class SimulatedNode {
     private boolean firstStartRecorded;
 
     private boolean declaredDead;
-    private boolean backupHasStream;
-    private boolean rollbackUndetected;
+    /** The true time of the last rollback of the disk, or 0. The lost disk had nothing that is much later. */
+    private long rollbackTimeMicros;
+
     private boolean recoveringDisk = true;
 
     SimulatedNode(SimulatedCluster cluster, Node node, ClusterMap initialMap) {
@@ -222,7 +224,6 @@ public final class SimulatedNode {
 
     public void takeBackup() {
         backup = disk.copyDisk();
-        backupHasStream = hasStream();
     }
 
     public boolean hasBackup() {
@@ -232,8 +233,7 @@ public final class SimulatedNode {
     /** Replaces the disk of the stopped node with its backup. */
     public void restoreBackup() {
         replaceDisk(Objects.requireNonNull(backup, "backup").copyDisk());
-        // A rollback is detected by the node's own streams. Without one, the old disk is the same as an empty one.
-        rollbackUndetected = backupHasStream && hasStream();
+        rollbackTimeMicros = cluster.getTrueTimeMicros();
     }
 
     /** Records that the operator has given the node up, so that its disk counts as lost even if the node returns. */
@@ -249,7 +249,7 @@ public final class SimulatedNode {
 
     /** Returns whether the node runs, and reports that each of its replicas is complete and has resumed its stream. */
     public boolean hasRebuiltReplicas() {
-        if (process == null || rollbackUndetected) {
+        if (process == null) {
             return false;
         }
         NodeDiagnostics diagnostics = getProtocol().getDiagnostics();
@@ -257,6 +257,7 @@ public final class SimulatedNode {
                 && diagnostics.epoch() == cluster.getMap().getEpoch()
                 && diagnostics.replicas().stream()
                         .allMatch(replica -> replica.status().isWholeCopy()
+                                && hasPassedRollback(replica.status())
                                 && (!replica.status().collecting() || replica.role() == Member.Role.JOINING));
     }
 
@@ -311,15 +312,14 @@ public final class SimulatedNode {
     void reportEvent(NodeEvent event) {
         environment.traceOperation(() -> this + " " + event.type() + " " + event.detail());
         environment.counters().incrementSum("event", event.type());
-        if (event.type() == NodeEvent.Type.ROLLBACK_DETECTED) {
-            rollbackUndetected = false;
-        }
     }
 
-    private boolean hasStream() {
-        return cluster.getMap().getShards().stream()
-                .map(shard -> shard.findMember(getId()))
-                .anyMatch(member -> member != null && member.hasStream());
+    /** A rollback that no peer has exposed is repaired by catching up and by closing the gaps. */
+    private boolean hasPassedRollback(ReplicaStatus status) {
+        return rollbackTimeMicros == 0
+                || status.streams().stream()
+                        .allMatch(stream -> stream.getGaplessComplete()
+                                > rollbackTimeMicros + cluster.getConfig().maxClockAheadMicros());
     }
 
     private NodeProcess getProcess() {
@@ -349,6 +349,6 @@ public final class SimulatedNode {
         disk = replacement;
         cluster.notifyObservers(observer -> observer.handleDiskReplaced(this));
         recoveringDisk = true;
-        rollbackUndetected = false;
+        rollbackTimeMicros = 0;
     }
 }

@@ -7,9 +7,12 @@ public interface FaultHistory {
     /** Returns the last time at which a fault began or ended. */
     long getLastChangeMicros();
 
-    /** Returns whether no active fault targets {@code node}. */
+    /** Returns whether no active fault takes {@code node} down. */
     boolean isHealthy(SimulatedNode node);
 
-    /** Returns whether {@code node} was down within {@code marginMicros} before an active fault began, or later. */
-    boolean wasDownBeforeActiveFault(SimulatedNode node, long marginMicros);
+    /**
+     * Returns for how long both nodes were up between the previous outage of {@code survivor} and the current one of
+     * {@code failed}, or {@link Long#MAX_VALUE} if {@code survivor} had no earlier outage.
+     */
+    long computeLastOverlapMicros(SimulatedNode survivor, SimulatedNode failed);
 }

@@ -14,6 +14,7 @@ import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.Watermarks;
+import io.causalkv.protocol.node.GroupQuorum;
 import io.causalkv.simulator.host.SimulatedClock;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
@@ -30,7 +31,7 @@ public final class LivenessChecker implements OperationListener {
 
     private static final long MAX_UNSETTLED_MICROS = 2 * TRANSITION_MICROS;
     private static final int MAX_TOKEN_BYTES = 4096;
-    private static final long CATCH_UP_MICROS = 1500 * MILLISECOND;
+    private static final long CATCH_UP_MICROS = 700 * MILLISECOND;
     private static final long PROBE_INTERVAL_MICROS = 250 * MILLISECOND;
 
     private final SimulatedCluster cluster;
@@ -38,6 +39,8 @@ public final class LivenessChecker implements OperationListener {
     private final WriteLedger ledger;
     private final FaultHistory faults;
     private final TokenCodec tokenCodec;
+    private long quorumCheckedAtMicros;
+    private boolean hasQuorum;
 
     public LivenessChecker(SimulatedCluster cluster, WriteLedger ledger, FaultHistory faults) {
         this.cluster = cluster;
@@ -103,7 +106,20 @@ public final class LivenessChecker implements OperationListener {
     }
 
     private boolean isSteadySince(long timeMicros) {
-        return timeMicros - faults.getLastChangeMicros() >= TRANSITION_MICROS;
+        return timeMicros - getSteadyStartMicros() >= TRANSITION_MICROS;
+    }
+
+    /** Returns the time of the last change of the faults, or the present if too few groups are up for any promise. */
+    private long getSteadyStartMicros() {
+        if (quorumCheckedAtMicros <= faults.getLastChangeMicros()) {
+            quorumCheckedAtMicros = environment.getNowMicros();
+            hasQuorum = new GroupQuorum(
+                            cluster.getMap(), cluster.getNodes().stream().mapToInt(SimulatedNode::getId))
+                    .isMetBy(cluster.getNodes().stream()
+                            .filter(faults::isHealthy)
+                            .mapToInt(SimulatedNode::getId));
+        }
+        return hasQuorum ? faults.getLastChangeMicros() : environment.getNowMicros();
     }
 
     private List<SimulatedNode> getHealthyReplicas(Key key) {
@@ -128,7 +144,9 @@ public final class LivenessChecker implements OperationListener {
     /** A replica that has missed writes, and has no peer to ask, cannot tell which keys they changed. */
     private boolean hasOnlyRecentlyReturnedReplicas(Key key) {
         return getHealthyReplicas(key).stream()
-                .allMatch(replica -> faults.wasDownBeforeActiveFault(replica, CATCH_UP_MICROS));
+                .allMatch(replica -> cluster.getReplicas(key).stream()
+                        .anyMatch(peer -> !faults.isHealthy(peer)
+                                && faults.computeLastOverlapMicros(replica, peer) < CATCH_UP_MICROS));
     }
 
     private void scheduleProbe(WriteRecord write, SimulatedNode replica, long acknowledgedMicros) {
@@ -143,7 +161,7 @@ public final class LivenessChecker implements OperationListener {
 
     /** Checks that an unrelated session sees {@code write} at {@code replica} within the transition time. */
     private void checkProbe(WriteRecord write, SimulatedNode replica, long acknowledgedMicros, Reply reply) {
-        long delayMicros = environment.getNowMicros() - Math.max(acknowledgedMicros, faults.getLastChangeMicros());
+        long delayMicros = environment.getNowMicros() - Math.max(acknowledgedMicros, getSteadyStartMicros());
         if (!faults.isHealthy(replica)) {
             return;
         }
@@ -197,7 +215,8 @@ public final class LivenessChecker implements OperationListener {
             for (HeldEntry held : entries) {
                 if (held.entry() instanceof Entry.Write write
                         && held.entry().position() - SimulatedClock.EPOCH_MICROS < oldestMicros
-                        && faults.getLastChangeMicros() < oldestMicros
+                        && getSteadyStartMicros() < oldestMicros
+                        && held.committed()
                         && isDecided(node, held.origin(), write)) {
                     throw new Violation(Violation.Kind.UNBOUNDED_STATE, node + " does not settle " + held);
                 }

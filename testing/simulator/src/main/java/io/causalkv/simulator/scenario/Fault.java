@@ -10,6 +10,13 @@ public record Fault(Action action, Scope target, long startMicros, long duration
         return startMicros + durationMicros;
     }
 
+    /** Returns false for a fault of only some of the target's links, which leaves the target up. */
+    public boolean affectsWholeTarget() {
+        return !(action instanceof LinkAction link)
+                || link.peers().inverted()
+                || link.peers().equals(target.invertScope());
+    }
+
     /** What a fault does. */
     public sealed interface Action permits NodeAction, SlowDisk, ClockSkew, LinkAction {}
 
@@ -24,7 +31,9 @@ public record Fault(Action action, Scope target, long startMicros, long duration
         PAUSE,
         /** Restarts the node with an empty disk. */
         WIPE,
-        /** Restarts the node with the disk that it had when the workload began. */
+        /** Copies the disk for a later {@link #OLD_DISK}, and has no other effect. */
+        COPY_DISK,
+        /** Restarts the node with the latest copy of its disk. */
         OLD_DISK,
         /** Damages blocks of the store, which the node meets by the end of the fault. */
         DAMAGED_BLOCKS,

@@ -53,12 +53,22 @@ final class FaultGenerator {
         if (!kind.isOutage() && random.drawChance(0.4)) {
             faults.add(drawRelayOutage());
         }
+        if (!kind.isOutage() && random.drawChance(0.6)) {
+            faults.add(createRoutingOutage());
+        }
         if (!kind.isOutage() && random.drawChance(0.4)) {
             faults.addAll(drawPartialDelivery());
         }
         if (!kind.isOutage() && random.drawChance(0.3)) {
             faults.addAll(drawDamage());
         }
+        if (!kind.isOutage() && random.drawChance(0.2)) {
+            faults.addAll(drawHiddenRollback());
+        }
+        faults.addAll(faults.stream()
+                .filter(fault -> fault.action() == NodeAction.OLD_DISK && random.nextBoolean())
+                .map(this::drawDiskCopy)
+                .toList());
         // Long faults outlast the version age, so tombstones are purged while some replicas lag.
         return !kind.isOutage() && random.drawChance(0.25)
                 ? faults.stream().map(this::stretchFault).toList()
@@ -88,6 +98,13 @@ final class FaultGenerator {
                 fault.target(),
                 firstStartMicros + 3 * (fault.startMicros() - firstStartMicros),
                 3 * fault.durationMicros());
+    }
+
+    /** Without routes around them, failed links separate replicas for as long as they last. */
+    private Fault createRoutingOutage() {
+        LinkAction action = LinkAction.dropMessages(Scope.EVERYTHING, Direction.INBOUND)
+                .restrictToType(PeerMessage.RouteEnvelope.class);
+        return new Fault(action, Scope.EVERYTHING, firstStartMicros, FAULT_WINDOW_MICROS + 2 * SECOND);
     }
 
     /** Relays close most gaps within a round trip. Without them, replicas differ for long enough to be read. */
@@ -128,16 +145,65 @@ final class FaultGenerator {
                         downMicros));
     }
 
+    /** An origin returns with an old disk while the only peer that has heard from it since the copy is down. */
+    private List<Fault> drawHiddenRollback() {
+        List<Member> pair =
+                random.drawSample(random.drawElement(map.getShards()).members(), 2);
+        Scope origin = Scope.ofNodes(pair.getFirst().nodeId());
+        int witnessId = pair.getLast().nodeId();
+        Scope others = Scope.ofNodes(map.getNodes().stream()
+                .mapToInt(Node::id)
+                .filter(id -> id != witnessId)
+                .toArray());
+        long startMicros = drawStart();
+        long leadMicros = random.drawBetween(100 * MILLISECOND, random.drawOne(300, 1000, 4000) * MILLISECOND);
+        long failureMicros = startMicros + leadMicros;
+        LinkAction cut = LinkAction.dropMessages(others, Direction.OUTBOUND);
+        return List.of(
+                new Fault(
+                        random.nextBoolean() ? cut : cut.restrictToType(PeerMessage.ShardMessage.class),
+                        origin,
+                        startMicros,
+                        leadMicros),
+                new Fault(
+                        cut.restrictToType(PeerMessage.TransferChunk.class),
+                        Scope.ofNodes(witnessId),
+                        startMicros,
+                        leadMicros),
+                new Fault(NodeAction.COPY_DISK, origin, startMicros + random.nextLong(leadMicros / 2), 1),
+                new Fault(NodeAction.OLD_DISK, origin, failureMicros, random.drawBetween(10 * MILLISECOND, 2 * SECOND)),
+                new Fault(
+                        random.drawOne(NodeAction.KILL, NodeAction.PAUSE),
+                        Scope.ofNodes(witnessId),
+                        failureMicros,
+                        random.drawBetween(4 * SECOND, 8 * SECOND)));
+    }
+
+    /** Returns a copy of the disk at any time before {@code rollback}, often so late that no peer can expose it. */
+    private Fault drawDiskCopy(Fault rollback) {
+        long ageMicros = 1 + random.nextLong(random.drawOne(50, 500, 3000) * MILLISECOND);
+        return new Fault(
+                NodeAction.COPY_DISK,
+                rollback.target(),
+                Math.max(firstStartMicros, rollback.startMicros() - ageMicros),
+                1);
+    }
+
     private List<Fault> drawKindFaults(ScenarioKind kind) {
+        var outages = new OutageGenerator(random, map, firstStartMicros, groups);
         return switch (kind) {
             case RANDOM_FAULTS -> drawRandomFaults(14);
             case ADVERSARIAL_FRONTIER, TOPOLOGY_CHANGE, DISK_LOSSES -> drawRandomFaults(8);
             case REPLICA_FLAPPING -> drawReplicaFlapping();
-            case SIMULTANEOUS_OUTAGE -> drawTwoGroupOutage(0);
-            case STAGGERED_OUTAGE -> drawTwoGroupOutage(random.nextLong(random.drawOne(SECOND / 2, 5 * SECOND)));
-            case ROLLING_OUTAGE -> drawRollingOutage();
-            case SHARD_OUTAGE -> drawShardOutage();
-            case LARGE_CLUSTER -> drawLargeClusterOutage();
+            case SIMULTANEOUS_OUTAGE -> outages.drawTwoGroupOutage(0);
+            case STAGGERED_OUTAGE ->
+                outages.drawTwoGroupOutage(random.nextLong(random.drawOne(SECOND / 2, 5 * SECOND)));
+            case ROLLING_OUTAGE -> outages.drawRollingOutage();
+            case SHARD_OUTAGE -> outages.drawShardOutage();
+            case OVERLAPPING_OUTAGE -> outages.drawOverlappingOutage();
+            case INTERRUPTED_SURVIVORS -> outages.drawSurvivorInterruptions();
+            case PARTIAL_PARTITION -> outages.drawPartialPartition();
+            case LARGE_CLUSTER -> outages.drawLargeClusterOutage();
         };
     }
 
@@ -215,72 +281,6 @@ final class FaultGenerator {
             faults.add(new Fault(action, Scope.ofNodes(pair.getFirst().nodeId()), drawStart(), durationMicros));
         }
         return faults;
-    }
-
-    private List<Fault> drawTwoGroupOutage(long staggerMicros) {
-        List<List<Site>> failed = random.drawSample(groups, 2);
-        long startMicros = firstStartMicros + random.nextLong(SECOND);
-        long durationMicros = random.drawBetween(6 * SECOND, 9 * SECOND);
-        if (staggerMicros == 0 && random.drawChance(0.25)) {
-            // The two groups still reach each other.
-            Scope both = Scope.ofSites(failed.stream().flatMap(List::stream).toList());
-            return List.of(new Fault(
-                    LinkAction.dropMessages(both.invertScope(), Direction.BOTH), both, startMicros, durationMicros));
-        }
-        return List.of(
-                drawOutage(failed.getFirst(), startMicros, staggerMicros + durationMicros),
-                drawOutage(failed.getLast(), startMicros + staggerMicros, durationMicros));
-    }
-
-    private List<Fault> drawRollingOutage() {
-        List<Fault> faults = new ArrayList<>();
-        long[] nextStartMicros = {firstStartMicros, firstStartMicros + random.drawBetween(SECOND, 5 * SECOND)};
-        for (List<Site> group : random.drawSample(groups, 4)) {
-            int slot = faults.size() % 2;
-            faults.add(drawOutage(group, nextStartMicros[slot], random.drawBetween(4 * SECOND, 8 * SECOND)));
-            nextStartMicros[slot] = faults.getLast().getEndMicros() + random.nextLong(2 * SECOND);
-        }
-        return faults;
-    }
-
-    private List<Fault> drawShardOutage() {
-        long startMicros = firstStartMicros + random.nextLong(SECOND);
-        long durationMicros = random.drawBetween(7 * SECOND, 10 * SECOND);
-        return map.getShards().getFirst().members().stream()
-                .map(member -> drawOutage(List.of(map.getSiteOf(member.nodeId())), startMicros, durationMicros))
-                .toList();
-    }
-
-    private List<Fault> drawLargeClusterOutage() {
-        List<Fault> faults = new ArrayList<>();
-        long outageStartMicros = firstStartMicros + 8 * SECOND;
-        long outageMicros = 8 * SECOND;
-        for (Node node : random.drawSample(map.getNodes(), 1 + map.getNodes().size() / 100)) {
-            long startMicros = firstStartMicros + random.nextLong(4 * SECOND);
-            faults.add(new Fault(
-                    NodeAction.POWER_LOSS,
-                    Scope.ofNodes(node.id()),
-                    startMicros,
-                    outageStartMicros + outageMicros - startMicros));
-        }
-        groups.stream()
-                .filter(group -> group.size() > 1)
-                .forEach(group -> faults.add(drawOutage(group, outageStartMicros, outageMicros)));
-        return faults;
-    }
-
-    /** Returns a fault that takes {@code sites} down: crashed, cut off or stalled. */
-    private Fault drawOutage(List<Site> sites, long startMicros, long durationMicros) {
-        Scope target = Scope.ofSites(sites);
-        Fault.Action action = random.drawOne(
-                NodeAction.KILL,
-                NodeAction.POWER_LOSS,
-                NodeAction.PAUSE,
-                NodeAction.DISK_STALL,
-                LinkAction.holdMessages(target.invertScope(), Direction.BOTH),
-                LinkAction.dropMessages(target.invertScope(), Direction.BOTH),
-                LinkAction.dropMessages(target.invertScope(), random.drawOne(Direction.OUTBOUND, Direction.INBOUND)));
-        return new Fault(action, target, startMicros, durationMicros);
     }
 
     private long drawStart() {

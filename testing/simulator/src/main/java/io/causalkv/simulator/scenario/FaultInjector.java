@@ -51,15 +51,25 @@ public final class FaultInjector implements FaultHistory {
 
     @Override
     public boolean isHealthy(SimulatedNode node) {
-        return activeFaults.stream().noneMatch(fault -> fault.target().containsEndpoint(node.getEndpoint()));
+        return activeFaults.stream().noneMatch(fault -> takesDown(fault, node));
     }
 
     @Override
-    public boolean wasDownBeforeActiveFault(SimulatedNode node, long marginMicros) {
+    public long computeLastOverlapMicros(SimulatedNode survivor, SimulatedNode failed) {
+        long failedAtMicros = activeFaults.stream()
+                .filter(fault -> takesDown(fault, failed))
+                .mapToLong(Fault::startMicros)
+                .min()
+                .orElseThrow();
         return endedFaults.stream()
-                .filter(ended -> ended.target().containsEndpoint(node.getEndpoint()))
-                .anyMatch(ended -> activeFaults.stream()
-                        .anyMatch(active -> ended.getEndMicros() + marginMicros > active.startMicros()));
+                .filter(fault -> takesDown(fault, survivor) && fault.startMicros() < failedAtMicros)
+                .mapToLong(fault -> Math.max(0, failedAtMicros - fault.getEndMicros()))
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    private static boolean takesDown(Fault fault, SimulatedNode node) {
+        return fault.affectsWholeTarget() && fault.target().containsEndpoint(node.getEndpoint());
     }
 
     /**
@@ -161,6 +171,7 @@ public final class FaultInjector implements FaultHistory {
                     node.damageLog(environment.random().drawOne(1, 5, 50));
                 }
             }
+            case COPY_DISK -> node.takeBackup();
             case DISK_STALL -> node.getDiskTiming().stallUntil(endMicros);
             case DISK_FULL -> node.getDiskTiming().fillUntil(endMicros);
         }

@@ -19,9 +19,9 @@ public record Scenario(
         WorkloadProfile workload,
         List<Fault> faults,
         boolean startsCold) {
-    /** The time after the start of the workload at which every node's disk is copied. */
+    /** The time after the start of the workload at which every node's disk is first copied. */
     public static final long BACKUP_MICROS = 500_000;
-    /** No fault of a warm start begins earlier, so every peer hears from each node after its backup. */
+    /** No fault of a warm start begins earlier. */
     public static final long FIRST_FAULT_MICROS = 1_500_000;
 
     /** Returns the lines that open a trace. */

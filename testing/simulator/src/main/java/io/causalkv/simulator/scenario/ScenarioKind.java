@@ -20,6 +20,12 @@ public enum ScenarioKind {
     ROLLING_OUTAGE(3),
     /** Every replica of one shard goes down, so surviving writes depend on keys that no live node holds. */
     SHARD_OUTAGE(4),
+    /** One group returns just before two others fail. */
+    OVERLAPPING_OUTAGE(5),
+    /** One node or two groups stay down while the other nodes pause or restart. */
+    INTERRUPTED_SURVIVORS(5),
+    /** Links between nodes fail, in one direction or both. */
+    PARTIAL_PARTITION(5),
     /** The reference deployment with many nodes per site: some are down throughout, and both large groups fail. */
     LARGE_CLUSTER(0);
 
@@ -38,7 +44,14 @@ public enum ScenarioKind {
     public boolean isOutage() {
         return switch (this) {
             case RANDOM_FAULTS, DISK_LOSSES, REPLICA_FLAPPING, ADVERSARIAL_FRONTIER, TOPOLOGY_CHANGE -> false;
-            case SIMULTANEOUS_OUTAGE, STAGGERED_OUTAGE, ROLLING_OUTAGE, SHARD_OUTAGE, LARGE_CLUSTER -> true;
+            case SIMULTANEOUS_OUTAGE,
+                    STAGGERED_OUTAGE,
+                    ROLLING_OUTAGE,
+                    SHARD_OUTAGE,
+                    OVERLAPPING_OUTAGE,
+                    INTERRUPTED_SURVIVORS,
+                    PARTIAL_PARTITION,
+                    LARGE_CLUSTER -> true;
         };
     }
 }

@@ -1,0 +1,164 @@
+package io.causalkv.protocol.frontier;
+
+import io.causalkv.core.context.Cap;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.context.NodeSet;
+import io.causalkv.protocol.host.NodeEvent;
+import io.causalkv.protocol.message.Holdings;
+import io.causalkv.protocol.message.NodeStates;
+import io.causalkv.protocol.message.ReplicaLag;
+import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.state.OriginStream;
+import io.causalkv.protocol.state.Replica;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates this node's report: the limits that its replicas hold, and the streams that they lack.
+ *
+ * <p>A stream of a live origin bounds the frontier's timestamp. Any other stream bounds only its origin's limit, which
+ * becomes a cap. A replica bounds nothing once the frontier has passed it, and does not bound a live origin's stream that
+ * has stalled. It reports a {@link ReplicaLag} instead, and {@link ShardBounds} decides whether the frontier may go on.
+ */
+final class Reporter {
+    private final LocalNode node;
+    private boolean live;
+    /** The lags of the previous report by shard id, or null if the node did not report. */
+    private @Nullable Map<Integer, ReplicaLag> lagsByShardId;
+
+    Reporter(LocalNode node) {
+        this.node = node;
+    }
+
+    /** Returns whether the node is live and all of its replicas bound the frontier. */
+    boolean isCurrent() {
+        return live && lagsByShardId != null && lagsByShardId.isEmpty();
+    }
+
+    /** Records that the node cannot report, because it is isolated, unverified or shutting down. */
+    void withdrawReport() {
+        lagsByShardId = null;
+        setLive(false, "cause=not_reporting");
+    }
+
+    Holdings createReport(NodeSet liveNodes, Context frontier) {
+        var draft = new Draft(liveNodes, frontier);
+        boolean hasReplica = false;
+        boolean hasBoundingReplica = false;
+        long ownComplete = draft.nowMicros;
+        for (Replica replica : node.state().getReplicas()) {
+            OriginStream own = replica.findStream(node.id());
+            if (own != null && replica.getSelf().isServing()) {
+                hasReplica = true;
+                hasBoundingReplica |= draft.addReplica(replica, own);
+                ownComplete = Math.min(ownComplete, own.getComplete());
+            }
+        }
+
+        lagsByShardId = draft.lags;
+        updateLiveness(draft.nowMicros - ownComplete, frontier.hasCap(node.id()));
+        NodeSet self = NodeSet.of(node.id());
+        Context hiddenLimits = node.state().getHiddenWrites().limits();
+        return new Holdings(
+                hasReplica && !hasBoundingReplica ? NodeStates.NONE : new NodeStates(self, live ? NodeSet.EMPTY : self),
+                Context.of(0, draft.timestamp, draft.caps),
+                List.copyOf(draft.lags.values()),
+                frontier.containsLimits(hiddenLimits) ? Context.EMPTY : hiddenLimits);
+    }
+
+    private void updateLiveness(long ownLagMicros, boolean isCapped) {
+        boolean isFlowing = ownLagMicros < (live ? node.getTimeoutMicros() * 3 / 2 : node.getTimeoutMicros());
+        if (live != (isFlowing && !isCapped)) {
+            setLive(!live, "own_lag_ms=" + ownLagMicros / 1000 + " capped=" + isCapped);
+        }
+    }
+
+    private void setLive(boolean isLive, String detail) {
+        if (live != isLive) {
+            live = isLive;
+            node.reportEvent(live ? NodeEvent.Type.JOINED_FRONTIER : NodeEvent.Type.LEFT_FRONTIER, detail);
+        }
+    }
+
+    /** One report in progress. */
+    private final class Draft {
+        private final NodeSet liveNodes;
+        private final Context frontier;
+        private final long nowMicros = node.clock().getTimeMicros();
+        private final List<Cap> caps = new ArrayList<>();
+        private final Map<Integer, ReplicaLag> lags = new TreeMap<>();
+        private long timestamp = nowMicros;
+
+        Draft(NodeSet liveNodes, Context frontier) {
+            this.liveNodes = liveNodes;
+            this.frontier = frontier;
+        }
+
+        /** Adds the replica's bounds and its lag, and returns false if the frontier has passed it. */
+        boolean addReplica(Replica replica, OriginStream own) {
+            int shardId = replica.getShard().id();
+            long maxStallMicros = computeMaxStallMicros(shardId);
+            if (isPassed(replica, maxStallMicros)) {
+                boolean isOwnStalled = nowMicros - own.getComplete() > node.getTimeoutMicros();
+                lags.put(
+                        shardId,
+                        new ReplicaLag(node.id(), shardId, true, isOwnStalled ? NodeSet.of(node.id()) : NodeSet.EMPTY));
+                return false;
+            }
+            NodeSet stalledOrigins = NodeSet.EMPTY;
+            for (OriginStream stream : replica.getStreams()) {
+                int origin = stream.getOrigin();
+                long position = stream.getComplete();
+                if (!isAwaited(replica, origin)) {
+                    caps.add(new Cap(position, NodeSet.of(origin)));
+                    continue;
+                }
+                long stallMicros = origin == node.id() ? 0 : nowMicros - position;
+
+                // The lag is reported before the bound is dropped. Otherwise the frontier would pass the replicas of a
+                // divided shard one after the other, before the aggregators could choose among them.
+                if (stallMicros > maxStallMicros * 3 / 4) {
+                    stalledOrigins = stalledOrigins.uniteWith(NodeSet.of(origin));
+                }
+                if (stallMicros <= maxStallMicros) {
+                    timestamp = Math.min(timestamp, position);
+                }
+            }
+            if (!stalledOrigins.isEmpty()) {
+                lags.put(shardId, new ReplicaLag(node.id(), shardId, false, stalledOrigins));
+            }
+            return true;
+        }
+
+        private boolean isAwaited(Replica replica, int origin) {
+            return (origin == node.id() ? live : liveNodes.contains(origin))
+                    && !frontier.hasCap(origin)
+                    && Objects.requireNonNull(replica.getShard().findMember(origin))
+                            .isParticipant();
+        }
+
+        /** A frontier that nearby nodes or faster clocks set can be a little ahead of a replica that follows it. */
+        private boolean isPassed(Replica replica, long maxStallMicros) {
+
+            for (OriginStream stream : replica.getStreams()) {
+                long position = stream.getComplete();
+                long toleranceMicros = nowMicros - position > maxStallMicros ? 0 : maxStallMicros / 2;
+                if (position < Math.min(nowMicros, frontier.getLimit(stream.getOrigin())) - toleranceMicros) {
+                    return true;
+                }
+            }
+            return !replica.isInitialized();
+        }
+
+        /** The limit doubles for a replica that already bounds the frontier, as a hysteresis. */
+        private long computeMaxStallMicros(int shardId) {
+            ReplicaLag lag = lagsByShardId == null || lagsByShardId.isEmpty() ? null : lagsByShardId.get(shardId);
+            boolean wasBounding = lagsByShardId != null && (lag == null || !lag.isPassed());
+            return (wasBounding ? 2 : 1) * node.getTimeoutMicros();
+        }
+    }
+}

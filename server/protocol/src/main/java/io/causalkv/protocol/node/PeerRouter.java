@@ -1,0 +1,262 @@
+package io.causalkv.protocol.node;
+
+import static io.causalkv.protocol.message.PeerMessage.RouteProbe.DIRECT;
+import static io.causalkv.protocol.message.PeerMessage.RouteProbe.NO_PATH;
+
+import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.protocol.host.Host;
+import io.causalkv.protocol.host.NodeEvent;
+import io.causalkv.protocol.message.PeerMessage;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Sends the messages for a peer through a third node while the direct link fails, so that a partial partition separates
+ * no two replicas.
+ *
+ * <p>A node that stops hearing a peer exchanges {@link PeerMessage.RouteProbe probes} with it, directly and through
+ * changing relays. Each probe names the path on which the other's probes arrive, and the other then sends on that path.
+ * The two directions are independent. Healthy links carry no probes.
+ */
+public final class PeerRouter {
+    private static final int PROBE_INTERVAL_TICKS = 2;
+    private static final int RELAYS_PER_PROBE = 3;
+    private static final long NEVER = Long.MIN_VALUE / 2;
+
+    /** The state of both directions between this node and one peer. */
+    private static final class Route {
+        private long directHeardAtMicros;
+        private int outboundRelayId = DIRECT;
+        /** When a probe last named {@link #outboundRelayId}. */
+        private long probedAtMicros = NEVER;
+
+        private int inboundRelayId = NO_PATH;
+        private long inboundSinceMicros;
+        private long inboundHeardAtMicros = NEVER;
+        private int nextCandidateIndex;
+
+        /** The newest start of the peer, or 0. */
+        private long incarnation;
+        /** Changes with {@link #incarnation}, so only a later start of the peer can echo it. */
+        private long nonce;
+
+        // The fields of the peer's latest probe.
+        private long probeIncarnation;
+        private long probeSequence;
+        private long peerNonce;
+    }
+
+    private final int nodeId;
+    private final ProtocolConfig config;
+    private final Host host;
+    private final long incarnation;
+    private final long silenceMicros;
+    private final Map<Integer, Route> routesByPeerId = new TreeMap<>();
+    /** The peers whose outbound route has a relay. */
+    private final BitSet relayedPeerIds = new BitSet();
+    /** The peers whose newest start is known only through a relay. The direct link may still deliver an older one. */
+    private final BitSet unconfirmedPeerIds = new BitSet();
+
+    private long tickCount;
+
+    PeerRouter(int nodeId, ProtocolConfig config, Host host) {
+        this.nodeId = nodeId;
+        this.config = config;
+        this.host = host;
+        incarnation = host.random().nextLong() | 1;
+        silenceMicros = Math.max(config.failureTimeoutMicros() / 3, 5 * config.tickMicros());
+    }
+
+    /** Returns the random number that identifies this start of the node. */
+    long getIncarnation() {
+        return incarnation;
+    }
+
+    /** Returns the peers that this node reaches only through a relay. */
+    public NodeSet getRelayedPeerIds() {
+        return NodeSet.copyOf(relayedPeerIds);
+    }
+
+    void setPeerIds(Set<Integer> peerIds) {
+        for (int peerId : List.copyOf(routesByPeerId.keySet())) {
+            if (!peerIds.contains(peerId)) {
+                routesByPeerId.remove(peerId);
+                relayedPeerIds.clear(peerId);
+                unconfirmedPeerIds.clear(peerId);
+            }
+        }
+        for (int peerId : peerIds) {
+            routesByPeerId.computeIfAbsent(peerId, _ -> {
+                var route = new Route();
+                route.directHeardAtMicros = getNowMicros();
+                return route;
+            });
+        }
+    }
+
+    void sendMessage(int peerId, PeerMessage message) {
+        // Aggregators relay the frontier themselves.
+        if (relayedPeerIds.get(peerId) && !(message.unwrapContent() instanceof PeerMessage.FrontierMessage)) {
+            Route route = Objects.requireNonNull(routesByPeerId.get(peerId));
+            sendEnvelope(peerId, route, route.outboundRelayId, message);
+        } else {
+            host.network().sendMessage(peerId, message);
+        }
+    }
+
+    /** Returns whether a message that came directly from {@code senderId} is from its newest known start. */
+    public boolean acceptDirectMessage(int senderId, PeerMessage message) {
+        if (unconfirmedPeerIds.get(senderId)) {
+            return message.unwrapContent() instanceof PeerMessage.FrontierMessage;
+        }
+        if (message instanceof PeerMessage.Status status && routesByPeerId.containsKey(senderId)) {
+            Route route = routesByPeerId.get(senderId);
+            setIncarnation(route, status.incarnation());
+            if (status.echoedIncarnation() == incarnation) {
+                route.directHeardAtMicros = getNowMicros();
+            }
+        }
+        return true;
+    }
+
+    /** Forwards or opens an envelope. Returns true if this node must handle its content. */
+    public boolean acceptEnvelope(int senderId, PeerMessage.RouteEnvelope envelope) {
+        int peerId = envelope.sourceId();
+        if (envelope.destinationId() != nodeId) {
+            if (senderId == peerId) {
+                host.network().sendMessage(envelope.destinationId(), envelope);
+            }
+            return false;
+        }
+        Route route = routesByPeerId.get(peerId);
+        if (route == null) {
+            return false;
+        }
+        boolean isDirect = senderId == peerId;
+        if (envelope.incarnation() != route.incarnation
+                && (route.incarnation == 0 || envelope.echoedNonce() == route.nonce)) {
+            setIncarnation(route, envelope.incarnation());
+            unconfirmedPeerIds.set(peerId);
+        }
+        boolean isCurrent = envelope.incarnation() == route.incarnation;
+        if (isDirect && isCurrent) {
+            unconfirmedPeerIds.clear(peerId);
+            route.directHeardAtMicros = getNowMicros();
+        } else if (!isDirect) {
+            recordInboundRelay(route, senderId);
+        }
+        if (envelope.content() instanceof PeerMessage.RouteProbe probe) {
+            if (envelope.incarnation() != route.probeIncarnation || probe.sequence() > route.probeSequence) {
+                route.probeIncarnation = envelope.incarnation();
+                route.probeSequence = probe.sequence();
+                route.peerNonce = probe.nonce();
+                route.probedAtMicros = getNowMicros();
+                setOutboundRelay(peerId, route, probe.inboundRelayId());
+            }
+            return false;
+        }
+        return isCurrent;
+    }
+
+    /** Call every tick. Probes the routes that are in doubt. {@code reportingNodes} are those that are known to be up. */
+    public void sendProbes(ClusterMap map, NodeSet reportingNodes) {
+        if (++tickCount % PROBE_INTERVAL_TICKS != 0) {
+            return;
+        }
+        routesByPeerId.forEach((peerId, route) -> {
+            if (route.outboundRelayId != DIRECT
+                    && getNowMicros() - route.probedAtMicros > config.failureTimeoutMicros()) {
+                setOutboundRelay(peerId, route, DIRECT);
+            }
+            boolean isUp = reportingNodes.contains(peerId) || isRecent(route.probedAtMicros);
+            if (route.outboundRelayId != DIRECT
+                    || isRecent(route.inboundHeardAtMicros)
+                    || (isUp && !isRecent(route.directHeardAtMicros))) {
+                sendProbe(peerId, route, map, reportingNodes);
+            }
+        });
+    }
+
+    private void sendProbe(int peerId, Route route, ClusterMap map, NodeSet reportingNodes) {
+        var probe = new PeerMessage.RouteProbe(tickCount, findInboundPath(route), route.nonce);
+        sendEnvelope(peerId, route, peerId, probe);
+        if (relayedPeerIds.get(peerId)) {
+            sendEnvelope(peerId, route, route.outboundRelayId, probe);
+        }
+        boolean isPathUnknown = isRecent(route.probedAtMicros)
+                ? route.outboundRelayId == NO_PATH
+                : !isRecent(route.directHeardAtMicros);
+        if (isPathUnknown) {
+            // A peer that is down has left reportingNodes by this time, so no connection is opened for it.
+            boolean mayConnect = isRecent(route.probedAtMicros)
+                    || getNowMicros() - route.directHeardAtMicros > config.failureTimeoutMicros() * 3 / 2;
+            List<Integer> candidateIds = RelayCandidates.listRelayIds(map, nodeId, peerId, reportingNodes, mayConnect);
+            for (int count = 0; count < Math.min(RELAYS_PER_PROBE, candidateIds.size()); count++) {
+                route.nextCandidateIndex %= candidateIds.size();
+                sendEnvelope(peerId, route, candidateIds.get(route.nextCandidateIndex++), probe);
+            }
+        } else {
+            route.nextCandidateIndex = 0;
+        }
+    }
+
+    private int findInboundPath(Route route) {
+        if (isRecent(route.directHeardAtMicros)) {
+            return DIRECT;
+        }
+        // After a pause, a relayed probe can arrive just before the direct one.
+        return isRecent(route.inboundHeardAtMicros) && getNowMicros() - route.inboundSinceMicros > config.tickMicros()
+                ? route.inboundRelayId
+                : NO_PATH;
+    }
+
+    /** Keeps the first relay that works, because each change of the path reorders messages. */
+    private void recordInboundRelay(Route route, int relayId) {
+        if (!isRecent(route.inboundHeardAtMicros)) {
+            route.inboundRelayId = relayId;
+            route.inboundSinceMicros = getNowMicros();
+        }
+        if (relayId == route.inboundRelayId) {
+            route.inboundHeardAtMicros = getNowMicros();
+        }
+    }
+
+    private void setOutboundRelay(int peerId, Route route, int relayId) {
+        if (Math.max(relayId, DIRECT) != Math.max(route.outboundRelayId, DIRECT)) {
+            host.events()
+                    .accept(new NodeEvent(
+                            NodeEvent.Type.ROUTE_CHANGED,
+                            "peer=" + peerId + " relay=" + (relayId >= 0 ? String.valueOf(relayId) : "none")));
+        }
+        route.outboundRelayId = relayId;
+        relayedPeerIds.set(peerId, relayId >= 0);
+    }
+
+    private void setIncarnation(Route route, long peerIncarnation) {
+        if (route.incarnation != peerIncarnation) {
+            route.incarnation = peerIncarnation;
+            route.nonce = host.random().nextLong() | 1;
+        }
+    }
+
+    private void sendEnvelope(int peerId, Route route, int nextHopId, PeerMessage content) {
+        host.network()
+                .sendMessage(
+                        nextHopId,
+                        new PeerMessage.RouteEnvelope(nodeId, peerId, incarnation, route.peerNonce, content));
+    }
+
+    private boolean isRecent(long timeMicros) {
+        return getNowMicros() - timeMicros <= silenceMicros;
+    }
+
+    private long getNowMicros() {
+        return host.clock().getMonotonicMicros();
+    }
+}

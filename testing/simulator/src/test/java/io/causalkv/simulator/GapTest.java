@@ -1,0 +1,170 @@
+package io.causalkv.simulator;
+
+import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
+import io.causalkv.core.Version;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.simulator.scenario.Fault.Direction;
+import io.causalkv.simulator.scenario.Fault.LinkAction;
+import io.causalkv.simulator.scenario.Fault.NodeAction;
+import io.causalkv.simulator.scenario.Scope;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Node 0 returns with an old disk while node 1, the only peer that has heard from it since the disk was copied, is down.
+ * Node 2 is the third replica of shard 0. Nodes 3 and 4 complete the quorum that lets node 0 start.
+ */
+class GapTest {
+    private static final ClusterMap MAP = ScriptedCluster.createMap(List.of(List.of(0, 1, 2), List.of(0, 3, 4)));
+    private static final Key KEY = ScriptedCluster.getKeys(0).get(0);
+    private static final Key UNCHANGED_KEY = ScriptedCluster.getKeys(0).get(1);
+    private static final Key OTHER_SHARD_KEY = ScriptedCluster.getKeys(1).getFirst();
+    private static final long WITNESS_DOWN_MICROS = 60 * SECOND;
+
+    private final ScriptedCluster cluster = ScriptedCluster.startCluster(MAP, ProtocolConfig.DEFAULT);
+    private final ScriptedCluster.Session writer = cluster.openSession(0);
+
+    @Test
+    void refusesLostWriteAtOriginAndThirdReplica() {
+        loseLastWrite();
+        assertRefusedAtSurvivors(writer);
+    }
+
+    @Test
+    void servesOtherKeysAndKeepsLostDotThroughCompaction() {
+        loseLastWrite();
+        writer.putValue(OTHER_SHARD_KEY);
+        cluster.runFor(4 * SECOND);
+        assertThat(writer.getValue(UNCHANGED_KEY).isFound()).isTrue();
+        writer.putValue(UNCHANGED_KEY);
+        assertThat(writer.checked.getState().getContext().hasCap(0)).isFalse();
+        assertRefusedAtSurvivors(writer);
+    }
+
+    @Test
+    void keepsLostDotInUnionWithNewerToken() {
+        loseLastWrite();
+        ScriptedCluster.Session reader = openSessionPastGap();
+        reader.checked.importToken(writer.checked);
+        assertRefusedAtSurvivors(reader);
+    }
+
+    @Test
+    void passesLostDotToReadersOfDependentWrite() {
+        loseLastWrite();
+        ScriptedCluster.Session reader = openSessionPastGap();
+        Version dependent = writer.putValue(OTHER_SHARD_KEY);
+        cluster.runFor(4 * SECOND);
+        assertThat(reader.getValue(OTHER_SHARD_KEY).version()).isEqualTo(dependent);
+        assertRefusedAtSurvivors(reader);
+    }
+
+    @Test
+    void keepsGapThroughRestartOfAllSurvivors() {
+        loseLastWrite();
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND, 0, 2, 3, 4, 5);
+        cluster.runFor(6 * SECOND);
+        writer.putValue(OTHER_SHARD_KEY);
+        assertRefusedAtSurvivors(writer);
+    }
+
+    @Test
+    void restoresLostWriteWhenWitnessReturns() {
+        Version lost = loseLastWrite();
+        assertThat(cluster.sendRequest(0, cluster.createPut(UNCHANGED_KEY))).isInstanceOf(Reply.Done.class);
+        assertRestoredAfterOutage(lost);
+    }
+
+    @Test
+    void refusesAndRestoresWriteThatSettledOnOtherSideOfPartition() {
+        writer.putValue(KEY);
+        cluster.injectFault(LinkAction.dropMessages(Scope.ofNodes(2, 3, 4), Direction.BOTH), 9 * SECOND, 0, 1, 5);
+        cluster.runFor(4 * SECOND);
+        cluster.getNode(0).takeBackup();
+        Version lost = writer.putValue(KEY);
+        cluster.runFor(4 * SECOND);
+        writer.getValue(KEY);
+        assertThat(writer.checked.getState().getContext().getDots()).isEmpty();
+        cluster.injectFault(NodeAction.KILL, WITNESS_DOWN_MICROS, 1, 5);
+        cluster.injectFault(NodeAction.OLD_DISK, 2 * SECOND, 0);
+        cluster.runFor(7 * SECOND);
+        openSessionPastGap();
+        writer.getValue(OTHER_SHARD_KEY);
+        assertRefusedAtSurvivors(writer);
+        assertRestoredAfterOutage(lost);
+    }
+
+    @Test
+    void keepsStreamSuspendedBelowFrontierOfPeer() {
+        writer.putValue(KEY);
+        cluster.injectFault(NodeAction.KILL, WITNESS_DOWN_MICROS, 1);
+        cluster.injectFault(NodeAction.KILL, SECOND, 0);
+        cluster.runFor(500 * MILLISECOND);
+        Context evidence = Context.of(0, cluster.getCluster().getTrueTimeMicros());
+        cluster.getNode(3).runAction(protocol -> protocol.raiseFrontier(evidence));
+        cluster.runFor(10 * SECOND);
+        assertThat(cluster.getCount("event.gap_opened")).isZero();
+        cluster.runFor(WITNESS_DOWN_MICROS);
+        cluster.awaitConvergence();
+    }
+
+    /** Makes {@link #writer} overwrite {@link #KEY} with a version that only node 1 keeps, and returns that version. */
+    private Version loseLastWrite() {
+        writer.putValue(KEY);
+        writer.putValue(UNCHANGED_KEY);
+        cluster.runFor(SECOND);
+        cluster.cutLinks(200 * MILLISECOND, 0, 2, 3, 4);
+        cluster.runFor(10 * MILLISECOND);
+        cluster.getNode(0).takeBackup();
+        Version lost = writer.putValue(KEY);
+        cluster.injectFault(NodeAction.KILL, WITNESS_DOWN_MICROS, 1);
+        cluster.injectFault(NodeAction.OLD_DISK, SECOND, 0);
+        cluster.runFor(5 * SECOND);
+        assertThat(cluster.getCount("event.rollback_detected")).isZero();
+        assertThat(cluster.getDiagnostics(0).available()).isTrue();
+        return lost;
+    }
+
+    private ScriptedCluster.Session openSessionPastGap() {
+        ScriptedCluster.Session session = cluster.openSession(3);
+        session.putValue(OTHER_SHARD_KEY);
+        cluster.runFor(SECOND);
+        session.getValue(OTHER_SHARD_KEY);
+        assertThat(session.checked.getState().getContext().hasCap(0)).isFalse();
+        return session;
+    }
+
+    private void assertRefusedAtSurvivors(ScriptedCluster.Session session) {
+        for (int nodeId : List.of(0, 2)) {
+            Reply reply =
+                    cluster.sendGet(nodeId, KEY, session.checked.getState().getContext(), Request.ReadMode.LATEST);
+            assertThat(reply)
+                    .isInstanceOfSatisfying(
+                            Reply.Failure.class,
+                            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.REPLICA_BEHIND));
+        }
+    }
+
+    private void assertRestoredAfterOutage(Version lost) {
+        cluster.runUntil(() -> cluster.getNode(1).isRunning(), WITNESS_DOWN_MICROS);
+        cluster.runFor(4 * SECOND);
+        for (int nodeId : List.of(0, 1, 2)) {
+            Reply reply = cluster.sendGet(nodeId, KEY, writer.checked.getState().getContext(), Request.ReadMode.LATEST);
+            assertThat(reply).isInstanceOfSatisfying(Reply.Value.class, value -> {
+                assertThat(value.version()).isEqualTo(lost);
+                assertThat(value.context().getDots()).isEmpty();
+            });
+        }
+        cluster.awaitConvergence();
+        assertThat(cluster.getCount("event.divergence_repaired")).isZero();
+    }
+}
