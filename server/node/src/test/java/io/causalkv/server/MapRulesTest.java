@@ -12,6 +12,7 @@ import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Shard;
+import io.causalkv.core.wire.ChunkedMap;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.protocol.host.Lane;
 import io.causalkv.server.peer.PeerHello;
@@ -19,13 +20,14 @@ import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What a node refuses because of its map's keyspaces and resets, or of a peer's feature levels. */
+/** How a node serves its map, and what it refuses because of its map's keyspaces and resets, or of a peer's feature levels. */
 class MapRulesTest {
     private static final int RESET_EPOCH = 8192;
     /** The frame's length and the type precede the two feature levels of a hello. */
@@ -57,6 +59,25 @@ class MapRulesTest {
             session.putText(misspelledKey, "within the same regions");
             installKeyspaces(cluster, new Keyspace("", 3, List.of(), true), restricted);
             session.putText(misspelledKey, "explicitly allowed");
+        }
+    }
+
+    @Test
+    void sendsOnlyTheChunksOfTheMapThatAClientLacks() throws Exception {
+        try (var cluster = new TestCluster(directory, UnaryOperator.identity())) {
+            NodeServer server = cluster.startNode(0);
+            ChunkedMap known = ChunkedMap.encodeMap(cluster.getMap());
+            try (RawConnection connection = RawConnection.connectClient(cluster.getAddress(0), "")) {
+                var unchanged = (Reply.MapChunks) connection.exchangeMessages(known.createRequest(1));
+                installMap(server, cluster.getMap().createResetSuccessor(RESET_EPOCH));
+                var changed = (Reply.MapChunks) connection.exchangeMessages(known.createRequest(2));
+
+                assertThat(unchanged.missingChunks()).isEmpty();
+                assertThat(Objects.requireNonNull(known.applyReply(changed))
+                                .decodeMap()
+                                .getEpoch())
+                        .isEqualTo(RESET_EPOCH);
+            }
         }
     }
 

@@ -199,7 +199,7 @@ public final class ProtocolNode {
                         node.clock().getTimeMicros(),
                         !shuttingDown && frontier.isReporting(),
                         frontier.getReportingNodes()));
-            case Request.FetchMap _ -> onReply.accept(new Reply.CurrentMap(request.id(), getMap()));
+            case Request.FetchMap fetch -> onReply.accept(maps.createMapReply(fetch));
             case Request.Admin _ -> throw new IllegalArgumentException("the host serves admin requests");
         }
     }
