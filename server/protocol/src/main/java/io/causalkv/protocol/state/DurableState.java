@@ -321,7 +321,7 @@ public final class DurableState {
                     replica.listWatermarks(),
                     replica.getPurgeHorizon());
             records.add(new LogRecord.ReplicaRestored(status, replica.listSettledBounds()));
-            if (!replica.hasAllRows()) {
+            if (!replica.hasAllRows() || !replica.listRetainedWrites().isEmpty()) {
                 replica.listRetainedWrites()
                         .forEach(held ->
                                 records.add(new LogRecord.EntriesReceived(SNAPSHOT_TRANSFER_ID, List.of(held))));

@@ -343,6 +343,11 @@ public final class Replica {
         }
     }
 
+    private void releaseReplacedWrites() {
+        retainedWrites.removeIf(held -> holdsDot(held.toDot())
+                && !missingRows.ranges().contains(held.entry().getLocator()));
+    }
+
     private void retainUndecidedWrites(OriginStream stream, long maxPosition) {
         var writes = new ArrayList<HeldEntry>();
         stream.listWrites(stream.getComplete(), writes);
@@ -399,8 +404,7 @@ public final class Replica {
         if (!missing.equals(missingRows)) {
             missingRows = missing;
             missingRowChangeCount++;
-            retainedWrites.removeIf(
-                    held -> !missing.ranges().contains(held.entry().getLocator()));
+            releaseReplacedWrites();
             // Restored rows are only in the log, and a replay must not merge them after their tombstones are purged.
             checkpointedPosition = 0;
         }
@@ -480,6 +484,9 @@ public final class Replica {
     }
 
     private void meetRequirements() {
+        if (!retainedWrites.isEmpty() && hasAllRows()) {
+            releaseReplacedWrites();
+        }
         if (unmetRequirements.isEmpty()) {
             return;
         }
