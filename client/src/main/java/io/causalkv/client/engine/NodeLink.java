@@ -99,10 +99,13 @@ final class NodeLink {
 
     /** Returns whether a recent or current attempt to connect has shown that the node is down. */
     boolean isConfirmedDown(long nowMicros) {
-        return !isUsable() && (isSilent() || nowMicros - MAX_RECONNECT_MICROS < reconnectMicros);
+        return !isUsable()
+                && !isReturning(nowMicros)
+                && (isSilent() || nowMicros - MAX_RECONNECT_MICROS < reconnectMicros);
     }
 
-    boolean hasJustReconnected(long nowMicros) {
+    /** Returns whether the node has just said that it is starting, or has just answered again after a failure. */
+    boolean isReturning(long nowMicros) {
         return nowMicros < returnDeadlineMicros;
     }
 
@@ -282,6 +285,9 @@ final class NodeLink {
         long nowMicros = dispatcher.host.getMonotonicMicros();
         closeConnection();
         failure = cause;
+        if (cause.code() == ErrorCode.RECOVERING) {
+            returnDeadlineMicros = nowMicros + ClusterView.RETURN_MICROS;
+        }
         idleDeadlineMicros = nowMicros + PROBE_IDLE_TIMEOUT_MICROS;
         reconnectMicros = nowMicros
                 + dispatcher.applyJitter(cause.code().isRetryable() ? reconnectDelayMicros : REFUSED_RECONNECT_MICROS);

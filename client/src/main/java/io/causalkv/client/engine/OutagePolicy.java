@@ -101,6 +101,6 @@ final class OutagePolicy {
     }
 
     private static boolean hasJustReturned(ClusterView view, NodeLink link, long nowMicros) {
-        return view.hasJustReturned(link.node.id(), nowMicros) || link.hasJustReconnected(nowMicros);
+        return view.hasJustReturned(link.node.id(), nowMicros) || link.isReturning(nowMicros);
     }
 }

@@ -149,7 +149,10 @@ final class Router {
                 NodeLink link = route.getLink(member.nodeId());
                 link.refreshState(nowMicros);
                 anyUsable |= link.isUsable();
-                candidateCount += link.isUsable() || dispatcher.view.isLive(member.nodeId()) ? 1 : 0;
+                candidateCount +=
+                        link.isUsable() || link.isReturning(nowMicros) || dispatcher.view.isLive(member.nodeId())
+                                ? 1
+                                : 0;
                 Failure failure = link.getFailure();
                 if (failure != null && !failure.code().isRetryable()) {
                     refusal = new Failure(failure.code(), operation.describeNode(link) + ": " + failure.message());

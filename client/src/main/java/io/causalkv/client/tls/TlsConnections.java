@@ -3,6 +3,7 @@ package io.causalkv.client.tls;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.DelegatingSslContext;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.security.cert.X509Certificate;
@@ -54,7 +55,8 @@ public final class TlsConnections {
                 handler.handshakeFuture().addListener(result -> {
                     if (result.isSuccess()) {
                         addConnection(handler.handshakeFuture().getNow(), getPeerCertificates(handler), trusted);
-                    } else {
+                    } else if (isServer() || !(result.cause() instanceof NotSslRecordException)) {
+                        // A reply without TLS is no failure: every starting node sends one.
                         onFailure.accept(result.cause());
                     }
                 });

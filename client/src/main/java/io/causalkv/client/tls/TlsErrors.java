@@ -37,7 +37,8 @@ public final class TlsErrors {
         } else if (hasCause(causes, CertificateException.class)) {
             return "the other side's certificate is not trusted (" + detail + ")";
         } else if (hasCause(causes, NotSslRecordException.class)) {
-            return "the other side does not use TLS"; // The detail could quote its bytes, and so a password.
+            // The detail could quote the other side's bytes, and so a password.
+            return "the other side does not use TLS, or is a node that is still starting";
         } else if (!hasCause(causes, SSLException.class) || detail.equals(NOT_CONNECTED_MESSAGE)) {
             return null;
         }

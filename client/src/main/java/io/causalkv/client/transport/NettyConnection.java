@@ -19,6 +19,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.InetAddress;
@@ -234,7 +235,14 @@ final class NettyConnection implements Connection {
 
         @Override
         public void userEventTriggered(ChannelHandlerContext context, Object event) {
-            if (event instanceof SslHandshakeCompletionEvent handshake && handshake.cause() instanceof SSLException) {
+            if (!(event instanceof SslHandshakeCompletionEvent handshake)) {
+                return;
+            }
+            if (handshake.cause() instanceof NotSslRecordException && !closed) {
+                // A starting node refuses the hello without TLS.
+                deliverReply(new Reply.Failure(0, ErrorCode.RECOVERING, "the node is starting, or does not use TLS"));
+            }
+            if (handshake.cause() instanceof SSLException) {
                 failConnection(handshake.cause());
             }
         }

@@ -97,6 +97,22 @@ class OutageTest extends EngineFixture {
     }
 
     @Test
+    void writeWaitsForAReplicaThatIsOpeningItsStorage() {
+        failNodes(Mode.STOPPED, 0, 1);
+        cluster.refuseRequests(2, ErrorCode.NOT_ENOUGH_REPLICAS);
+        cluster.nodes.get(1).mode = Mode.UP;
+        cluster.nodes.get(1).interceptor = request -> new Reply.Failure(0, ErrorCode.RECOVERING, "starting");
+        var outcome = new Outcome<Version>();
+        engine.putValue(session, KEY, VALUE, outcome);
+
+        cluster.runFor(3_000_000);
+        cluster.nodes.forEach(node -> node.interceptor = request -> null);
+        cluster.runFor(1_000_000);
+
+        assertThat(outcome.getResult()).isNotNull();
+    }
+
+    @Test
     void writeAtAnIsolatedSiteFailsFastIfTheClientCannotRebind() {
         restartEngine(CONFIG.withRebindEnabled(false));
         cluster.nodes.get(0).available = false;

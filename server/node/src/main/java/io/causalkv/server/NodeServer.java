@@ -61,6 +61,7 @@ public final class NodeServer implements NodeContext, AutoCloseable {
 
     private final NodeConfig config;
     private final ResourceStack resources;
+    private final StartupResponder startupResponder;
     private final NodeSecurity security;
     private final NodeLoop loop;
     private final NodeStorage storage;
@@ -73,6 +74,9 @@ public final class NodeServer implements NodeContext, AutoCloseable {
         this.config = config;
         this.resources = resources;
         ClusterMap initialMap = readInitialMap(config);
+        startupResponder = new StartupResponder(new InetSocketAddress(
+                config.listenAddress(), initialMap.getNode(config.nodeId()).port()));
+        resources.addResource(startupResponder);
         security = NodeSecurity.loadSecurity(config);
         loop = new NodeLoop("causalkv-node-" + config.nodeId(), EventLoops.createHandlerFactory());
         resources.addResource(loop::stopLoop);
@@ -245,6 +249,7 @@ public final class NodeServer implements NodeContext, AutoCloseable {
         watchSecurityFiles();
         registerBuiltInCommands();
         startProtocol();
+        startupResponder.close();
         acceptor.bindPort(
                 new InetSocketAddress(config.listenAddress(), self.port()),
                 "clients and peers",

@@ -5,8 +5,10 @@ import io.causalkv.client.transport.Sockets;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
 import java.io.Closeable;
 import java.io.IOException;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ConnectionAcceptor implements Closeable {
     private static final int MAX_THREAD_COUNT = 8;
+
+    /** Far above the handshakes that start in an iteration, or sockets would wait in the kernel, oldest first. */
+    private static final int ACCEPTS_PER_ITERATION = 256;
 
     /** What a port does with each of its connections. */
     public interface Port {
@@ -45,9 +50,19 @@ public final class ConnectionAcceptor implements Closeable {
 
     /** Creates an acceptor that closes a connection whose handshake takes longer than {@code timeoutMillis}. */
     public ConnectionAcceptor(EventLoop nodeLoop, boolean usesTls, AdmissionControl admission, long timeoutMillis) {
+        this(
+                nodeLoop,
+                usesTls,
+                new PendingHandshakes(
+                        admission.limits().handshakeCount() + admission.limits().clientConnectionCount(),
+                        admission.clientConnections()),
+                timeoutMillis);
+    }
+
+    ConnectionAcceptor(EventLoop nodeLoop, boolean usesTls, PendingHandshakes pending, long timeoutMillis) {
         this.nodeLoop = nodeLoop;
         this.timeoutMillis = timeoutMillis;
-        pending = new PendingHandshakes(admission.limits(), admission.clientConnections());
+        this.pending = pending;
         handshakeLoops = usesTls
                 ? EventLoops.createGroup(
                         "causalkv-tls",
@@ -64,6 +79,11 @@ public final class ConnectionAcceptor implements Closeable {
                         startConnection(channel, port);
                     }
                 });
+        if (handshakeLoops != null) {
+            bootstrap.option(
+                    ChannelOption.RECVBUF_ALLOCATOR,
+                    new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_ITERATION));
+        }
         return Sockets.bindSocket(bootstrap, address, protocolName);
     }
 

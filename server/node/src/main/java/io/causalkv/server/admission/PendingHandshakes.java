@@ -8,18 +8,19 @@ import java.util.SequencedSet;
  * after a restart all clients arrive at once. Thread-safe.
  */
 final class PendingHandshakes {
-    private final AdmissionLimits limits;
+    private final int maxSocketCount;
     private final ConnectionQuota clientConnections;
     private final SequencedSet<TlsHandshake> handshakes = new LinkedHashSet<>();
 
-    PendingHandshakes(AdmissionLimits limits, ConnectionQuota clientConnections) {
-        this.limits = limits;
+    /** {@code maxSocketCount} bounds the handshakes and the admitted clients together. */
+    PendingHandshakes(int maxSocketCount, ConnectionQuota clientConnections) {
+        this.maxSocketCount = maxSocketCount;
         this.clientConnections = clientConnections;
     }
 
     /** At the limit it closes the oldest socket, so that idle ones cannot lock out peers and working clients. */
     void addHandshake(TlsHandshake handshake) {
-        int maxCount = limits.handshakeCount() + limits.clientConnectionCount() - clientConnections.getCount();
+        int maxCount = maxSocketCount - clientConnections.getCount();
         TlsHandshake evicted;
         synchronized (this) {
             handshakes.add(handshake);
