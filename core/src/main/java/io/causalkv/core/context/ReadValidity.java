@@ -7,15 +7,13 @@ import java.util.function.LongPredicate;
  * whether a read must be repeated after the contexts of all results have been united.
  *
  * @param verified a context under which the result is known to be correct
- * @param validUntil the replica held no newer version at or below this position, and will never receive one. That holds
- *     under later maps too, because a new origin opens its stream above the watermarks of all replicas
+ * @param validUntil the replica held no newer version at or below this position, and will never receive one
  */
 public record ReadValidity(Context verified, long validUntil) {
     /** Returns whether the result is correct under {@code united}, given the test for the locators that were read. */
     public boolean holdsUnder(Context united, LongPredicate wasRead) {
-        // Under a newer map the same limits can cover an origin that the replica did not know, and so did not check.
-        if (united.getTimestamp() > validUntil
-                && (united.getEpoch() > verified.getEpoch() || !verified.containsLimits(united))) {
+        if (united.getEpoch() > verified.getEpoch()
+                || (united.getTimestamp() > validUntil && !verified.containsLimits(united))) {
             return false;
         }
         for (int index = 0; index < united.getDotCount(); index++) {

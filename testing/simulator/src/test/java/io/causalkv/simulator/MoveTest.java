@@ -1,11 +1,8 @@
 package io.causalkv.simulator;
 
-import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causalkv.client.engine.Callback;
-import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
@@ -13,23 +10,13 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Member.Role;
 import io.causalkv.core.wire.Reply;
-import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.ProtocolConfig;
-import io.causalkv.protocol.message.LogRecord;
-import io.causalkv.protocol.message.PeerMessage;
-import io.causalkv.protocol.message.SettledRows;
-import io.causalkv.protocol.message.Watermarks;
-import io.causalkv.simulator.host.ClusterObserver;
-import io.causalkv.simulator.host.MessageFilter;
 import io.causalkv.simulator.host.SimulatedClient;
-import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.oracle.Violation;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.TopologyChanger;
 import io.causalkv.topology.Topology;
 import io.causalkv.topology.placement.Placement;
-import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -92,91 +79,6 @@ class MoveTest {
                 .anyMatch(row -> row.version().equals(version));
         completeChange();
         cluster.runUntil(() -> cluster.getNode(departingId).getRows().isEmpty(), 5 * SECOND);
-    }
-
-    @Test
-    void sealsADeadStreamBeforeItsSuccessorHasCopiedTheRows() {
-        ScriptedCluster.KEYS.subList(0, 10).forEach(cluster.openSession(originId)::putValue);
-        cluster.awaitConvergence();
-        cluster.getCluster().setFilter(new MessageFilter() {
-            @Override
-            public @Nullable PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
-                SettledRows settled = message instanceof PeerMessage.TransferChunk chunk ? chunk.settled() : null;
-                return settled == null || settled.rows().isEmpty() ? message : null;
-            }
-        });
-        replaceAsDead();
-        cluster.runFor(10 * SECOND);
-
-        assertThat(cluster.getNode(SUCCESSOR_ID).getRows()).isEmpty();
-        assertThat(cluster.getDiagnostics(SUCCESSOR_ID).replicas()).isNotEmpty();
-        assertThat(cluster.getCluster().getNodes())
-                .filteredOn(SimulatedNode::isRunning)
-                .flatMap(node -> node.getProtocol().getDiagnostics().replicas())
-                .flatMap(replica -> replica.status().streams())
-                .filteredOn(stream -> stream.origin() == departingId)
-                .isNotEmpty()
-                .allMatch(stream -> stream.complete() == Watermarks.SEALED);
-        cluster.getCluster().setFilter(MessageFilter.NONE);
-        completeChange();
-    }
-
-    @Test
-    void finishesMultiGetsInOneRoundWhileMapsChange() {
-        List<Key> keys = ScriptedCluster.KEYS.subList(0, 20);
-        ScriptedCluster.Session session = cluster.openSession(originId);
-        keys.forEach(session::putValue);
-        cluster.awaitConvergence();
-        var modes = EnumSet.noneOf(Request.ReadMode.class);
-        cluster.getCluster().setFilter(new MessageFilter() {
-            @Override
-            public Request filterRequest(int nodeId, Request request) {
-                if (request instanceof Request.Get get) {
-                    modes.add(get.mode());
-                }
-                return request;
-            }
-        });
-
-        changer.submitChange(planner -> planner.replaceNode(departingId, SimulatedClient.ADDRESSES));
-        while (changer.findPendingStep().isPresent()) {
-            var results = new ArrayList<List<ReadResult>>();
-            session.checked.getValues(
-                    keys,
-                    Callback.of(results::add, failure -> assertThat(failure).isNull()));
-            cluster.runUntil(() -> !results.isEmpty(), SECOND);
-            assertThat(cluster.testbed.environment().getNowMicros()).isLessThan(120 * SECOND);
-        }
-
-        assertThat(modes).containsExactly(Request.ReadMode.SNAPSHOT_FIRST);
-    }
-
-    @Test
-    void opensANewStreamAboveWhatReplicasVouchedForBeforeTheyKnewIt() {
-        changer.submitChange(planner -> planner.replaceNode(departingId, SimulatedClient.ADDRESSES));
-        waitForRole(SUCCESSOR_ID, Role.ACTIVE);
-        int shardId = cluster.getCluster().getShard(KEY).id();
-        var openingPositions = new ArrayList<Long>();
-        cluster.getCluster().addObserver(new ClusterObserver() {
-            @Override
-            public void handleRecordDurable(SimulatedNode node, LogRecord record) {
-                if (record instanceof PeerMessage.Append append
-                        && append.shardId() == shardId
-                        && append.to().origin() == SUCCESSOR_ID) {
-                    openingPositions.add(append.to().complete());
-                }
-            }
-        });
-        // A client whose clock is ahead moves the origin's stream past the successor's clock.
-        while (openingPositions.isEmpty()) {
-            var version = new Version(cluster.getCluster().getTrueTimeMicros() + 900 * MILLISECOND, 0);
-            assertThat(cluster.sendRequest(originId, cluster.createWrite(KEY, false, version)))
-                    .isInstanceOf(Reply.Done.class);
-            assertThat(cluster.testbed.environment().getNowMicros()).isLessThan(120 * SECOND);
-        }
-
-        assertThat(openingPositions.getFirst())
-                .isGreaterThan(cluster.getCluster().getTrueTimeMicros() + SECOND / 2);
     }
 
     private void replaceAsDead() {

@@ -1,6 +1,5 @@
 package io.causalkv.protocol.recovery;
 
-import io.causalkv.core.context.ReadValidity;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.host.NodeEvent;
@@ -93,33 +92,15 @@ public final class StreamCollector {
                 .noneMatch(
                         other -> other.getSelf().hasStream() && other.getPhase().mayLackAcknowledgedWrites())) {
             OriginStream stream = Objects.requireNonNull(replica.findStream(node.id()));
-            long floor = computeOpeningFloor(replica, stream);
-            if (floor > stream.getReceived()
-                    && floor > node.clock().getTimeMicros() + node.config().maxClockAheadMicros()) {
-                return;
-            }
+            long received = stream.getReceived();
             continueStream(
                     replica,
                     stream,
-                    floor == Watermarks.SEALED ? floor : node.clock().assignPosition(floor));
+                    received == Watermarks.SEALED ? received : node.clock().assignPosition(received));
             node.commits()
                     .stageRecord(new LogRecord.PhaseChanged(
                             replica.getShard().id(), ReplicaPhase.COLLECTED, ReplicaPhase.OPEN));
         }
-    }
-
-    /**
-     * Returns the position above which this node's stream continues. Before its peers knew a new stream, they promised
-     * readers that no write would appear below their watermarks ({@link ReadValidity}), so it opens above those.
-     */
-    private long computeOpeningFloor(Replica replica, OriginStream stream) {
-        if (replica.getSelf().joinEpoch() == 0
-                || stream.getReceived() > replica.getSelf().startPosition()) {
-            return stream.getReceived();
-        }
-        return Objects.requireNonNull(peers.findAllStatuses(replica)).values().stream()
-                .mapToLong(ReplicaStatus::getMaxReceived)
-                .reduce(stream.getReceived(), Math::max);
     }
 
     private void collectDeadStream(Replica replica, Member member) {
