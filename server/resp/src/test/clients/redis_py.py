@@ -1,6 +1,8 @@
 """Usage: PYTHONPATH=examples redis_py.py URL"""
 
+import random
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import marketplace
@@ -27,6 +29,7 @@ def verify_reads_own_writes(thread_index):
     key = f"carts/py-pool-{thread_index}"
     for value in map(str, range(8)):
         client.set(key, value)
+        time.sleep(random.uniform(0, 0.01))  # Otherwise the pool returns the connection that the thread has just used.
         assert client.get(key) == value
 
 

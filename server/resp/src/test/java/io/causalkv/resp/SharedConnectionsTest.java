@@ -1,5 +1,7 @@
 package io.causalkv.resp;
 
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.cluster.Fault;
@@ -32,6 +34,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class SharedConnectionsTest {
     private static final int THREAD_COUNT = 16;
+    private static final long MAX_PAUSE_NANOS = 10_000_000;
 
     private static LocalCluster cluster;
     private static List<Integer> ports;
@@ -64,6 +67,8 @@ class SharedConnectionsTest {
         try (var jedis = redis.clients.jedis.RedisClient.create("localhost", ports.getFirst())) {
             verifyReadsOwnWrites((key, value) -> {
                 jedis.set(key, value);
+                // Without a pause, the pool would give each thread the connection that it has just returned.
+                LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(MAX_PAUSE_NANOS));
                 return jedis.get(key);
             });
         }
