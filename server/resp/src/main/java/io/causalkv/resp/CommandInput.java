@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The commands that a connection has received. They stay encoded, which is their smallest form, until their turn. */
 final class CommandInput {
+    /** From this size the buffer doubles as it grows. A smaller one has no spare capacity, since there may be thousands. */
+    private static final int MIN_GROWING_BYTES = 32 << 10;
+
     private final RespParser parser;
     private final ArrayDeque<Call> parsedCalls = new ArrayDeque<>(1);
     private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
@@ -25,6 +28,12 @@ final class CommandInput {
     void addChunk(ByteBuf chunk) {
         if (ended) {
             chunk.release();
+        } else if (buffer.isReadable() && buffer.readableBytes() < MIN_GROWING_BYTES) {
+            ByteBuf merged = chunk.alloc().ioBuffer(buffer.readableBytes() + chunk.readableBytes());
+            merged.writeBytes(buffer).writeBytes(chunk);
+            buffer.release();
+            chunk.release();
+            buffer = merged;
         } else {
             buffer = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(chunk.alloc(), buffer.discardSomeReadBytes(), chunk);
         }

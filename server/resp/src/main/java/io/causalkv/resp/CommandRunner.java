@@ -48,8 +48,7 @@ final class CommandRunner {
                 + (long) OPERATION_OVERHEAD_BYTES * call.arguments().size();
     }
 
-    /** Starts the next command of the input, which has waited for its turn since {@code readySinceNanos}. */
-    void startNextCall(long readySinceNanos) {
+    void startNextCall() {
         Call call = input.removeCall();
         ReplyQueue.Slot slot = replies.addSlot(client.getProtocolVersion());
         try {
@@ -65,11 +64,11 @@ final class CommandRunner {
                 }
                 case Command.Run _ -> {
                     var run = SessionRun.parseCall(client, call.arguments());
-                    admitCall(call, run.hasWrite(), slot, readySinceNanos);
+                    admitCall(call, run.hasWrite(), slot);
                     run.startCommands(slot);
                 }
                 case Command.InSession command -> {
-                    admitCall(call, command instanceof Command.Write, slot, readySinceNanos);
+                    admitCall(call, command instanceof Command.Write, slot);
                     startInSession(call, command, slot);
                 }
             }
@@ -101,16 +100,9 @@ final class CommandRunner {
         }
     }
 
-    private void admitCall(Call call, boolean writes, ReplyQueue.Slot slot, long readySinceNanos) {
+    private void admitCall(Call call, boolean writes, ReplyQueue.Slot slot) {
         if (writes && client.isInTransaction()) {
             throw Fields.createMalformed("not run, because it follows MULTI, which is not supported; send DISCARD");
-        }
-        // Without its token a client would lose the commands that have already run.
-        String overloadCause = call.name().equals("SESSION|EXPORT")
-                ? null
-                : server.getScheduler().findOverloadCause(0, readySinceNanos);
-        if (overloadCause != null) {
-            throw new InvalidInputException(ErrorCode.OVERLOADED, overloadCause);
         }
         slot.reserveMemory(estimateMemory(call));
     }

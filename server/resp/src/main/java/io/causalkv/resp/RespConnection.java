@@ -22,6 +22,9 @@ import org.slf4j.LoggerFactory;
  * The flow of one client's commands and replies. All of its memory is charged to the node's account: reading stops
  * while commands wait, and commands stop while replies wait. The commands that have been received still run after the
  * client has ended its input, as in Redis.
+ *
+ * <p>No command is refused for having waited for its turn. A Redis client has no other replica to try, and a refused
+ * command would at once be followed by the next of its pipeline.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing a channel cannot fail in a way that matters.
 final class RespConnection extends ChannelInboundHandlerAdapter
@@ -68,7 +71,6 @@ final class RespConnection extends ChannelInboundHandlerAdapter
     /** The reads from the socket in this iteration of the loop. Only forced reads exceed one. */
     private int socketReadCount;
 
-    private long readySinceNanos;
     private long restrictedSinceNanos = NEVER;
     private long incompleteSinceNanos = NEVER;
     private long unsentSinceNanos = NEVER;
@@ -131,6 +133,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter
     public void channelInactive(ChannelHandlerContext context) {
         closedAtNanos = scheduler.readTime();
         input.endInput();
+        discardAbandonedInput();
         scheduleTurn();
     }
 
@@ -150,9 +153,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter
 
     @Override
     public void serveRequests() {
-        if (scheduler.readTime() - closedAtNanos > DISCONNECTED_RUN_NANOS) {
-            input.discardInput();
-        }
+        discardAbandonedInput();
         Wait next = startCommands();
         wait = next == Wait.INPUT ? Wait.INPUT : Wait.CAPACITY;
         boolean isIncomplete = next == Wait.INPUT && !input.isEmpty() && !input.hasEnded();
@@ -173,7 +174,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter
         long nowNanos = scheduler.readTime();
         unsentSinceNanos = output.getUnsentBytes() == 0 ? NEVER : Math.min(unsentSinceNanos, nowNanos);
         restrictedSinceNanos = isRestricted() ? Math.min(restrictedSinceNanos, nowNanos) : NEVER;
-        long stalledSinceNanos = Math.min(restrictedSinceNanos, Math.min(incompleteSinceNanos, unsentSinceNanos));
+        // While the connection waits for its turn, the rest of the command may already have arrived.
+        long awaitedSinceNanos = wait == Wait.INPUT ? incompleteSinceNanos : NEVER;
+        long stalledSinceNanos = Math.min(restrictedSinceNanos, Math.min(awaitedSinceNanos, unsentSinceNanos));
         if (nowNanos - stalledSinceNanos > timeoutNanos && channel.isOpen()) {
             scheduler.addCount(Counter.STALLED_CONNECTIONS, 1);
             input.discardInput();
@@ -181,6 +184,14 @@ final class RespConnection extends ChannelInboundHandlerAdapter
         }
         // Other connections may have freed memory.
         handleProgress();
+    }
+
+    /** A closed connection no longer counts among those that share the memory, so it has no guaranteed share. */
+    private void discardAbandonedInput() {
+        if (closedAtNanos != NEVER && (memory.isExhausted() || scheduler.readTime() - closedAtNanos > DISCONNECTED_RUN_NANOS)) {
+            input.discardInput();
+            updateCharge();
+        }
     }
 
     private Wait startCommands() {
@@ -198,7 +209,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter
                 break;
             }
             incompleteSinceNanos = NEVER;
-            runner.startNextCall(readySinceNanos);
+            runner.startNextCall();
             restrictedSinceNanos = isRestricted() ? restrictedSinceNanos : NEVER;
         }
         return Wait.TURN;
@@ -244,7 +255,6 @@ final class RespConnection extends ChannelInboundHandlerAdapter
     private void scheduleTurn() {
         if (wait != Wait.TURN) {
             wait = Wait.TURN;
-            readySinceNanos = scheduler.readTime();
             scheduler.scheduleTurn(this);
         }
     }

@@ -89,6 +89,10 @@ class RespAdmissionTest {
             assertThat(client.readReply()).matches("\\+OK|-\\w+ \\(retryable.*");
         }
         assertThat(fetchMetric("client_buffered_bytes")).isLessThan(HEAP_BYTES / 3);
+        for (RawClient client : clients) {
+            client.shutdownOutput();
+        }
+        assertThat(fetchMetric("client_buffered_bytes")).isLessThan(HEAP_BYTES / 2);
     }
 
     @Test
