@@ -162,6 +162,25 @@ class SiteSessionTest {
     }
 
     @Test
+    void servesUnderNewRegistrarsOnlyOnceTheFormerOnesHaveStopped() {
+        startSite(1);
+        assertThat(putValue(FIRST_NODE, MESSAGE)).isPresent();
+        cluster.injectFault(LinkAction.dropMessages(Scope.EVERYTHING, Direction.BOTH), 15 * SECOND, FIRST_NODE);
+        ClusterMap grown = createMap(3);
+        ClusterMap successor = grown.createSuccessor(grown.getSites(), grown.getNodes(), grown.getKeyspaces(), grown.getShards(), grown.getRings());
+        cluster.getCluster().commitMap(successor);
+        cluster.getNode(0).runAction(protocol -> protocol.installMap(successor));
+        cluster.runFor(5 * SECOND);
+
+        assertThat(putValue(SECOND_NODE, MESSAGE)).isEmpty();
+        assertThat(getVersion(FIRST_NODE, MESSAGE)).isPresent();
+
+        cluster.runFor(10 * SECOND);
+        Version written = putValue(SECOND_NODE, MESSAGE).orElseThrow();
+        assertThat(getVersion(FIRST_NODE, MESSAGE)).contains(written);
+    }
+
+    @Test
     void readsAtASiteThatReachesNoOtherRegistrar() {
         startSite(2);
         Version written = putValue(FIRST_NODE, MESSAGE).orElseThrow();
@@ -289,17 +308,20 @@ class SiteSessionTest {
         assertThat(getVersion(FIRST_NODE, LISTING)).contains(listing);
     }
 
-    private void startSite(int nodeCount) {
-        siteNodeIds = IntStream.range(FIRST_NODE, FIRST_NODE + nodeCount).toArray();
+    private static ClusterMap createMap(int nodeCount) {
         List<Node> nodes = new ArrayList<>(ScriptedCluster.MAP.getNodes());
         for (int id = FIRST_NODE + 1; id < FIRST_NODE + nodeCount; id++) {
             nodes.add(SimulatedClient.ADDRESSES
                     .allocateAddress(id, SITE, id - FIRST_NODE)
                     .toNode(id, SITE.id(), id - FIRST_NODE));
         }
-        ClusterMap map =
+        return
                 MapGenerator.assembleMap(Topology.fromMap(ScriptedCluster.MAP), nodes, ScriptedCluster.MAP.getShards());
-        cluster = ScriptedCluster.startCluster(map, ProtocolConfig.DEFAULT);
+    }
+
+    private void startSite(int nodeCount) {
+        siteNodeIds = IntStream.range(FIRST_NODE, FIRST_NODE + nodeCount).toArray();
+        cluster = ScriptedCluster.startCluster(createMap(nodeCount), ProtocolConfig.DEFAULT);
         cluster.getCluster().setFilter(new MessageFilter() {
             @Override
             public PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
