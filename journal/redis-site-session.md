@@ -1,0 +1,71 @@
+# One session for the Redis connections of a site
+
+## Problem
+
+A connection was a session, but pools and load balancers move a thread between connections. With redis-py, 16 threads and
+up to 10 ms between SET and GET, 513 of 640 reads were stale at 305a098 (three sites, 30 ms apart). Now 0 of 640 are.
+Without the pause, 305a098 also had 0: the pool hands a thread the connection that it has just returned. The first versions
+of the pool tests lacked that pause.
+
+## Who grants the leases
+
+| option | result |
+| --- | --- |
+| the frontier's live set or aggregator | Rejected on paper. Both are guesses on which no safety depends, and a site can have two aggregators |
+| a quorum read and write for each command | Rejected on paper. It needs no clock, but adds a round trip and several messages to every read |
+| an elected coordinator | Rejected on paper. It needs terms, nested leases and a transfer of state, and still a quorum |
+| a majority of the site's nodes | A site of two could not lose one, and 84 holders would each talk to 84 voters |
+| **a majority of up to nine independent registrars** | Chosen. There is no election, and the proof is one intersection of majorities |
+
+## What the past is
+
+The first plan was the frontier alone: answer once every holder's frontier covers the version. With caps that is not enough,
+because a result can have dots that no frontier will cover, and a replica's frontier can have a higher cap than the site's. So
+the past is a whole context, which the registrars log. Given that, sharing a few fresh dots costs nothing more:
+
+| median write, 100-byte values | 3 sites of 2 nodes, 30 ms | 12 sites of 1 node, at ap1 |
+| --- | --- | --- |
+| one writer, whose dots are shared | 35 ms (305a098: 36 ms) | 77 ms (`SESSION RUN`: 77 ms) |
+| 200 writers, which wait for the frontier | 198 ms, 1,075 a second | 436 ms, 522 a second |
+| 200 writers after `SESSION RESET` | 41 ms, 4,618 a second | 79 ms, 2,484 a second |
+| 500 users of `SESSION RUN` on one connection | 40 to 45 ms, 10,518 to 12,148 a second (four runs) | 82 ms, 5,583 a second |
+
+These are single runs of node-redis, unless noted, on a 32-core host with a load average of about 20. In the smaller cluster,
+`redis-benchmark -t get -P 32` gave 320,000 to 437,000 reads a second, and at 305a098 315,000 to 345,000 after a first run of 177,000.
+
+A reply's context covers that of its request, and under load a holder's copy is always ahead of what is confirmed. Every read
+would thus have waited for a round. A stable read returns the past of its result separately.
+
+Uniting the copies would keep a dot for ever at a node whose own frontier has stopped. A node applies each peer's change
+instead, and drops the dots that the peer has compacted.
+
+## A wrong guess about lost disks
+
+The first recovery waited until the frontier's timestamp had passed the start, and asked the other registrars for half a
+second. The guess was that caps only matter for stranded dependencies, which are rare. Two of 1,500 seeds with such users read
+stale data: the only node of a site lost its disk, and the frontier that it then learned had a lower cap, for its own stream,
+than the one it had served under. A durable mark now keeps such a registrar from counting as intact.
+
+An old image that no reachable peer can expose remains. Treating every restart with an unanswered peer as a loss would close
+it, but would refuse a site's commands after any power cycle while some node of the cluster is down.
+
+## MULTI
+
+Answering `OK`, and `EXECABORT` later, is closest to Redis, but hides the cause until `EXEC`. The refusal stays, and holds
+until the transaction ends. Lettuce may never send `EXEC` after that refusal, which would leave its shared connection unable
+to write, so the node closes it after the stall timeout.
+
+## Overload
+
+10,000 connections each pipelined 1,000 SETs, with a heap of 768 MiB.
+
+| variant | result |
+| --- | --- |
+| refuse a command that has waited 100 ms, as the native port does | 523,000 refusals and 61 writes in the first 4 s. A refused connection is ready again at once, which keeps the delay up |
+| **no refusal for waiting** | 42,700 writes in the first 4 s, and then over 20,000 a second |
+
+In the first run 4,187 connections were closed as stalled: a command counted as incomplete while its connection waited for a turn.
+
+Netty 4.2 reads a socket to its end when the client closes its side, whether or not reading is paused, so those reads are
+dropped while memory is exhausted. It then removes the socket from epoll and cannot add it again. Replies to a half-closed
+client therefore end where the socket's buffer is full.
