@@ -188,7 +188,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter
 
     /** A closed connection no longer counts among those that share the memory, so it has no guaranteed share. */
     private void discardAbandonedInput() {
-        if (closedAtNanos != NEVER && (memory.isExhausted() || scheduler.readTime() - closedAtNanos > DISCONNECTED_RUN_NANOS)) {
+        if (closedAtNanos != NEVER
+                && (memory.isExhausted() || scheduler.readTime() - closedAtNanos > DISCONNECTED_RUN_NANOS)) {
             input.discardInput();
             updateCharge();
         }

@@ -167,7 +167,8 @@ class SiteSessionTest {
         assertThat(putValue(FIRST_NODE, MESSAGE)).isPresent();
         cluster.injectFault(LinkAction.dropMessages(Scope.EVERYTHING, Direction.BOTH), 15 * SECOND, FIRST_NODE);
         ClusterMap grown = createMap(3);
-        ClusterMap successor = grown.createSuccessor(grown.getSites(), grown.getNodes(), grown.getKeyspaces(), grown.getShards(), grown.getRings());
+        ClusterMap successor = grown.createSuccessor(
+                grown.getSites(), grown.getNodes(), grown.getKeyspaces(), grown.getShards(), grown.getRings());
         cluster.getCluster().commitMap(successor);
         cluster.getNode(0).runAction(protocol -> protocol.installMap(successor));
         cluster.runFor(5 * SECOND);
@@ -315,8 +316,7 @@ class SiteSessionTest {
                     .allocateAddress(id, SITE, id - FIRST_NODE)
                     .toNode(id, SITE.id(), id - FIRST_NODE));
         }
-        return
-                MapGenerator.assembleMap(Topology.fromMap(ScriptedCluster.MAP), nodes, ScriptedCluster.MAP.getShards());
+        return MapGenerator.assembleMap(Topology.fromMap(ScriptedCluster.MAP), nodes, ScriptedCluster.MAP.getShards());
     }
 
     private void startSite(int nodeCount) {
