@@ -1,5 +1,6 @@
 package io.causalkv.backup;
 
+import io.causalkv.server.admin.LostShards;
 import static io.causalkv.topology.placement.PlacementReport.formatNode;
 
 import io.causalkv.backup.file.BackupBlocks;
@@ -120,6 +121,10 @@ public record BackupRestorer(LoadTarget target) {
 
     private PurgeHold beginRestore(ClusterHolds holds, String namePrefix) throws IOException {
         long timestamp = holds.findTimestampBefore(target.startNanos());
+        List<Integer> lostShardIds = new LostShards(target.map(), target.connector()).listShardIds();
+        if (!lostShardIds.isEmpty()) {
+            throw new IllegalArgumentException("the cluster is not new: it has lost data in shards " + lostShardIds);
+        }
         List<Callable<Node>> checks = target.map().getNodes().stream()
                 .<Callable<Node>>map(node -> () -> checkNodeIsEmpty(node))
                 .toList();

@@ -50,15 +50,15 @@ public record Importer(LoadTarget target) {
             String fingerprint = "file-" + file.computeFingerprint();
             int partIndex = part == null ? 0 : part.index;
             LoadState state = target.readState(part == null ? fingerprint : part.importName + "." + partIndex);
-            PurgeHold hold =
-                    part == null ? openUnnamedHold(holds, fingerprint, state) : openNamedHold(holds, part, state);
+            PurgeHold sharedHold = part == null ? findUnnamedHold(holds, fingerprint, state) : openNamedHold(holds, part, state);
+            PurgeHold hold = sharedHold != null ? sharedHold : createHold(holds, ClusterHolds.createUniqueName(fingerprint + "-"), 1);
             state = state.bindToHold(hold);
             BlockSource source = file.toBlocks(hold.minTimestamp());
             try {
                 checkSource(source, fingerprint + " " + Files.getLastModifiedTime(path), state);
             } catch (IllegalArgumentException e) {
                 // The corrected file would be another import, and nothing would end this one.
-                if (part == null && !state.hasWritingBegun()) {
+                if (sharedHold == null) {
                     holds.cancelHold(hold);
                     state.deleteState();
                 }
@@ -72,14 +72,14 @@ public record Importer(LoadTarget target) {
         }
     }
 
-    private PurgeHold openUnnamedHold(ClusterHolds holds, String fingerprint, LoadState state) throws IOException {
+    private static @Nullable PurgeHold findUnnamedHold(ClusterHolds holds, String fingerprint, LoadState state) throws IOException {
         for (PurgeHold hold : holds.listHolds()) {
             boolean isUnreported = hold.isFinished() && hold.name().equals(state.getHoldName());
             if (hold.name().startsWith(fingerprint + "-") && (hold.isActive() || isUnreported)) {
                 return hold;
             }
         }
-        return createHold(holds, ClusterHolds.createUniqueName(fingerprint + "-"), 1);
+        return null;
     }
 
     private PurgeHold openNamedHold(ClusterHolds holds, Part part, LoadState state) throws IOException {
