@@ -1,6 +1,5 @@
 package io.causalkv.backup;
 
-import io.causalkv.server.admin.LostShards;
 import static io.causalkv.topology.placement.PlacementReport.formatNode;
 
 import io.causalkv.backup.file.BackupBlocks;
@@ -16,6 +15,7 @@ import io.causalkv.core.Version;
 import io.causalkv.core.map.Node;
 import io.causalkv.protocol.message.PurgeHold;
 import io.causalkv.server.admin.AdminClient;
+import io.causalkv.server.admin.LostShards;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;

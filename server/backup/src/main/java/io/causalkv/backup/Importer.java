@@ -50,8 +50,11 @@ public record Importer(LoadTarget target) {
             String fingerprint = "file-" + file.computeFingerprint();
             int partIndex = part == null ? 0 : part.index;
             LoadState state = target.readState(part == null ? fingerprint : part.importName + "." + partIndex);
-            PurgeHold sharedHold = part == null ? findUnnamedHold(holds, fingerprint, state) : openNamedHold(holds, part, state);
-            PurgeHold hold = sharedHold != null ? sharedHold : createHold(holds, ClusterHolds.createUniqueName(fingerprint + "-"), 1);
+            PurgeHold sharedHold =
+                    part == null ? findUnnamedHold(holds, fingerprint, state) : openNamedHold(holds, part, state);
+            PurgeHold hold = sharedHold != null
+                    ? sharedHold
+                    : createHold(holds, ClusterHolds.createUniqueName(fingerprint + "-"), 1);
             state = state.bindToHold(hold);
             BlockSource source = file.toBlocks(hold.minTimestamp());
             try {
@@ -72,7 +75,8 @@ public record Importer(LoadTarget target) {
         }
     }
 
-    private static @Nullable PurgeHold findUnnamedHold(ClusterHolds holds, String fingerprint, LoadState state) throws IOException {
+    private static @Nullable PurgeHold findUnnamedHold(ClusterHolds holds, String fingerprint, LoadState state)
+            throws IOException {
         for (PurgeHold hold : holds.listHolds()) {
             boolean isUnreported = hold.isFinished() && hold.name().equals(state.getHoldName());
             if (hold.name().startsWith(fingerprint + "-") && (hold.isActive() || isUnreported)) {

@@ -8,10 +8,15 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.wire.Reply;
+import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.PurgeHold;
 import io.causalkv.protocol.message.Row;
+import io.causalkv.simulator.host.MessageFilter;
 import io.causalkv.simulator.oracle.PurgeChecker;
+import io.causalkv.simulator.scenario.Fault.Direction;
+import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
+import io.causalkv.simulator.scenario.Scope;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -103,6 +108,55 @@ class PurgeHoldTest {
 
         assertThat(listRows(KEY)).doesNotContainNull();
         assertThat(cluster.getCount("event.divergence_repaired")).isZero();
+    }
+
+    @Test
+    void keepsTombstonesAfterTheEndUntilTheImportedWritesHaveSettled() {
+        sendHold(0, hold);
+        cluster.runFor(SECOND);
+        cluster.openSession(0).deleteValue(KEY);
+        cluster.runFor(PURGE_MICROS);
+
+        assertThat(importKey(0, KEY)).isInstanceOf(Reply.Done.class);
+        cluster.injectFault(
+                new LinkAction(Scope.EVERYTHING, Direction.BOTH, PeerMessage.FrontierMessage.class, 1, 0),
+                PURGE_MICROS,
+                0,
+                1,
+                2);
+        sendHold(0, hold.withFinishedPart(0));
+        cluster.runFor(PURGE_MICROS - SECOND);
+
+        assertThat(listRows(KEY)).doesNotContainNull().allMatch(Row::isTombstone);
+    }
+
+    @Test
+    void keepsTombstonesAtAReplicaThatHasNotHeardOfTheHold() {
+        cluster.getCluster().setFilter(new MessageFilter() {
+            @Override
+            public PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
+                return receiverId == 2 && message instanceof PeerMessage.Status status
+                        ? new PeerMessage.Status(
+                                status.epoch(),
+                                status.wallClockMicros(),
+                                status.incarnation(),
+                                status.echoedIncarnation(),
+                                status.frontierLimit(),
+                                status.replicas(),
+                                List.of())
+                        : message;
+            }
+        });
+        sendHold(0, hold);
+        cluster.runFor(SECOND);
+        cluster.openSession(0).deleteValue(KEY);
+        cluster.runFor(PURGE_MICROS);
+
+        assertRefusal(importKey(2, KEY), ErrorCode.VERSION_EXPIRED);
+        assertThat(importKey(0, KEY)).isInstanceOf(Reply.Done.class);
+        cluster.awaitConvergence();
+
+        assertThat(listRows(KEY)).doesNotContainNull().allMatch(Row::isTombstone);
     }
 
     @Test
