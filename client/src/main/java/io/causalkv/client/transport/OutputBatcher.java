@@ -29,7 +29,11 @@ public abstract class OutputBatcher {
     protected abstract long getUnsentChunkBytes();
 
     public final long getUnsentBytes() {
-        return getUnsentChunkBytes() + (buffer == null ? 0 : buffer.writerIndex());
+        return getUnsentChunkBytes() + getBufferedBytes();
+    }
+
+    protected final int getBufferedBytes() {
+        return buffer == null ? 0 : buffer.writerIndex();
     }
 
     /** Sends {@code message}, and returns the size of its frame. */

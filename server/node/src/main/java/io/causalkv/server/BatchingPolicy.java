@@ -4,55 +4,106 @@ import io.causalkv.server.config.ServerLimits;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Spaces log batches and loop iterations according to the load; see journal/event-loop.md.
+ * Decides whether the node handles each event at once, or polls its sockets and writes its log at fixed intervals. See
+ * journal/cost-at-low-rates.md.
  *
- * <p>An fsync, a wake-up or a socket write costs more than dozens of requests, so a busy node lets work accumulate.
- * The load is the rate of log entries rather than of requests: a single client that waits for each reply reaches a high
- * rate of reads, and any delay would slow it down.
+ * <p>A wake-up, a socket write or an fsync costs more than several requests, so batching saves most of the CPU time.
+ * It suits independent clients, whose requests arrive at the same rate whatever their latency. It would throttle clients
+ * that send their next request when they get a reply. The rate alone does not tell the two apart, so the node
+ * occasionally <em>probes</em>: it switches to the other mode for a few milliseconds, and sees whether the rate of
+ * arrivals changes.
  */
 final class BatchingPolicy {
-    /** About what one client that waits for each write can reach. Up to here, nothing is delayed. */
-    private static final double LIGHT_ENTRIES_PER_SECOND = 1000;
+    /** Below this rate a poll would find at most one arrival, and batching would save nothing. */
+    private static final double MIN_ARRIVALS_PER_SECOND = 700;
 
-    private static final double HEAVY_ENTRIES_PER_SECOND = 3000;
+    private static final long MEASUREMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
+    private static final long MAX_PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private final ServerLimits limits;
-    private long commitIntervalNanos;
-    private long pollIntervalNanos;
+    /** The node batches if that keeps this fraction of the rate of arrivals. */
+    private static final double MIN_RATE_RATIO = 0.75;
+
+    private final long pollIntervalNanos;
+    private final long commitIntervalNanos;
+    private boolean batching;
+    private boolean probing;
     private long lastBatchNanos;
-    private long windowStartNanos;
-    private long entryCount;
+    private long probeIntervalNanos = MEASUREMENT_NANOS;
+    private long nextProbeNanos;
+
+    /** The arrivals per nanosecond in the last measurement, which precedes a probe. */
+    private double measuredRate;
+
+    private long periodStartNanos;
+    private long periodArrivalCount;
+    private long iterationArrivalCount;
+
+    /** Whether an iteration of this period had several arrivals. One synchronous client is never probed. */
+    private boolean concurrent;
 
     BatchingPolicy(ServerLimits limits) {
-        this.limits = limits;
+        pollIntervalNanos = TimeUnit.MICROSECONDS.toNanos(limits.pollIntervalMicros());
+        commitIntervalNanos = TimeUnit.MICROSECONDS.toNanos(limits.groupCommitMicros());
     }
 
-    void countEntries(int count) {
-        entryCount += count;
+    /** Counts client requests, or entries from a peer. */
+    void countArrivals(int count) {
+        iterationArrivalCount += count;
     }
 
-    /** Sets the intervals from the entries that were counted since the last call. */
-    void updateIntervals(long nowNanos) {
-        double entriesPerSecond = entryCount * 1e9 / Math.max(1, nowNanos - windowStartNanos);
-        double load = Math.clamp(
-                (entriesPerSecond - LIGHT_ENTRIES_PER_SECOND) / (HEAVY_ENTRIES_PER_SECOND - LIGHT_ENTRIES_PER_SECOND),
-                0,
-                1);
-        commitIntervalNanos = (long) (load * TimeUnit.MICROSECONDS.toNanos(limits.groupCommitMicros()));
-        pollIntervalNanos = (long) (load * TimeUnit.MICROSECONDS.toNanos(limits.pollIntervalMicros()));
-        windowStartNanos = nowNanos;
-        entryCount = 0;
+    void finishIteration(long nowNanos) {
+        periodArrivalCount += iterationArrivalCount;
+        concurrent |= iterationArrivalCount > 1;
+        iterationArrivalCount = 0;
+        long periodNanos = nowNanos - periodStartNanos;
+        if (periodNanos < (probing ? PROBE_NANOS : MEASUREMENT_NANOS)) {
+            return;
+        }
+        if (probing) {
+            finishProbe(measuredRate * periodNanos, nowNanos);
+        } else {
+            finishMeasurement(periodNanos, nowNanos);
+        }
+        periodStartNanos = nowNanos;
+        periodArrivalCount = 0;
+        concurrent = false;
     }
 
     long getPollIntervalNanos() {
-        return pollIntervalNanos;
+        return batching != probing ? pollIntervalNanos : 0;
     }
 
     long getNextBatchNanos() {
-        return lastBatchNanos + commitIntervalNanos;
+        return lastBatchNanos + (batching != probing ? commitIntervalNanos : 0);
     }
 
     void recordBatch(long nowNanos) {
         lastBatchNanos = nowNanos;
+    }
+
+    private void finishMeasurement(long periodNanos, long nowNanos) {
+        measuredRate = (double) periodArrivalCount / periodNanos;
+        boolean busy = concurrent && measuredRate * 1e9 >= MIN_ARRIVALS_PER_SECOND;
+        batching &= busy;
+        probing = busy && nowNanos >= nextProbeNanos;
+        if (!busy) {
+            nextProbeNanos = nowNanos;
+        }
+    }
+
+    /** {@code expectedCount} is the number of arrivals if the mode has no effect on them. */
+    private void finishProbe(double expectedCount, long nowNanos) {
+        // A probe sees few arrivals, so ending the batching needs a margin of three standard deviations.
+        boolean shouldBatch = batching
+                ? periodArrivalCount <= expectedCount / MIN_RATE_RATIO + 3 * Math.sqrt(expectedCount)
+                : periodArrivalCount >= expectedCount * MIN_RATE_RATIO;
+        // A change may be an error, so it is checked soon. Each confirmation doubles the interval.
+        probeIntervalNanos = shouldBatch == batching
+                ? Math.min(2 * probeIntervalNanos, MAX_PROBE_INTERVAL_NANOS)
+                : MEASUREMENT_NANOS;
+        nextProbeNanos = nowNanos + probeIntervalNanos;
+        batching = shouldBatch;
+        probing = false;
     }
 }

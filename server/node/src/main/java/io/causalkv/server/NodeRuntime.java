@@ -23,6 +23,7 @@ import io.causalkv.server.peer.SafetyBounds;
 import io.causalkv.server.security.NodeSecurity;
 import io.causalkv.server.security.Principal;
 import io.causalkv.storage.NodeStorage;
+import io.causalkv.storage.log.SegmentedLog;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.EnumMap;
@@ -45,7 +46,11 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeRuntime.class);
     private static final long STALL_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /** The longest wait in the selector while the log has a batch to collect. */
+    private static final long BATCH_CHECK_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+
     private final NodeLoop loop;
+    private final SegmentedLog log;
     private final long tickNanos;
     private final ServerMetrics metrics = new ServerMetrics();
     private final Map<NodeEvent.Type, Long> eventCounts = new EnumMap<>(NodeEvent.Type.class);
@@ -68,11 +73,10 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
             NodeSecurity security,
             Executor blockingExecutor) {
         this.loop = loop;
+        log = storage.getLog();
         map = initialMap;
         tickNanos = TimeUnit.MICROSECONDS.toNanos(config.protocol().tickMicros());
         batching = new BatchingPolicy(config.limits());
-        // A write waits for three batches in a row, and each would otherwise be noticed half a poll interval late.
-        storage.setBatchListener(loop::expediteTasks);
         EmulationConfig emulation = config.emulation();
         emulator = emulation == null
                 ? null
@@ -125,6 +129,8 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
             emulator.pollRulesFile();
         }
         admission.scheduler().serveRequests();
+        log.collectBatch(0);
+        log.setPolled(batching.getPollIntervalNanos() > 0);
         long deadlineNanos = nextTickNanos;
         if (loop.getNanos() >= batching.getNextBatchNanos()) {
             if (protocol.hasPendingWork()) {
@@ -135,11 +141,25 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
         if (protocol.hasPendingWork()) {
             deadlineNanos = Math.min(deadlineNanos, batching.getNextBatchNanos());
         }
+        if (log.hasSubmittedBatch()) {
+            deadlineNanos = Math.min(deadlineNanos, loop.getNanos() + BATCH_CHECK_NANOS);
+        }
         publishMap();
         loop.flushOutputs();
         long nowNanos = loop.refreshTime();
+        batching.finishIteration(nowNanos);
+        loop.setPollInterval(batching.getPollIntervalNanos());
         metrics.recordDuration(Timer.LOOP_ITERATION, nowNanos - iterationStartNanos);
-        return admission.scheduler().hasWaitingRequests() ? nowNanos : deadlineNanos;
+        return admission.scheduler().hasWaitingRequests() ? 0 : deadlineNanos;
+    }
+
+    @Override
+    public void sleepFor(long timeoutNanos) {
+        if (log.hasSubmittedBatch()) {
+            log.collectBatch(timeoutNanos);
+        } else {
+            NodeLoop.Stage.super.sleepFor(timeoutNanos);
+        }
     }
 
     void handleRequest(Request request, Consumer<Reply> onReply) {
@@ -147,9 +167,7 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
             return;
         }
         try {
-            if (request instanceof Request.Write) {
-                batching.countEntries(1);
-            }
+            batching.countArrivals(1);
             protocol.handleRequest(request, onReply);
         } catch (Throwable e) {
             loop.reportFailure(e);
@@ -159,6 +177,7 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
     void exportMetrics(Map<String, Long> target) {
         metrics.exportValues(target);
         admission.exportGauges(target);
+        target.put("poll_interval_micros", batching.getPollIntervalNanos() / 1000);
         target.put("peer_unsent_bytes", peers.getUnsentBytes());
         target.put("imports_unfinished", protocol.getPurgeHolds().countActiveHolds());
         target.put("imported_writes_total", protocol.getPurgeHolds().getImportedWriteCount());
@@ -216,8 +235,7 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
         nextTickNanos = Math.max(nextTickNanos + tickNanos, nowNanos + tickNanos / 2);
         protocol.handleTick();
         peers.handleTick();
-        batching.updateIntervals(nowNanos);
-        loop.setPollInterval(batching.getPollIntervalNanos());
+
         if (nowNanos >= nextStallCheckNanos) {
             nextStallCheckNanos = nowNanos + STALL_CHECK_NANOS;
             admission.memory().closeStalledConnections();
@@ -240,7 +258,7 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
         }
         try {
             if (message instanceof PeerMessage.Append append) {
-                batching.countEntries(append.entries().size());
+                batching.countArrivals(append.entries().size());
             }
             protocol.handleMessage(senderId, message);
         } catch (Throwable e) {

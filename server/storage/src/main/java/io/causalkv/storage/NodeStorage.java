@@ -1,7 +1,6 @@
 package io.causalkv.storage;
 
 import io.causalkv.core.map.LocatorSet;
-import io.causalkv.protocol.host.DurableLog;
 import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.storage.engine.Engine;
@@ -142,17 +141,12 @@ public final class NodeStorage implements AutoCloseable {
         }
     }
 
-    /** See {@link SegmentedLog#setBatchListener}. */
-    public void setBatchListener(Runnable listener) {
-        log.setBatchListener(listener);
-    }
-
     /** Passes the log's records to {@code consumer}. Blocks. Call it once, on the loop, before the first append. */
     public void replayLog(Consumer<LogRecord> consumer) throws IOException {
         log.replayLog(consumer);
     }
 
-    public DurableLog getLog() {
+    public SegmentedLog getLog() {
         return log;
     }
 

@@ -10,6 +10,7 @@ import io.causalkv.protocol.host.DurableLog;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.protocol.message.SettledRows;
+import io.causalkv.storage.log.SegmentedLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,6 +75,31 @@ final class LogRecoveryTest {
                 List<Row> rows = ((LogRecord.RowsReceived) replayed).settled().rows();
                 assertThat(rows.stream().map(Row::value)).containsExactly(value, value, value);
             });
+        }
+    }
+
+    @Test
+    void replaysBatchesThatTheLoopAndTheThreadWroteInTurn() throws IOException {
+        var expected = new ArrayList<LogRecord>();
+        int submittedCount = 0;
+        try (var node = new TestNode(directory)) {
+            SegmentedLog log = node.storage.getLog();
+            log.setPolled(true);
+            for (int number = 1; number <= 40; number++) {
+                var record = new LogRecord.FrontierAdvanced(Context.of(0, number), Context.EMPTY);
+                log.appendBatch(List.of(record), () -> expected.add(record));
+                submittedCount += log.hasSubmittedBatch() ? 1 : 0;
+                node.waitUntil(() -> {
+                    log.collectBatch(1_000_000);
+                    return expected.contains(record);
+                });
+            }
+        }
+
+        // The last frame of each segment needs the thread.
+        assertThat(submittedCount).isBetween(1, 35);
+        try (var node = new TestNode(directory)) {
+            assertThat(node.replayedRecords).isEqualTo(expected);
         }
     }
 

@@ -1,8 +1,11 @@
 package io.causalkv.server.net;
 
 import io.causalkv.client.transport.OutputBatcher;
+import io.causalkv.protocol.host.PeerNetwork;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 
 /**
  * Batches the output of a stream, and flushes it at the end of the loop's iteration. A large value is sent over several
@@ -16,16 +19,34 @@ public final class FrameOutput extends OutputBatcher {
     /** An iteration sends this fraction of a longer backlog, so that slicing does not limit the throughput. */
     private static final int SLICES_PER_BACKLOG = 4;
 
+    /** Deferrable frames leave at most this often, unless they can share the packet of another frame. */
+    private static final long DEFERRAL_NANOS = TimeUnit.MICROSECONDS.toNanos(PeerNetwork.MAX_DEFERRAL_MICROS);
+
     private final NodeLoop loop;
     private final ByteStream stream;
     /** A large chunk, and those that follow it. */
     private final ArrayDeque<ByteBuf> backlog = new ArrayDeque<>(0);
 
     private long backlogBytes;
+    private long lastWriteNanos;
+    /** The size of the deferrable frames in the buffer. */
+    private int deferrableBytes;
 
     public FrameOutput(NodeLoop loop, ByteStream stream) {
         this.loop = loop;
         this.stream = stream;
+    }
+
+    /** As {@link #writeFrame}, for a message that no request waits for. */
+    public <T> int writeDeferrableFrame(BiConsumer<ByteBuf, T> encoder, T message) {
+        int byteCount = writeFrame(encoder, message);
+        deferrableBytes += byteCount;
+        return byteCount;
+    }
+
+    /** Returns when the buffered frames must be written. */
+    long getDueNanos() {
+        return getBufferedBytes() > deferrableBytes ? 0 : lastWriteNanos + DEFERRAL_NANOS;
     }
 
     /** Writes the buffered frames, and closes the stream. */
@@ -48,6 +69,8 @@ public final class FrameOutput extends OutputBatcher {
 
     @Override
     protected void writeChunk(ByteBuf chunk) {
+        lastWriteNanos = loop.getNanos();
+        deferrableBytes = 0;
         if (backlog.isEmpty() && chunk.readableBytes() < LARGE_CHUNK_BYTES) {
             stream.writeChunk(chunk);
             return;

@@ -7,6 +7,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -30,15 +31,20 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
     public interface Stage {
         /** Runs the work, and returns the time by which it must run again. */
         long runStage(long iterationStartNanos);
+
+        /** Sleeps between two polls, for up to {@code timeoutNanos}. It may return early and may submit tasks. */
+        default void sleepFor(long timeoutNanos) {
+            LockSupport.parkNanos(timeoutNanos);
+        }
     }
 
     private final ArrayDeque<FrameOutput> pendingOutputs = new ArrayDeque<>();
+    private final ArrayDeque<FrameOutput> deferredOutputs = new ArrayDeque<>();
     private final ArrayDeque<FrameOutput> slicedOutputs = new ArrayDeque<>();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final long originNanos = System.nanoTime();
     private final Runnable finishIteration = this::finishIteration;
     private volatile @Nullable Thread sleepingThread;
-    private volatile boolean urgentTaskWaiting;
     private @Nullable Stage stage;
     private long nowNanos;
     private long wakeUpNanos = IDLE_NANOS;
@@ -87,12 +93,6 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
         wakeUpNanos = 0;
     }
 
-    /** Runs the submitted tasks and the stage now, instead of at the next poll. Thread-safe. */
-    public void expediteTasks() {
-        urgentTaskWaiting = true;
-        LockSupport.unpark(sleepingThread);
-    }
-
     /** Records an error after which the node must stop. The stage and guarded tasks no longer run. Thread-safe. */
     public void reportFailure(Throwable cause) {
         failure.complete(cause);
@@ -111,6 +111,7 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
         return task -> {
             try {
                 execute(() -> runGuarded(task));
+                LockSupport.unpark(sleepingThread);
             } catch (RejectedExecutionException e) {
                 // The node has stopped, and the outcome of its I/O no longer matters.
             }
@@ -134,8 +135,15 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
     /** Writes the frames that connections have buffered. */
     public void flushOutputs() {
         for (FrameOutput output = pendingOutputs.poll(); output != null; output = pendingOutputs.poll()) {
-            output.flushBuffer();
+            if (output.getDueNanos() <= nowNanos) {
+                output.flushBuffer();
+            } else {
+                deferredOutputs.add(output);
+                wakeUpNanos = Math.min(wakeUpNanos, output.getDueNanos());
+            }
         }
+        pendingOutputs.addAll(deferredOutputs);
+        deferredOutputs.clear();
         for (int count = slicedOutputs.size(); count > 0; count--) {
             FrameOutput output = slicedOutputs.remove();
             if (output.sendSlice()) {
@@ -164,7 +172,7 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
             if (isShuttingDown()) {
                 ioHandler().prepareToDestroy();
             }
-            urgentTaskWaiting = false;
+
             runAllTasks(TASK_BUDGET_NANOS);
             runStage();
             sleepUntilNextPoll();
@@ -172,18 +180,21 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
         ioHandler().prepareToDestroy();
     }
 
-    /** Sleeps outside the selector, so that neither arriving data nor a cold read pays for waking this thread. */
+    /**
+     * Sleeps outside the selector, so that arriving data does not wake this thread. A guarded task does, because it is usually the
+     * result of a disk operation for which a request has waited already.
+     */
     private void sleepUntilNextPoll() {
         long pollNanos = iterationStartNanos + pollIntervalNanos;
-        while (pollNanos - nowNanos > MIN_SLEEP_NANOS && wakeUpNanos > nowNanos && !hasFailed() && !isShuttingDown()) {
+        while (pollNanos - nowNanos > MIN_SLEEP_NANOS && wakeUpNanos > 0 && !hasFailed() && !isShuttingDown()) {
             sleepingThread = Thread.currentThread();
-            if (!urgentTaskWaiting) {
-                LockSupport.parkNanos(pollNanos - nowNanos);
+            if (!hasTasks()) {
+                Objects.requireNonNull(stage).sleepFor(pollNanos - nowNanos);
             }
             sleepingThread = null;
             iterationStartNanos = -1;
             refreshTime();
-            if (urgentTaskWaiting) {
+            if (hasTasks()) {
                 runQueuedTasks();
             }
         }
@@ -191,7 +202,7 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
 
     /** Runs an iteration without the sockets and the timers, whose work should accumulate until the next poll. */
     private void runQueuedTasks() {
-        urgentTaskWaiting = false;
+
         for (int count = pendingTasks(); count > 0; count--) {
             Runnable task = pollTask();
             if (task != null) {

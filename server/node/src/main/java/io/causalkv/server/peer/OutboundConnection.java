@@ -70,12 +70,14 @@ final class OutboundConnection implements ByteStream.Listener {
     }
 
     /** Returns false if the message was dropped because the buffer is full. */
-    boolean sendMessage(PeerMessage message) {
+    boolean sendMessage(PeerMessage message, boolean deferrable) {
         int byteCount;
         if (heldFrames != null && heldFrames.readableBytes() < maxHeldBytes) {
             byteCount = Frames.writeFrame(heldFrames, PeerMessageCodec::writeMessage, message);
         } else if (heldFrames == null && output != null && output.getUnsentBytes() < environment.bufferBytes()) {
-            byteCount = output.writeFrame(PeerMessageCodec::writeMessage, message);
+            byteCount = deferrable
+                    ? output.writeDeferrableFrame(PeerMessageCodec::writeMessage, message)
+                    : output.writeFrame(PeerMessageCodec::writeMessage, message);
             expectAcknowledgment();
         } else {
             return false;

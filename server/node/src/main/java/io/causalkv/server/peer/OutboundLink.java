@@ -42,7 +42,7 @@ final class OutboundLink {
     }
 
     /** Returns false if the message was dropped. */
-    boolean sendMessage(PeerMessage message) {
+    boolean sendMessage(PeerMessage message, boolean deferrable) {
         lastUseNanos = environment.loop().getNanos();
         removeClosedConnection();
         if (connection == null) {
@@ -53,7 +53,7 @@ final class OutboundLink {
                     Math.min(environment.bufferBytes(), failing ? MAX_HELD_BYTES_AFTER_FAILURE : Long.MAX_VALUE);
             connection = new OutboundConnection(environment, helloSupplier.get(), address, maxHeldBytes);
         }
-        return connection.sendMessage(message);
+        return connection.sendMessage(message, deferrable);
     }
 
     void handleTick() {

@@ -53,8 +53,17 @@ public final class PeerTransport implements PeerNetwork {
 
     @Override
     public void sendMessage(int nodeId, PeerMessage message) {
+        submitMessage(nodeId, message, false);
+    }
+
+    @Override
+    public void sendDeferrableMessage(int nodeId, PeerMessage message) {
+        submitMessage(nodeId, message, true);
+    }
+
+    private void submitMessage(int nodeId, PeerMessage message, boolean deferrable) {
         OutboundLink link = findLink(nodeId, Lane.selectFor(message));
-        boolean sent = link != null && link.sendMessage(message);
+        boolean sent = link != null && link.sendMessage(message, deferrable);
         environment.metrics().addCount(sent ? Counter.PEER_SENT_MESSAGES : Counter.PEER_DROPPED_MESSAGES, 1);
     }
 

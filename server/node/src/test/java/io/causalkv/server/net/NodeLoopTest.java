@@ -12,7 +12,7 @@ class NodeLoopTest {
     private static final long HOUR_NANOS = TimeUnit.HOURS.toNanos(1);
 
     @Test
-    void runsAnExpeditedTaskAndTheStageBeforeTheNextPoll() throws InterruptedException {
+    void runsAGuardedTaskAndTheStageBeforeTheNextPoll() throws InterruptedException {
         var loop = new NodeLoop("loop", LocalIoHandler.newFactory());
         var stageRuns = new Semaphore(0);
         var taskHasRun = new AtomicBoolean();
@@ -25,8 +25,7 @@ class NodeLoopTest {
         });
         stageRuns.acquire();
 
-        loop.execute(() -> taskHasRun.set(true));
-        loop.expediteTasks();
+        loop.createGuardedExecutor().execute(() -> taskHasRun.set(true));
 
         assertThat(stageRuns.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
         assertThat(taskHasRun).isTrue();

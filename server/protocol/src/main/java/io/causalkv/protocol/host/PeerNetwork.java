@@ -16,5 +16,15 @@ import io.causalkv.protocol.message.PeerMessage;
  * </ul>
  */
 public interface PeerNetwork {
+    long MAX_DEFERRAL_MICROS = 20_000;
+
     void sendMessage(int nodeId, PeerMessage message);
+
+    /**
+     * Sends a message that no request waits for. The host may hold it for {@link #MAX_DEFERRAL_MICROS}, so that it shares a
+     * packet with others. It keeps its order within its lane.
+     */
+    default void sendDeferrableMessage(int nodeId, PeerMessage message) {
+        sendMessage(nodeId, message);
+    }
 }

@@ -57,6 +57,10 @@ public record LocalNode(
         router.sendMessage(nodeId, gaps.wrapMessage(nodeId, message));
     }
 
+    public void sendDeferrableMessage(int nodeId, PeerMessage message) {
+        router.sendDeferrableMessage(nodeId, gaps.wrapMessage(nodeId, message));
+    }
+
     public void reportEvent(NodeEvent.Type type, String detail) {
         host.events().accept(new NodeEvent(type, detail));
     }

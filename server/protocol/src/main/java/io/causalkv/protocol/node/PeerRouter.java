@@ -110,6 +110,14 @@ public final class PeerRouter {
         }
     }
 
+    void sendDeferrableMessage(int peerId, PeerMessage message) {
+        if (relayedPeerIds.get(peerId)) {
+            sendMessage(peerId, message);
+        } else {
+            host.network().sendDeferrableMessage(peerId, message);
+        }
+    }
+
     /** Returns whether a message that came directly from {@code senderId} is from its newest known start. */
     public boolean acceptDirectMessage(int senderId, PeerMessage message) {
         if (unconfirmedPeerIds.get(senderId)) {

@@ -35,6 +35,7 @@ public final class StreamWriter {
     private final Replica replica;
     private final OriginStream stream;
     private final int[] peerIds;
+    private final NearestFollower nearestFollower;
     /** The peers whose copy, together with this node's, spans two failure groups. */
     private NodeSet independentPeers = NodeSet.EMPTY;
 
@@ -48,6 +49,7 @@ public final class StreamWriter {
         this.node = node;
         this.replica = replica;
         this.stream = stream;
+        nearestFollower = new NearestFollower(node);
         peerIds = replica.listPeers().stream().mapToInt(Member::nodeId).toArray();
     }
 
@@ -83,6 +85,7 @@ public final class StreamWriter {
                 .filter(peer -> peer.isSecondCopyFor(node.id(), node.getMap()))
                 .mapToInt(Member::nodeId)
                 .toArray());
+        nearestFollower.setCandidates(independentPeers);
     }
 
     boolean isIdle() {
@@ -95,6 +98,7 @@ public final class StreamWriter {
     }
 
     void handleAcknowledgment(int peerId, long received) {
+        nearestFollower.recordAcknowledgment(peerId, received);
         if (received > acknowledgedPosition && independentPeers.contains(peerId)) {
             acknowledgedPosition = received;
             UnsettledWrite undecided = stream.findNextWrite(stream.getComplete());
@@ -175,7 +179,11 @@ public final class StreamWriter {
     void publishAppends() {
         for (PeerMessage.Append append : stagedAppends) {
             for (int peerId : peerIds) {
-                node.sendMessage(peerId, append);
+                if (!append.entries().isEmpty() && nearestFollower.isAwaited(peerId, stream.getReceived())) {
+                    node.sendMessage(peerId, append);
+                } else {
+                    node.sendDeferrableMessage(peerId, append);
+                }
             }
             List<Long> aborted = append.abortedPositions();
             while (!waiters.isEmpty()

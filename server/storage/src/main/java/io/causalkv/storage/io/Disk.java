@@ -109,6 +109,10 @@ public final class Disk {
         return freeBytes < minFreeBytes || freeBytes == 0;
     }
 
+    public boolean hasInjectedFault() {
+        return faults.get() != DiskFault.NONE;
+    }
+
     public void measureFreeSpace() throws IOException {
         freeBytes = faults.get() == DiskFault.FULL ? 0 : volume.getUsableSpace();
     }

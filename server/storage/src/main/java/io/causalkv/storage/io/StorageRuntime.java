@@ -82,7 +82,8 @@ public final class StorageRuntime implements AutoCloseable {
         executors.forEach(ExecutorService::close);
     }
 
-    private void runTask(IoTask task) {
+    /** Runs {@code task} on this thread, unless the runtime has stopped. Its failure stops the runtime. */
+    public void runTask(IoTask task) {
         try {
             if (!stopped.get()) {
                 task.run();

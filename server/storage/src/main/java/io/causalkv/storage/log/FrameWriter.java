@@ -55,12 +55,17 @@ final class FrameWriter {
 
     /** Writes the current frame at {@code offset}, and returns the offset that follows it. May be repeated. */
     long writeFrame(FileChannel channel, long offset, long salt, long frameNumber) throws IOException {
+        return writeFully(channel, finishFrame(salt, frameNumber), offset);
+    }
+
+    /** Completes the header of the current frame, and returns the frame with its padding. */
+    ByteBuffer finishFrame(long salt, long frameNumber) {
         int payloadLength = output.writerIndex() - Frame.HEADER_BYTES;
         buffer.putInt(Frame.PAYLOAD_LENGTH_OFFSET, payloadLength)
                 .putLong(Frame.SALT_OFFSET, salt)
                 .putLong(Frame.NUMBER_OFFSET, frameNumber)
                 .putInt(Frame.CHECKSUM_OFFSET, Frame.computeChecksum(buffer, 0, payloadLength));
-        return writeFully(channel, buffer.slice(0, getFrameSize()), offset);
+        return buffer.slice(0, getFrameSize());
     }
 
     /** Writes zeros to the blocks from {@code startOffset} to {@code endOffset}. Discards the current frame. */

@@ -10,6 +10,8 @@ import java.lang.foreign.Arena;
 import java.nio.channels.FileChannel;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Writes frames at the end of the log, while a background thread keeps the next segment ready. */
 final class LogAppender implements AutoCloseable {
@@ -20,6 +22,7 @@ final class LogAppender implements AutoCloseable {
     private final Disk disk;
     private final StorageRuntime.Worker segmentWorker;
     private final FrameWriter writer;
+    private final @Nullable AsyncFrameWriter asyncWriter = AsyncFrameWriter.tryCreateWriter();
     private LogPosition position;
     private FileChannel channel;
     private long segmentBytes;
@@ -54,9 +57,8 @@ final class LogAppender implements AutoCloseable {
         for (Iterator<LogRecord> remaining = records.iterator(); remaining.hasNext(); ) {
             writer.encodeRecords(remaining);
             byteCount += writer.getFrameSize();
-            LogPosition next = position.advancePosition(position.offset() + writer.getFrameSize(), segmentBytes);
+            LogPosition next = computeFrameEnd();
             boolean endsSegment = next.segmentIndex() != position.segmentIndex();
-            nextSegmentUrgent = endsSegment || next.offset() > segmentBytes / 4 * 3;
             // A segment's last frame is written only once its successor exists, so replay can detect a missing file.
             while (endsSegment && !segments.hasSegment(next.segmentIndex())) {
                 disk.pauseThread();
@@ -71,6 +73,31 @@ final class LogAppender implements AutoCloseable {
         return byteCount;
     }
 
+    /** Starts to write a batch that is one small frame within the current segment. Returns false for any other. */
+    boolean tryStartAppend(List<LogRecord> records) {
+        if (asyncWriter == null || disk.hasInjectedFault() || !asyncWriter.acceptsBatch(records)) {
+            return false;
+        }
+        Iterator<LogRecord> remaining = records.iterator();
+        writer.encodeRecords(remaining);
+        return !remaining.hasNext()
+                && computeFrameEnd().segmentIndex() == position.segmentIndex()
+                && asyncWriter.trySubmitFrame(writer.finishFrame(salt, position.frameNumber()), position.offset());
+    }
+
+    /** Waits up to {@code timeoutNanos} for the write that {@link #tryStartAppend} started. */
+    AsyncFrameWriter.Outcome awaitAppend(long timeoutNanos) throws IOException {
+        AsyncFrameWriter.Outcome outcome = Objects.requireNonNull(asyncWriter).awaitOutcome(timeoutNanos);
+        if (outcome == AsyncFrameWriter.Outcome.DURABLE) {
+            position = computeFrameEnd();
+        }
+        return outcome;
+    }
+
+    int getFrameSize() {
+        return writer.getFrameSize();
+    }
+
     /** Recycles or deletes the segments below {@code firstIndex}. Thread-safe. */
     void releaseSegments(long firstIndex) {
         // Appends continue during a checkpoint, so a cycle needs more than checkpointBytes.
@@ -80,13 +107,26 @@ final class LogAppender implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        if (asyncWriter != null) {
+            asyncWriter.close();
+        }
         channel.close();
+    }
+
+    /** Returns the position after the current frame, and expedites the next segment if that is near. */
+    private LogPosition computeFrameEnd() {
+        LogPosition next = position.advancePosition(position.offset() + writer.getFrameSize(), segmentBytes);
+        nextSegmentUrgent = next.segmentIndex() != position.segmentIndex() || next.offset() > segmentBytes / 4 * 3;
+        return next;
     }
 
     private void openSegment() throws IOException {
         nextSegmentUrgent = false;
         segmentBytes = segments.getSize(position.segmentIndex());
         channel = FrameWriter.openFile(segments.getPath(position.segmentIndex()));
+        if (asyncWriter != null) {
+            asyncWriter.openSegment(segments.getPath(position.segmentIndex()));
+        }
         long nextIndex = position.segmentIndex() + 1;
         if (!segments.hasSegment(nextIndex)) {
             segmentWorker.submitTask(() -> createSegmentIfMissing(nextIndex));

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -33,6 +34,8 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentedLog.class);
     private static final long IDLE = Long.MIN_VALUE;
 
+    private record Batch(List<LogRecord> records, Runnable onDurable) {}
+
     private final Path directory;
     private final StorageConfig config;
     private final StorageRuntime runtime;
@@ -43,7 +46,11 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
     private final CheckpointFile checkpointFile;
     private final Arena arena = Arena.ofShared();
     private @Nullable LogAppender appender;
-    private Runnable batchListener = () -> {};
+    private boolean polled;
+
+    /** The batch that the event loop has submitted itself, and must collect. */
+    private @Nullable Batch submittedBatch;
+
     private boolean checkpointInFlight;
 
     /** Whether a replay would meet a lost frame, which the next checkpoint ends. */
@@ -141,20 +148,41 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
     @Override
     public void appendBatch(List<LogRecord> records, Runnable onDurable) {
         LogAppender target = getIdleAppender();
-        long startNanos = System.nanoTime();
-        batchStartNanos = startNanos;
-        appendWorker.submitTask(() -> {
-            long byteCount = target.appendRecords(records);
-            long endNanos = System.nanoTime();
-            runtime.postCallback(() -> {
-                batchStartNanos = IDLE;
-                metrics.addValue(StorageMetric.LOG_BATCHES, 1);
-                metrics.addValue(StorageMetric.LOG_WRITTEN_BYTES, byteCount);
-                metrics.addValue(StorageMetric.LOG_REPLAY_BYTES, byteCount);
-                metrics.addValue(StorageMetric.LOG_WRITE_MICROS, (endNanos - startNanos) / 1000);
-                onDurable.run();
-            });
-            batchListener.run();
+        batchStartNanos = System.nanoTime();
+        var batch = new Batch(records, onDurable);
+        runtime.runTask(() -> {
+            if (polled && target.tryStartAppend(records)) {
+                submittedBatch = batch;
+            } else {
+                appendOnThread(target, batch);
+            }
+        });
+    }
+
+    /** Declares whether the event loop calls {@link #collectBatch} promptly, so that batches need no other thread. */
+    public void setPolled(boolean value) {
+        polled = value;
+    }
+
+    /** Returns whether a batch completes only through {@link #collectBatch}. */
+    public boolean hasSubmittedBatch() {
+        return submittedBatch != null;
+    }
+
+    /** Waits up to {@code timeoutNanos} for the submitted batch, if there is one, and posts its callback once it is durable. */
+    public void collectBatch(long timeoutNanos) {
+        Batch batch = submittedBatch;
+        if (batch == null) {
+            return;
+        }
+        LogAppender target = Objects.requireNonNull(appender);
+        submittedBatch = null;
+        runtime.runTask(() -> {
+            switch (target.awaitAppend(timeoutNanos)) {
+                case PENDING -> submittedBatch = batch;
+                case DURABLE -> finishBatch(batch, target.getFrameSize());
+                case OUT_OF_SPACE -> appendOnThread(target, batch);
+            }
         });
     }
 
@@ -190,11 +218,6 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
         });
     }
 
-    /** Sets what the log's thread runs after it has posted the callback of a batch. Call it before the first batch. */
-    public void setBatchListener(Runnable listener) {
-        batchListener = listener;
-    }
-
     /** Returns the age of the batch in flight, or 0. Thread-safe. */
     public long getPendingMicros() {
         long startNanos = batchStartNanos;
@@ -209,6 +232,22 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
                 appender.close();
             }
         }
+    }
+
+    private void appendOnThread(LogAppender target, Batch batch) {
+        appendWorker.submitTask(() -> finishBatch(batch, target.appendRecords(batch.records)));
+    }
+
+    private void finishBatch(Batch batch, long byteCount) {
+        long durationNanos = System.nanoTime() - batchStartNanos;
+        runtime.postCallback(() -> {
+            batchStartNanos = IDLE;
+            metrics.addValue(StorageMetric.LOG_BATCHES, 1);
+            metrics.addValue(StorageMetric.LOG_WRITTEN_BYTES, byteCount);
+            metrics.addValue(StorageMetric.LOG_REPLAY_BYTES, byteCount);
+            metrics.addValue(StorageMetric.LOG_WRITE_MICROS, durationNanos / 1000);
+            batch.onDurable.run();
+        });
     }
 
     private void writeCheckpoint(Disk disk, CheckpointFile.Header header, List<LogRecord> snapshot) throws IOException {

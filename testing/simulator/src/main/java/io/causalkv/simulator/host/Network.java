@@ -50,7 +50,11 @@ public final class Network {
 
         /** Schedules {@code onArrival}, or returns false if the message is lost. */
         boolean transmitMessage(Object message, Runnable onArrival) {
-            long departureMicros = environment.getNowMicros();
+            return transmitMessage(message, 0, onArrival);
+        }
+
+        boolean transmitMessage(Object message, long deferralMicros, Runnable onArrival) {
+            long departureMicros = environment.getNowMicros() + deferralMicros;
             Object content = message instanceof PeerMessage wrapped ? wrapped.unwrapContent() : message;
             for (int index = 0; index < activeFaults.size(); index++) {
                 LinkFault fault = activeFaults.get(index);

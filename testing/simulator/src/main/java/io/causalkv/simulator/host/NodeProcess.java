@@ -3,6 +3,8 @@ package io.causalkv.simulator.host;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.host.Host;
+import io.causalkv.protocol.host.PeerNetwork;
+import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.simulator.runtime.Environment;
 import io.causalkv.simulator.runtime.EventQueue;
 import java.util.List;
@@ -28,7 +30,7 @@ final class NodeProcess {
         store = new SimulatedStore(environment, profile, loop, disk, node.getDiskTiming());
         var host = new Host(
                 node.getClock(),
-                node::sendMessage,
+                createNetwork(node, environment),
                 log,
                 store,
                 environment.random().splitSource(),
@@ -67,6 +69,24 @@ final class NodeProcess {
         loop.stopLoop();
         log.simulateCrash();
         store.simulateCrash();
+    }
+
+    /** A node that spaces its log batches also defers messages. */
+    private PeerNetwork createNetwork(SimulatedNode node, Environment environment) {
+        return new PeerNetwork() {
+            @Override
+            public void sendMessage(int nodeId, PeerMessage message) {
+                node.sendMessage(nodeId, message, 0);
+            }
+
+            @Override
+            public void sendDeferrableMessage(int nodeId, PeerMessage message) {
+                node.sendMessage(
+                        nodeId,
+                        message,
+                        flushSpacingMicros == 0 ? 0 : environment.random().nextLong(MAX_DEFERRAL_MICROS));
+            }
+        };
     }
 
     private void requestFlush() {

@@ -280,7 +280,7 @@ public final class SimulatedNode {
         resetListeners.add(listener);
     }
 
-    void sendMessage(int peerId, PeerMessage original) {
+    void sendMessage(int peerId, PeerMessage original, long deferralMicros) {
         SimulatedNode peer = cluster.getNode(peerId);
         PeerMessage filtered = cluster.getFilter().filterPeerMessage(getId(), peerId, original);
         if (filtered == null) {
@@ -291,7 +291,7 @@ public final class SimulatedNode {
         int senderStart = startCount;
         linksByPeerId
                 .computeIfAbsent(peerId, _ -> cluster.getNetwork().openLink(getEndpoint(), peer.getEndpoint()))
-                .transmitMessage(message, () -> peer.receiveMessage(this, senderStart, message));
+                .transmitMessage(message, deferralMicros, () -> peer.receiveMessage(this, senderStart, message));
     }
 
     private void receiveMessage(SimulatedNode sender, int senderStart, PeerMessage message) {
