@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads several keys from one causally consistent snapshot. It reads all keys, unites the contexts of the replies, and
  * reads again under the union those keys whose results may not hold under it.
+ *
+ * <p>A newer map in the union may have a new origin, so it invalidates a result too, but only once. Two maps after a
+ * replica's answer, every activation follows a later report of that replica, and starts the new stream above the
+ * watermarks of the answer. A second answer under any newer map therefore knows all origins up to that position.
  */
 final class MultiGet {
     private static final int MAX_ROUND_COUNT = 8;
@@ -34,6 +38,10 @@ final class MultiGet {
 
     /** The result for each key, or null where it must be read. */
     private final Reply.@Nullable Value[] replies;
+    /** For each key, the result that its next read replaces. */
+    private final Reply.@Nullable Value[] invalidReplies;
+    /** For each key, {@link ReadValidity#originsKnownUntil()}. */
+    private final long[] originsKnownUntil;
 
     private Context united = Context.EMPTY;
     private long resultBytes;
@@ -49,6 +57,8 @@ final class MultiGet {
         initialContext = session.getContext();
         deadlineMicros = dispatcher.host.getMonotonicMicros() + dispatcher.config.timeoutMicros();
         replies = new Reply.Value[keys.size()];
+        invalidReplies = new Reply.Value[keys.size()];
+        originsKnownUntil = new long[keys.size()];
     }
 
     void startRead() {
@@ -78,11 +88,12 @@ final class MultiGet {
         for (int index = 0; index < replies.length; index++) {
             Reply.Value reply = Objects.requireNonNull(replies[index]);
             long keyLocator = keys.get(index).getLocator();
-            if (new ReadValidity(reply.context(), reply.validUntil())
+            if (new ReadValidity(reply.context(), reply.validUntil(), originsKnownUntil[index])
                     .holdsUnder(united, locator -> locator == keyLocator)) {
                 results.add(new ReadResult(keys.get(index), reply.version(), reply.value()));
             } else {
                 resultBytes -= getValueSize(reply);
+                invalidReplies[index] = reply;
                 replies[index] = null;
             }
         }
@@ -146,6 +157,12 @@ final class MultiGet {
                                 ClientEngine.MAX_MULTI_GET_BYTES));
                 return;
             }
+            Reply.Value previous = invalidReplies[index];
+            if (previous != null
+                    && previous.context().getEpoch() < value.context().getEpoch()) {
+                originsKnownUntil[index] = Math.max(originsKnownUntil[index], previous.validUntil());
+            }
+            invalidReplies[index] = null;
             replies[index] = value;
             united = united.uniteWith(value.context());
             finishPending();

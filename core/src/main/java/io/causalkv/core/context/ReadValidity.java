@@ -7,18 +7,26 @@ import java.util.function.LongPredicate;
  * whether a read must be repeated after the contexts of all results have been united.
  *
  * @param verified a context under which the result is known to be correct
- * @param validUntil the replica held no newer version at or below this position, and will never receive one
+ * @param validUntil the replica held no newer version at or below this position, and will never receive one from an
+ *     origin that it knew
+ * @param originsKnownUntil every origin that only a later map has starts its stream at or above this position
  */
-public record ReadValidity(Context verified, long validUntil) {
+public record ReadValidity(Context verified, long validUntil, long originsKnownUntil) {
+    public ReadValidity(Context verified, long validUntil) {
+        this(verified, validUntil, 0);
+    }
+
     /** Returns whether the result is correct under {@code united}, given the test for the locators that were read. */
     public boolean holdsUnder(Context united, LongPredicate wasRead) {
-        if (united.getEpoch() > verified.getEpoch()
-                || (united.getTimestamp() > validUntil && !verified.containsLimits(united))) {
+        // Under a newer map the same limits can cover an origin that the replica did not know, and so did not check.
+        boolean hasNewerMap = united.getEpoch() > verified.getEpoch();
+        long maxPosition = hasNewerMap ? Math.min(validUntil, originsKnownUntil) : validUntil;
+        if (united.getTimestamp() > maxPosition && (hasNewerMap || !verified.containsLimits(united))) {
             return false;
         }
         for (int index = 0; index < united.getDotCount(); index++) {
             Dot dot = united.getDot(index);
-            if (dot.position() > validUntil
+            if (dot.position() > maxPosition
                     && (dot.isShardDot() || wasRead.test(dot.locator()))
                     && !verified.listsDot(dot)) {
                 return false;

@@ -1,8 +1,11 @@
 package io.causalkv.simulator;
 
+import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.client.engine.Callback;
+import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
@@ -10,13 +13,23 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Member.Role;
 import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.SettledRows;
+import io.causalkv.protocol.message.Watermarks;
+import io.causalkv.simulator.host.MessageFilter;
 import io.causalkv.simulator.host.SimulatedClient;
+import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.oracle.Violation;
+import io.causalkv.simulator.scenario.Fault.Direction;
+import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
+import io.causalkv.simulator.scenario.Scope;
 import io.causalkv.simulator.scenario.TopologyChanger;
 import io.causalkv.topology.Topology;
 import io.causalkv.topology.placement.Placement;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -79,6 +92,62 @@ class MoveTest {
                 .anyMatch(row -> row.version().equals(version));
         completeChange();
         cluster.runUntil(() -> cluster.getNode(departingId).getRows().isEmpty(), 5 * SECOND);
+    }
+
+    @Test
+    void sealsADeadStreamBeforeItsSuccessorHasCopiedTheRows() {
+        ScriptedCluster.KEYS.subList(0, 10).forEach(cluster.openSession(originId)::putValue);
+        cluster.awaitConvergence();
+        cluster.getCluster().setFilter(new MessageFilter() {
+            @Override
+            public @Nullable PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
+                SettledRows settled = message instanceof PeerMessage.TransferChunk chunk ? chunk.settled() : null;
+                return settled == null || settled.rows().isEmpty() ? message : null;
+            }
+        });
+        replaceAsDead();
+        cluster.runFor(10 * SECOND);
+
+        assertThat(cluster.getNode(SUCCESSOR_ID).getRows()).isEmpty();
+        assertThat(cluster.getDiagnostics(SUCCESSOR_ID).replicas()).isNotEmpty();
+        assertThat(cluster.getCluster().getNodes())
+                .filteredOn(SimulatedNode::isRunning)
+                .flatMap(node -> node.getProtocol().getDiagnostics().replicas())
+                .flatMap(replica -> replica.status().streams())
+                .filteredOn(stream -> stream.origin() == departingId)
+                .isNotEmpty()
+                .allMatch(stream -> stream.complete() == Watermarks.SEALED);
+        cluster.getCluster().setFilter(MessageFilter.NONE);
+        completeChange();
+    }
+
+    @Test
+    void finishesMultiGetsAlthoughEveryRoundMeetsANewMap() {
+        List<Key> keys = ScriptedCluster.KEYS.subList(0, 20);
+        ScriptedCluster.Session session = cluster.openSession(originId);
+        keys.subList(0, 10).forEach(session::putValue);
+        cluster.awaitConvergence();
+        // The replicas are at different distances, so the replies of one round have different epochs.
+        for (int nodeId = 0; nodeId < SUCCESSOR_ID; nodeId++) {
+            cluster.injectFault(
+                    LinkAction.delayMessages(Scope.EVERYTHING, Direction.INBOUND, 200 * MILLISECOND)
+                            .restrictToType(Request.Get.class),
+                    60 * SECOND,
+                    nodeId);
+        }
+        cluster.testbed.environment().events().scheduleRepeating(20 * MILLISECOND, () -> {
+            ClusterMap map = cluster.getCluster().getMap().createSuccessor(MAP.getShards());
+            cluster.getCluster().commitMap(map);
+            cluster.getCluster().getNodes().forEach(node -> node.runAction(protocol -> protocol.installMap(map)));
+        });
+
+        for (int readCount = 0; readCount < 10; readCount++) {
+            var results = new ArrayList<List<ReadResult>>();
+            session.checked.getValues(
+                    keys,
+                    Callback.of(results::add, failure -> assertThat(failure).isNull()));
+            cluster.runUntil(() -> !results.isEmpty(), 5 * SECOND);
+        }
     }
 
     private void replaceAsDead() {

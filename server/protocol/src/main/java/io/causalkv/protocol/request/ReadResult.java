@@ -81,7 +81,8 @@ final class ReadResult {
      */
     Context toRepeatedContext(Context previous, Context frontier) {
         Context united = context.uniteWith(frontier.truncateAt(settledPosition));
-        return previous.containsLimits(united) ? united : united.uniteWith(frontier);
+        // A newer epoch alone is no growth: the other results hold under it, but not under a later frontier.
+        return previous.containsLimits(united.withEpoch(previous.getEpoch())) ? united : united.uniteWith(frontier);
     }
 
     @Nullable

@@ -124,7 +124,10 @@ final class ShardTransition {
         if (findMember(isReady).isEmpty()) {
             return findBlocker(this::isArriving, Condition.COPY);
         }
-        long startPosition = context.nowMicros() + STREAM_START_DELAY_MICROS;
+        // Replicas have promised readers that no write appears below their watermarks; see MultiGet.
+        long startPosition = listMembers(Member::isParticipant).stream()
+                .mapToLong(member -> getReplica(member).maxReceived())
+                .reduce(context.nowMicros() + STREAM_START_DELAY_MICROS, Math::max);
         return Optional.of(updateMembers(
                 isReady, member -> new Member(member.nodeId(), Role.ACTIVE, member.joinEpoch(), startPosition)));
     }

@@ -44,6 +44,16 @@ class ChangeStepperTest {
     }
 
     @Test
+    void startsANewStreamAboveEveryReportedWatermark() {
+        replaceUntil(3, Role.JOINING);
+        long maxReceived = cluster.nowMicros + 60_000_000;
+
+        runStepWith(1, replica -> new ReplicaProgress(true, false, maxReceived, false, replica.completeByOrigin()));
+
+        assertThat(findMember(3)).extracting(Member::startPosition).containsExactly(maxReceived);
+    }
+
+    @Test
     void retiresAMemberOnlyWhenItsSuccessorHasStartedItsStream() {
         replaceUntil(3, Role.ACTIVE);
         cluster.nowMicros += 5_000_000;
