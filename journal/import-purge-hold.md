@@ -1,0 +1,65 @@
+# Imports that lose to later writes
+
+## Problem
+
+An import sent ordinary puts, each with the time of its sending. Under live traffic it reverted 9,005 of 19,182 acknowledged puts
+and restored 1,503 of 3,197 deleted keys. `backup restore --resume` did the same with any backup. Four sessions, each limited to
+256 dots, also bounded it to about 20,000 records a second.
+
+Versions from before the start fix the puts. For deletes, the tombstones must outlive the import, and nodes refuse a version older
+than 30 s precisely so that they may purge them.
+
+## Where the hold lives
+
+Only the last option was built.
+
+| option | why not |
+| --- | --- |
+| in the cluster map | an import would need a majority of the control plane and admin rights, and would fail a running backup |
+| an entry in each shard's stream | a shard that is unwritable at the start gets none; transfers, splits and checkpoints must all carry it |
+| per shard, by limiting the reported settled position | moves wait for that position too, and a replica that loses its disk forgets what it reported |
+| per node, spread with the statuses between peers | chosen: new, wiped and returning nodes learn it with no further rule |
+
+A node that learns a hold late must know whether some replica has already purged past it. So replicas now report their horizons
+and purge only up to the lowest. One replica's horizon then bounds all purges of the shard. An origin writes an old version only
+if it and a peer in another group both have the hold and a lower horizon.
+
+The hold also carries the import's name, timestamp and finished parts. The cluster, not a local file, thus decides the versions of
+a resumed run, and knows which backup it has restored. The local progress file can be lost at no cost but time.
+
+## What the first sketch missed
+
+- **Ending the hold does not release the horizon.** An imported write may still be unsettled, and would bring back a key whose
+  tombstone is purged first. The hold lasts until all replicas have settled past the end.
+- Catch-up ignored transferred rows whose *version* was older than the receiver's watermarks minus the age, which is every
+  imported row. It now looks at the position too.
+- Anti-entropy compared the rows below the purge horizon, which a hold stops. It now uses the position that the horizon would have.
+- One version for all records loses "the last line wins", and lets replicas keep different values under one version. The version
+  therefore encodes the line's position in the file, and a checksum.
+
+Removing any of seven such rules fails `PurgeHoldTest`. No test isolates the bound on a write's position by the peer's last status.
+
+## Speed
+
+`bin/bench-import`: 12 sites with WAN delays on one 32-core machine.
+
+| design | records a second | writes repeated |
+| --- | --- | --- |
+| 305a098, 400,000 records, idle machine, three runs | 17,900 to 19,800 | |
+| no sessions, up to 98,304 items in flight; 4 million records, busy machine | 106,000 | 11.5%, with no interruption |
+| without hedges; 6 million, ten kills, busy machine | 75,000 | 18.1% |
+| a resumed run reads what was in flight; 8 million, no kill, idle machine, three runs | 170,000 to 190,000 | 1.3 to 2.8% |
+| up to 262,144 in flight; 6 million, ten kills, load average 60 to 80 | 44,000 | 3.3% |
+
+Every kill repeated a whole window, and 200,000 records a second over these round trips need about 80,000 in flight. A smaller
+window would have met the goal for repeats at the cost of the one for speed. Reading an item costs one replica a lookup, where
+writing it costs three or four a log write, so a resumed run reads the blocks in doubt first.
+
+The idle runs wrote 190,000 to 255,000 records a second after the check and the ramp-up, which take about 7 s. That matches the
+window divided by the longest round trip, which is why the window was widened.
+
+## Restoring lost shards
+
+Items keep their versions there, so that surviving data wins. Those at or below the shard's horizon are left out: a survivor has
+them, or has purged their delete. That argument fails for a key range that is damaged on every replica. Writing such items just
+above the horizon would overwrite intact, newer rows below it, so the command leaves those shards alone.
