@@ -10,6 +10,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.EpollChannelOption;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Locale;
 import java.util.function.Consumer;
 
 /** Opens TCP sockets on an event loop. */
@@ -70,8 +71,13 @@ public final class Sockets {
         Throwable cause = bound.cause();
         if (cause != null) {
             throw new IOException(
-                    "cannot listen on %s:%d for %s: %s"
-                            .formatted(address.getHostString(), address.getPort(), protocolName, cause.getMessage()),
+                    String.format(
+                            Locale.ROOT,
+                            "cannot listen on %s:%d for %s: %s",
+                            address.getHostString(),
+                            address.getPort(),
+                            protocolName,
+                            cause.getMessage()),
                     cause);
         }
         return bound.channel();

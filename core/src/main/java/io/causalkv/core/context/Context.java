@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -305,7 +306,12 @@ public final class Context {
 
     @Override
     public String toString() {
-        return "Context[epoch=%d, timestamp=%d, caps=%s, dots=%s]"
-                .formatted(epoch, timestamp, Arrays.toString(caps), Arrays.toString(dots));
+        return String.format(
+                Locale.ROOT,
+                "Context[epoch=%d, timestamp=%d, caps=%s, dots=%s]",
+                epoch,
+                timestamp,
+                Arrays.toString(caps),
+                Arrays.toString(dots));
     }
 }

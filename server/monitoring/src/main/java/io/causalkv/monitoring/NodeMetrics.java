@@ -11,6 +11,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
@@ -28,8 +29,13 @@ final class NodeMetrics {
         status.metrics().forEach(writer::addSample);
         // Site names have no character that needs escaping.
         writer.addSample(
-                "node_info{cluster_id=\"%08x\",node_id=\"%d\",site=\"%s\",index=\"%d\"}"
-                        .formatted(node.getMap().getClusterId(), status.nodeId(), status.site(), status.index()),
+                String.format(
+                        Locale.ROOT,
+                        "node_info{cluster_id=\"%08x\",node_id=\"%d\",site=\"%s\",index=\"%d\"}",
+                        node.getMap().getClusterId(),
+                        status.nodeId(),
+                        status.site(),
+                        status.index()),
                 1);
         writer.addSample("uptime_millis", status.uptimeMillis());
         writer.addSample("process_cpu_nanos_total", status.processCpuNanos());

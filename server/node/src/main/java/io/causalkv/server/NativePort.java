@@ -27,6 +27,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import java.util.LinkedHashSet;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -96,7 +97,8 @@ final class NativePort implements ConnectionAcceptor.Port {
             socket = new SocketStream(loop, channel, this);
             timeout = loop.schedule(
                     () -> rejectConnection(
-                            ErrorCode.TIMEOUT, "no hello within %d ms".formatted(limits.stallTimeoutMillis())),
+                            ErrorCode.TIMEOUT,
+                            String.format(Locale.ROOT, "no hello within %d ms", limits.stallTimeoutMillis())),
                     limits.stallTimeoutMillis(),
                     TimeUnit.MILLISECONDS);
         }
@@ -157,7 +159,11 @@ final class NativePort implements ConnectionAcceptor.Port {
             if (hello.clusterId() != 0 && hello.clusterId() != map.getClusterId()) {
                 throw new InvalidInputException(
                         ErrorCode.FOREIGN_CLUSTER,
-                        "this node is in cluster %d, not %d".formatted(map.getClusterId(), hello.clusterId()));
+                        String.format(
+                                Locale.ROOT,
+                                "this node is in cluster %d, not %d",
+                                map.getClusterId(),
+                                hello.clusterId()));
             }
             int nodeId = runtime.getPeers().getNodeId();
             if (hello.nodeId() != Request.Hello.ANY_NODE && hello.nodeId() != nodeId) {
@@ -169,8 +175,10 @@ final class NativePort implements ConnectionAcceptor.Port {
             if (!reserved && !admission.clientConnections().tryAdmit(channel)) {
                 throw new InvalidInputException(
                         ErrorCode.OVERLOADED,
-                        "the node has its maximum of %d clients"
-                                .formatted(admission.limits().clientConnectionCount()));
+                        String.format(
+                                Locale.ROOT,
+                                "the node has its maximum of %d clients",
+                                admission.limits().clientConnectionCount()));
             }
 
             Emulator emulator = runtime.getEmulator();

@@ -36,6 +36,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -329,8 +330,8 @@ public final class NodeServer implements NodeContext, AutoCloseable {
                     e);
         }
         if (map.findNode(config.nodeId()) == null) {
-            throw new IllegalArgumentException(
-                    "node_id=%d is not in cluster_map_file %s".formatted(config.nodeId(), config.clusterMapFile()));
+            throw new IllegalArgumentException(String.format(
+                    Locale.ROOT, "node_id=%d is not in cluster_map_file %s", config.nodeId(), config.clusterMapFile()));
         }
         return map;
     }

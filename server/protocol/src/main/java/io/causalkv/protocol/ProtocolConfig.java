@@ -1,6 +1,7 @@
 package io.causalkv.protocol;
 
 import io.causalkv.core.Limits;
+import java.util.Locale;
 
 /**
  * Timing and size parameters. Safety depends only on the two marked as such, which must be equal on all nodes.
@@ -35,13 +36,16 @@ public record ProtocolConfig(
     public ProtocolConfig {
         // A quarter of the timeout without a heartbeat starts a transfer and the takeover of an aggregator.
         if (failureTimeoutMicros < 4 * tickMicros) {
-            throw new IllegalArgumentException("failureTimeoutMicros=%d is below 4 times tickMicros=%d"
-                    .formatted(failureTimeoutMicros, tickMicros));
+            throw new IllegalArgumentException(String.format(
+                    Locale.ROOT,
+                    "failureTimeoutMicros=%d is below 4 times tickMicros=%d",
+                    failureTimeoutMicros,
+                    tickMicros));
         }
         // A chunk, which may end with a value of the maximum size, must fit in one record of the log.
         if (transferChunkBytes > Limits.MAX_VALUE_BYTES) {
-            throw new IllegalArgumentException(
-                    "transferChunkBytes=%d is above %d".formatted(transferChunkBytes, Limits.MAX_VALUE_BYTES));
+            throw new IllegalArgumentException(String.format(
+                    Locale.ROOT, "transferChunkBytes=%d is above %d", transferChunkBytes, Limits.MAX_VALUE_BYTES));
         }
     }
 }

@@ -15,6 +15,7 @@ import io.netty.util.collection.IntObjectHashMap;
 import java.net.InetSocketAddress;
 import java.util.BitSet;
 import java.util.EnumMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -72,11 +73,13 @@ public final class PeerTransport implements PeerNetwork {
         if (hello.clusterId() != map.getClusterId()) {
             throw new InvalidInputException(
                     ErrorCode.FOREIGN_CLUSTER,
-                    "this node is in cluster %d, not %d".formatted(map.getClusterId(), hello.clusterId()));
+                    String.format(
+                            Locale.ROOT, "this node is in cluster %d, not %d", map.getClusterId(), hello.clusterId()));
         }
         if (hello.receiverId() != self.id()) {
             throw new InvalidInputException(
-                    ErrorCode.INVALID_REQUEST, "this is node %d, not %d".formatted(self.id(), hello.receiverId()));
+                    ErrorCode.INVALID_REQUEST,
+                    String.format(Locale.ROOT, "this is node %d, not %d", self.id(), hello.receiverId()));
         }
         Node sender = map.findNode(hello.senderId());
         if (sender != null
@@ -90,8 +93,13 @@ public final class PeerTransport implements PeerNetwork {
         if (!hello.bounds().equals(bounds)) {
             throw new InvalidInputException(
                     ErrorCode.INVALID_REQUEST,
-                    "node %d has %s, but node %d has %s; they must be equal"
-                            .formatted(self.id(), bounds, hello.senderId(), hello.bounds()));
+                    String.format(
+                            Locale.ROOT,
+                            "node %d has %s, but node %d has %s; they must be equal",
+                            self.id(),
+                            bounds,
+                            hello.senderId(),
+                            hello.bounds()));
         }
     }
 

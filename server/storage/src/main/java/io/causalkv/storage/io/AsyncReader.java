@@ -3,6 +3,7 @@ package io.causalkv.storage.io;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +50,8 @@ public final class AsyncReader implements AutoCloseable {
     /** Adds a read to the next {@link #executeReads}, and returns its index. {@code alignment} is a power of two. */
     public int addRead(int descriptor, long position, int length, int alignment) {
         if (length < 0 || length > MAX_READ_BYTES || alignment > MAX_ALIGNMENT) {
-            throw new IllegalArgumentException("length=%d or alignment=%d is too large".formatted(length, alignment));
+            throw new IllegalArgumentException(
+                    String.format(Locale.ROOT, "length=%d or alignment=%d is too large", length, alignment));
         }
         int index = readCount++;
         paddings[index] = (int) (position & (alignment - 1));

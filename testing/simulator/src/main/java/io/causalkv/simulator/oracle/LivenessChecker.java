@@ -20,6 +20,7 @@ import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.runtime.Environment;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * Checks availability, visibility, and the size of tokens and unsettled tables during an outage. It applies only if
@@ -65,7 +66,7 @@ public final class LivenessChecker implements OperationListener {
         if (byteCount > MAX_TOKEN_BYTES) {
             throw new Violation(
                     Violation.Kind.UNBOUNDED_STATE,
-                    "a token has byteCount=%d: %s".formatted(byteCount, session.getContext()));
+                    String.format(Locale.ROOT, "a token has byteCount=%d: %s", byteCount, session.getContext()));
         }
     }
 
@@ -172,7 +173,13 @@ public final class LivenessChecker implements OperationListener {
         } else if (mustBeVisible(write, replica)) {
             throw new Violation(
                     Violation.Kind.NOT_VISIBLE,
-                    "%s is hidden at %s after delayMicros=%d: %s".formatted(write, replica, delayMicros, reply));
+                    String.format(
+                            Locale.ROOT,
+                            "%s is hidden at %s after delayMicros=%d: %s",
+                            write,
+                            replica,
+                            delayMicros,
+                            reply));
         }
     }
 
