@@ -56,3 +56,39 @@ The first map is the same computation, started from one shard that has all keys 
 
 A home has one set of sites, so a site's load changes in steps of a third or a quarter per policy. After a drain the
 highest load is 1.08 to 1.19. Giving a home two sets would even that out, at the cost of more shards and peers.
+
+## Unequal homes
+
+With one home at weight 10 and 10 nodes a site, the busiest node holds 2.03 times the mean. `NodeAllocator` alternates
+between dividing nodes by the sites' shares and placing replicas for those sizes. Each of the 12 homes in turn, 120 nodes:
+
+| option | highest load | in the worst keyspace | most that a home's write round trip grows |
+| --- | --- | --- | --- |
+| balance first, with a tolerance of 1.15 | 1.05 to 1.18 | 1.11 to 1.19 | 16 to 104 ms |
+| start from the sets of equal homes, and forbid slower writes (chosen) | 1.05 to 1.19 | 1.11 to 1.22 | 0 |
+
+Wrong guess: we expected the tolerance alone to protect latency. A small site holds only three or four homes, so one
+more is 25% and exceeds any useful tolerance, and the search then moved second replicas.
+
+The load is data, and so writes. Reads cannot be balanced too: the busy home has 48% of them and at most a third of the
+replicas. Its nodes serve 2.9 to 3.6 times the mean, which the report shows. Weights are declared; measuring them was not
+built. None of this was run on nodes.
+
+## The survivors' load
+
+`SurvivorLoads` counts the homes whose reads a site serves in each outage. With both large groups down and 3 replicas it
+gives na4, eu4 and eu3 3, 3 and 2; their measured bytes were 2.7, 3.2 and 1.8 times the usual.
+
+| allowed write round trip | worst survivor, 3 / 4 replicas | mean write round trip | most that one home loses | writable in the worst outage, 3 replicas |
+| --- | --- | --- | --- | --- |
+| no slower (default) | 3 / 4 | 46.7 / 44.7 ms | 0 | 75% |
+| 80 ms | 3 / 3 | 46.7 / 46.7 ms | 16 ms | 75% |
+| 90 to 250 ms | 2 / 2 | 58.7 / 58.7 ms | 56 to 64 ms | 67% |
+
+2 is the minimum while a home has one set. 3 and 4 are the minimum at no cost: only na4 is near enough to na2 and na3, and
+with 4 replicas to na1. Halving the surge thus costs the mean write 26 to 31% at all times, so the operator chooses.
+
+An integer program (CP-SAT, 15 s a run) with 15% writes and 20% remote reads agreed for 3 replicas: 2.22 now, a proved
+2.17 at no cost in mean latency, 1.95 for 5 ms, 1.69 for 15 ms, and a proved minimum of 1.65. It did not converge for 4.
+The search therefore uses the simpler model. It lowers a limit by 10% at a time and minimizes the total excess, since the
+maximum itself does not fall until the last of several outages is fixed.

@@ -21,6 +21,8 @@ on other nodes, 2.0 to 2.1% on followers and 2.7% on the leader.
 
 ## What went wrong
 
+[Deleting copies](deleting-copies.md) later replaced the seal time, the periodic checkpoints and the relaxed groups.
+
 - **Drops waited for the 30 s checkpoint interval.** Replacing a node in an idle cluster of three spent 28 s there. A node
   now checkpoints every 2 s while it holds a sealed stream, and that step takes 3 to 4 s.
 - **The seal time is not a bound on the stream's positions.** A write may be up to 1 s ahead of cluster time, so the

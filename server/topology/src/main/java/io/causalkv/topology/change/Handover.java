@@ -43,10 +43,7 @@ final class Handover {
     /** {@code remaining} is the shard without the members that the same step has already dropped. */
     boolean canDropMember(ClusterMap map, Shard remaining, Member departing) {
         return DeletionRule.canDeleteCopy(
-                map,
-                remaining,
-                departing.nodeId(),
-                nodeId -> nodeId != departing.nodeId() && findUnmetCondition(nodeId) == null);
+                map, remaining, departing.nodeId(), nodeId -> findUnmetCondition(nodeId) == null);
     }
 
     /** Returns whether the participant {@code nodeId} is complete up to the barrier in every active member's stream. */
