@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ public final class NodeMonitor implements AutoCloseable {
     private final AtomicLongArray cpuNanosBySecond;
     private final AtomicLongArray residentBytesBySecond;
     private final AtomicLongArray heapBytesBySecond;
+    private final FutureTask<Double> stealFraction;
     private final Map<Integer, Poller> pollers = new ConcurrentSkipListMap<>();
 
     public NodeMonitor(TargetCluster cluster, RunClock clock, int durationSeconds) {
@@ -39,6 +42,8 @@ public final class NodeMonitor implements AutoCloseable {
         cpuNanosBySecond = new AtomicLongArray(durationSeconds);
         residentBytesBySecond = new AtomicLongArray(durationSeconds);
         heapBytesBySecond = new AtomicLongArray(durationSeconds);
+        stealFraction = new FutureTask<>(new StealMeter(clock, durationSeconds));
+        Thread.startVirtualThread(stealFraction);
         startPollers();
     }
 
@@ -65,8 +70,18 @@ public final class NodeMonitor implements AutoCloseable {
         return pollers.values().stream().map(Poller::getUsage).toList();
     }
 
+    /** Waits for the end of the run. See {@link StealMeter}. */
+    public double awaitStealFraction() throws InterruptedException {
+        try {
+            return stealFraction.get();
+        } catch (ExecutionException e) {
+            throw new IllegalStateException("cannot read the machine's CPU times", e);
+        }
+    }
+
     @Override
     public void close() {
+        stealFraction.cancel(true);
         pollers.values().forEach(poller -> poller.thread.interrupt());
     }
 

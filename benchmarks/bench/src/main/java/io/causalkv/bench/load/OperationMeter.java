@@ -59,6 +59,11 @@ final class OperationMeter {
         Sample sample = worker.getSample(endMicros);
         sample.incrementCount(failure.isIndeterminate() ? Counter.INDETERMINATE : Counter.REFUSED);
         sample.recordError(failure.code());
+        if (!hadReplicas
+                && schedule.getPeriodAt(startMicros) == schedule.getPeriodAt(endMicros)
+                && !schedule.isJudged(startMicros, endMicros)) {
+            sample.incrementCount(Counter.UNJUDGED_REQUIRED_FAILURES);
+        }
         if (hadReplicas
                 && session.firstFailureMicros == UserSession.NO_TIME
                 && schedule.getPeriodAt(endMicros).isSiteDown(ownSite.id())) {

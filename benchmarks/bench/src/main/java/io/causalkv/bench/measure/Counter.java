@@ -7,6 +7,8 @@ public enum Counter {
     INDETERMINATE,
     /** Refused operations that were never sent, because every session was busy until their deadline. */
     NOT_STARTED,
+    /** Failures for lack of live replicas that came too soon after a fault or a heal for the checker to judge them. */
+    UNJUDGED_REQUIRED_FAILURES,
     SLOW_LOCAL_READS,
     SLOW_REMOTE_READS,
     SLOW_WRITES,

@@ -20,6 +20,8 @@ public record BenchReport(
         double opsPerServerCpuSecond,
         Latencies latencyMs,
         double withinBudgetFraction,
+        double servableWithinBudgetFraction,
+        double cachedReadFraction,
         BudgetMisses budgetMisses,
         Percentiles visibilityMs,
         Percentiles visibilityExcessMs,
@@ -84,7 +86,8 @@ public record BenchReport(
             Percentiles generatorDelayMs,
             double peerBytesPerLogicalByte,
             double diskBytesPerLogicalByte,
-            long maxNodeResidentBytes) {}
+            long maxNodeResidentBytes,
+            double stealFraction) {}
 
     /**
      * The evidence behind the verdict.

@@ -29,6 +29,7 @@ public final class ReportBuilder {
     private final NodeMonitor monitor;
     private final CheckResult check;
     private final List<NodeUsage> nodes;
+    private final double stealFraction;
     /** Includes the operations that completed after the end. */
     private final Sample total;
     /** Excludes them, so that a backlog does not raise a rate. */
@@ -42,6 +43,7 @@ public final class ReportBuilder {
         this.check = check;
         durationSeconds = plan.workload().durationSeconds();
         nodes = monitor.awaitUsage();
+        stealFraction = monitor.awaitStealFraction();
         total = timeline.sumSamples(second -> true);
         timed = timeline.sumSamples(second -> second < durationSeconds);
     }
@@ -64,6 +66,8 @@ public final class ReportBuilder {
                 divideOrZero(opsPerSecond, resources.serverCores()),
                 summarizeLatencies(total),
                 total.computeWithinBudgetFraction(),
+                divideOrZero((double) total.countWithinBudget(), (double) countServable()),
+                0, // The client has no cache, so every read reaches a node.
                 new BenchReport.BudgetMisses(
                         total.getCount(Counter.SLOW_LOCAL_READS),
                         total.getCount(Counter.SLOW_REMOTE_READS),
@@ -124,6 +128,16 @@ public final class ReportBuilder {
         return judgedCount + timeline.sumSamples(secondFilter.and(isJudged)).getCount(Counter.NOT_STARTED);
     }
 
+    /** Counts all operations but the refusals that the guarantees require. */
+    private long countServable() {
+        long avoidableCount = check.refusals().avoidableCountsBySecond().values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+        long requiredCount =
+                check.refusals().judgedCount() - avoidableCount + total.getCount(Counter.UNJUDGED_REQUIRED_FAILURES);
+        return total.getCount(Counter.OK) + total.countFailures() - requiredCount;
+    }
+
     private Resources summarizeResources() {
         long logicalBytes = timed.getCount(Counter.WRITTEN_BYTES);
         return new Resources(
@@ -134,7 +148,8 @@ public final class ReportBuilder {
                         nodes.stream().mapToDouble(NodeUsage::peerSentBytes).sum(), (double) logicalBytes),
                 divideOrZero(
                         nodes.stream().mapToDouble(NodeUsage::diskWrittenBytes).sum(), (double) logicalBytes),
-                nodes.stream().mapToLong(NodeUsage::maxResidentBytes).max().orElse(0));
+                nodes.stream().mapToLong(NodeUsage::maxResidentBytes).max().orElse(0),
+                stealFraction);
     }
 
     private BenchReport.@Nullable Outage summarizeOutage() {

@@ -95,7 +95,11 @@ public final class ReportSummary {
             }
             figures.put("failures", formatCounts(causes));
         }
-        figures.put("within the budget", formatValues("%.2f%%", 100 * report.withinBudgetFraction()));
+        figures.put(
+                "within the budget",
+                formatValues(
+                        "%.2f%% of all operations, %.2f%% of the servable ones",
+                        100 * report.withinBudgetFraction(), 100 * report.servableWithinBudgetFraction()));
         addDurations(figures, "local read", report.latencyMs().localRead());
         addDurations(figures, "remote read", report.latencyMs().remoteRead());
         addDurations(figures, "write", report.latencyMs().write());
