@@ -25,7 +25,7 @@ final class LoadShedder {
         NodeLink next = Router.selectReplica(operation, shard, Objects.requireNonNull(operation.binding), nowMicros);
         if (next != null && !next.isCongested()) {
             Router.routeAttempt(operation, nowMicros);
-        } else if (link.isOverloaded()) {
+        } else if (link.queue.isOverloaded()) {
             // A retry would only displace another operation.
             if (!operation.hasAttemptInFlight()) {
                 operation.failWithLastCause();
@@ -46,6 +46,7 @@ final class LoadShedder {
             if (operation.dispatcher.getMap().findNode(member.nodeId()) != null) {
                 Objects.requireNonNull(operation.binding)
                         .getLink(member.nodeId())
+                        .queue
                         .recordQueueOverflow();
             }
         }

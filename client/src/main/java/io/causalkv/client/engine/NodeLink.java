@@ -7,7 +7,6 @@ import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Site;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -27,12 +26,6 @@ final class NodeLink {
     /** The silence at which the connection is closed. */
     private static final long CONNECTION_TIMEOUT_MICROS = 2_000_000;
 
-    /** The wait in the queue up to which its length is not limited, unless the node is congested. */
-    private static final long BURST_WAIT_MICROS = 500_000;
-
-    /** A full queue refuses operations, so any replica whose queue has room must be cheaper. */
-    private static final long FULL_QUEUE_PENALTY_MICROS = 1_500_000;
-
     private static final long HANDSHAKE_MICROS = 30_000;
     private static final long IDLE_TIMEOUT_MICROS = 120_000_000;
 
@@ -48,8 +41,7 @@ final class NodeLink {
     private final Dispatcher dispatcher;
     private final SilenceDetector silence = new SilenceDetector();
     private final ConcurrencyLimit concurrency = new ConcurrencyLimit();
-    private final QueueLimit queueLimit = new QueueLimit();
-    private final LinkedHashSet<Operation> queue = new LinkedHashSet<>();
+    final LinkQueue queue = new LinkQueue(concurrency);
 
     private @Nullable Connection connection;
     private int connectionNumber;
@@ -151,20 +143,12 @@ final class NodeLink {
     /** Returns the cost of using this node now. Measured round trips are left out, so that noise changes no route. */
     long computeCost(Site boundSite, long nowMicros) {
         // The own site wins a tie, which sites with no stated round trip would otherwise all resolve to one node.
-        long cost = (boundSite.id() == clientSiteId
+        return (boundSite.id() == clientSiteId
                         ? mapRoundTripMicros
                         : boundSite.roundTripMicros().get(node.siteId()))
                 + getDelayMicros()
-                + (node.siteId() == boundSite.id() ? 0 : 1);
-        if (queue.isEmpty()) {
-            return cost;
-        }
-        // The wait of the head alone lags: a whole burst would join the queue that happens to be youngest.
-        long drainMicros =
-                queue.size() * 1_000_000L / Math.max(concurrency.getRepliesPerSecond(), 10L * concurrency.getLimit());
-        return cost
-                + Math.max(getQueueWaitMicros(nowMicros), drainMicros)
-                + (isQueueFull(nowMicros) ? FULL_QUEUE_PENALTY_MICROS : 0);
+                + (node.siteId() == boundSite.id() ? 0 : 1)
+                + queue.computeCost(nowMicros);
     }
 
     boolean isCongested() {
@@ -173,42 +157,6 @@ final class NodeLink {
 
     boolean isSaturated() {
         return inFlightCount >= concurrency.getLimit() || !queue.isEmpty();
-    }
-
-    /** Returns whether the queue is above its limit, other than in a short burst. */
-    boolean isQueueFull(long nowMicros) {
-        // The measured rate understates the capacity of a new or lightly used link.
-        return queue.size() > concurrency.getLimit()
-                && queue.size() * 1_000_000L > concurrency.getRepliesPerSecond() * queueLimit.getLimitMicros()
-                && (concurrency.isCongested()
-                        || queueLimit.isReduced()
-                        || getQueueWaitMicros(nowMicros) > BURST_WAIT_MICROS);
-    }
-
-    /** Returns whether the queue has overflowed by much recently. */
-    boolean isOverloaded() {
-        return queueLimit.isReduced();
-    }
-
-    long getMaxQueueWaitMicros() {
-        return queueLimit.scaleWait(dispatcher.config.timeoutMicros() / 2);
-    }
-
-    /** Records that an operation that this node could have served was refused for lack of room. */
-    void recordQueueOverflow() {
-        queueLimit.recordOverflow();
-    }
-
-    private long getQueueWaitMicros(long nowMicros) {
-        return queue.isEmpty() ? 0 : nowMicros - queue.iterator().next().queuedMicros;
-    }
-
-    void enqueueOperation(Operation operation) {
-        queue.add(operation);
-    }
-
-    void dequeueOperation(Operation operation) {
-        queue.remove(operation);
     }
 
     /** Returns the time that a request sent now needs for the handshake. */
@@ -252,7 +200,7 @@ final class NodeLink {
         }
         silence.handleTick(nowMicros, elapsedMicros);
         concurrency.handleTick(elapsedMicros, getRoundTripMicros());
-        queueLimit.handleTick(elapsedMicros, concurrency.getRepliesPerSecond());
+        queue.handleTick(elapsedMicros);
         if (silence.getSilenceMicros() >= CONNECTION_TIMEOUT_MICROS) {
             failConnection(
                     new Failure(
@@ -298,7 +246,7 @@ final class NodeLink {
             attempt.operation.handleAttemptFailure(
                     attempt, ErrorCode.UNREACHABLE, cause.message(), mayHaveRun, nowMicros);
         }
-        for (Operation operation : List.copyOf(queue)) {
+        for (Operation operation : queue.copyOperations()) {
             operation.handleTimer(nowMicros);
         }
     }
@@ -409,7 +357,7 @@ final class NodeLink {
         draining = true;
         try {
             while (!queue.isEmpty() && inFlightCount < concurrency.getLimit() && failure == null) {
-                queue.iterator().next().sendAttempt(this, nowMicros);
+                queue.getFirst().sendAttempt(this, nowMicros);
             }
         } finally {
             draining = false;

@@ -31,6 +31,8 @@ final class PartitionDetector {
         var witnesses = new LinkedHashMap<Integer, NodeLink>();
         links.stream()
                 .filter(isWitness)
+                // Hedges open new links during a partition, and waiting for each would delay the rebind.
+                .filter(link -> link.isReady() || isLost(link))
                 .forEach(link ->
                         witnesses.merge(link.node.siteId(), link, (first, second) -> isLost(first) ? second : first));
         witnesses.keySet().removeIf(siteId -> !map.getSites().get(siteId).isIndependentOf(boundSite));

@@ -12,14 +12,14 @@ final class QueuePolicy {
         if (link.isAvailable()
                 && !operation.hasAttemptInFlight()
                 && (operation.queueLink == null || !operation.queueLink.isUsable())) {
-            if (link.isQueueFull(nowMicros)) {
+            if (link.queue.isQueueFull(nowMicros)) {
                 LoadShedder.failOverloaded(operation);
                 return;
             }
             leaveQueue(operation);
             operation.queuedMicros = nowMicros;
             operation.queueLink = link;
-            link.enqueueOperation(operation);
+            link.queue.enqueueOperation(operation);
         }
         operation.setTimer(nowMicros + 2 * Operation.RECHECK_MICROS);
     }
@@ -27,7 +27,8 @@ final class QueuePolicy {
     /** Fails an operation that has waited too long in the queue of {@code link}, and otherwise routes it again. */
     static void handleTimer(Operation operation, NodeLink link, long nowMicros) {
         if (nowMicros >= operation.deadlineMicros
-                || nowMicros - operation.queuedMicros > link.getMaxQueueWaitMicros()) {
+                || nowMicros - operation.queuedMicros
+                        > link.queue.getMaxQueueWaitMicros(operation.dispatcher.config.timeoutMicros())) {
             LoadShedder.failOverloaded(operation);
         } else {
             Router.routeAttempt(operation, nowMicros);
@@ -36,7 +37,7 @@ final class QueuePolicy {
 
     static void leaveQueue(Operation operation) {
         if (operation.queueLink != null) {
-            operation.queueLink.dequeueOperation(operation);
+            operation.queueLink.queue.dequeueOperation(operation);
             operation.queueLink = null;
         }
     }

@@ -164,7 +164,8 @@ final class SiteSelector {
     /** Closes the connections on which attempts wait in vain, so that those are sent again at once. Others stay open. */
     private void abandonAttempts(Site failedSite) {
         dispatcher.links.removeLinks(
-                link -> link.hasAttempts() && (link.isSilent() || link.node.siteId() == failedSite.id()),
+                link -> link.hasAttempts()
+                        && (link.isSilent() || !link.isReady() || link.node.siteId() == failedSite.id()),
                 new Failure(ErrorCode.UNREACHABLE, "the client left site " + failedSite.name()));
     }
 

@@ -1,0 +1,26 @@
+# Taking back all TLS clients after a restart
+
+## Problem
+
+A node should take back 30,000 TLS connections within 5 s. The test host allows 20,000 descriptors, of which a node gives
+half to clients, so the runs used 9,900. Each connection reconnects like the Java client's, with a backoff of up to 500 ms
+and a timeout of 2 s. The node was killed and restarted, with a 1 GiB heap, on a shared 32-core host.
+
+| version | CPUs, load average | after the port opened |
+| --- | --- | --- |
+| handshakes on the node's loop | all, 28 | 1,726 connected after 12 s |
+| on up to 8 threads, newest first | all, 19 | all after 2.2 s and 1.9 s, with no timeout |
+| the same | 2 shared, not recorded | 2,025 after about 6 s, almost none of them in the last 5 s |
+| and 256 accepts in each iteration | 2 shared, 60 | all after 12 s |
+
+A handshake took about 0.6 ms of CPU. Half of that was in the TLS library and a third in system calls, so no single
+saving would have been enough. Session tickets were not tried: a resumed TLS 1.3 handshake still does the key exchange.
+
+The collapse came from the order. Once the queue is longer than the clients' timeout, serving the oldest first spends
+all time on clients that have left. Serving the newest first was not enough on two CPUs: the accepting thread took 16
+sockets for each 8 handshakes, so the real queue was the kernel's, which is first in, first out.
+
+## What is not known
+
+30,000 connections were not run. The second half of the 9,900 arrived at 7,000 a second or more, which extrapolates to
+about 5 s with 8 free cores. Two cores cannot do it in under 9 s.
