@@ -192,6 +192,11 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
     }
 
     @Override
+    public void refreshMonotonicClock() {
+        loop.refreshTime();
+    }
+
+    @Override
     public long getWallClockMicros() {
         Instant now = Instant.now();
         long skewMicros = emulator == null ? 0 : emulator.getClockSkewMicros();

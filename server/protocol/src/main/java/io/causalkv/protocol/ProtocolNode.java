@@ -273,7 +273,7 @@ public final class ProtocolNode {
         tickCount++;
         streams.requestHeartbeats();
         if (tickCount % STATUS_INTERVAL_TICKS == 0) {
-            peers.sendStatuses(frontier.getAggregatorIds());
+            peers.sendStatuses(frontier::listContactIds);
         }
         node.commits().runAfterCommit(this::finishTick);
     }
@@ -476,6 +476,9 @@ public final class ProtocolNode {
         frontier.sendReport(verifier.isVerified());
         frontier.aggregateReports();
         verifier.handleTick();
+        if (tickCount % STATUS_INTERVAL_TICKS == 1) {
+            losses.updateLosses();
+        }
         if (!verifier.isVerified()) {
             return;
         }
@@ -487,7 +490,7 @@ public final class ProtocolNode {
         transferSource.closeObsoleteTransfers();
         handoffRequester.sendRequests(this::sendOrDeliver);
         if (tickCount % STATUS_INTERVAL_TICKS == 1 && node.clock().isEstablished()) {
-            losses.updateLosses();
+
             creator.createShards();
             collector.collectStreams();
             gapCloser.closeGaps();

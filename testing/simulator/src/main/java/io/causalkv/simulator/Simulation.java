@@ -15,6 +15,7 @@ import io.causalkv.simulator.oracle.Violation;
 import io.causalkv.simulator.runtime.Counters;
 import io.causalkv.simulator.runtime.Environment;
 import io.causalkv.simulator.runtime.EventQueue;
+import io.causalkv.simulator.runtime.SeededRandom;
 import io.causalkv.simulator.runtime.Trace;
 import io.causalkv.simulator.scenario.DiskLosses;
 import io.causalkv.simulator.scenario.FaultTrigger;
@@ -23,6 +24,7 @@ import io.causalkv.simulator.scenario.Scenario;
 import io.causalkv.simulator.scenario.ScenarioKind;
 import io.causalkv.simulator.scenario.SimulatedImports;
 import io.causalkv.simulator.scenario.TopologyChanger;
+import io.causalkv.simulator.scenario.WallClockErrors;
 import io.causalkv.simulator.scenario.Workload;
 import java.util.Optional;
 
@@ -30,6 +32,7 @@ import java.util.Optional;
 public final class Simulation {
     private static final long CHANGE_TIMEOUT_MICROS = 180 * SECOND;
     private static final int LOSS_PROBE_COUNT = 4;
+    private static final double CLOCK_ERROR_PROBABILITY = 0.25;
     /** With a longer version age, waiting for the last tombstone would dominate the run. */
     private static final long MAX_AWAITED_VERSION_AGE_MICROS = SECOND;
     /** Tiny chunks can limit a transfer to 8 entries a second. With them, the load ends this long after the heal. */
@@ -96,6 +99,10 @@ public final class Simulation {
         if (hasSiteUsers) {
             workload.addSiteUsers(testbed.faults());
         }
+        SeededRandom clockRandom = cluster.getEnvironment().random().splitSource();
+        if (clockRandom.drawChance(CLOCK_ERROR_PROBABILITY)) {
+            new WallClockErrors(cluster, clockRandom).scheduleErrors(scenario.getHealMicros());
+        }
         if (hasTinyChunks()) {
             events.scheduleAfter(scenario.getHealMicros() + TINY_CHUNK_LOAD_MICROS, workload::stopUsers);
         }
@@ -154,7 +161,8 @@ public final class Simulation {
         scenario.faults().forEach(testbed.faults()::scheduleFault);
         var losses = new DiskLosses(cluster, testbed.faults(), scenario.getHealMicros());
         events.runFor(Math.max(scenario.getHealMicros(), losses.getEndMicros() - events.getNowMicros()));
-        if (!losses.canLoseWrites()) {
+        // A damaged block can be the only other copy of a write that a node acknowledged without its volume.
+        if (!losses.canLoseWrites() && counters.getSum("fault.damaged_blocks") == 0) {
             return false;
         }
         var checker = new LossChecker(cluster, testbed.ledger());

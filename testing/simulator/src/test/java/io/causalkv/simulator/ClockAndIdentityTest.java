@@ -22,13 +22,16 @@ import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripted wrong clocks, and requests from the future or from another cluster. */
 class ClockAndIdentityTest {
     private static final long YEAR_MICROS = 365 * 86_400 * SECOND;
+    private static final long HOUR_MICROS = 3600 * SECOND;
     private static final Key KEY = ScriptedCluster.getKeys(0).getFirst();
 
     /** Node 0 is a replica of the key, and node 5 has no replica and so no peer. */
@@ -48,6 +51,59 @@ class ClockAndIdentityTest {
         assertThat(version.timestamp()).isLessThan(maxTimeMicros);
         assertThat(cluster.getCluster().getNodes())
                 .allMatch(node -> cluster.getDiagnostics(node.getId()).timeMicros() < maxTimeMicros);
+        cluster.awaitConvergence();
+    }
+
+    /** Nodes 0 and 1 are a majority among the replicas of the key, and the four nodes are one of the cluster. */
+    @ParameterizedTest
+    @CsvSource({"2,1", "4,1", "4,-1", "6,1", "6,-1"})
+    void servesSessionsDuringAndAfterAnErrorOfManyClocks(int nodeCount, int errorHours) {
+        var cluster = ScriptedCluster.startCluster();
+        ScriptedCluster.Session session = cluster.openSession(2);
+        cluster.injectFault(
+                new Fault.ClockSkew(errorHours * HOUR_MICROS),
+                20 * SECOND,
+                IntStream.range(0, nodeCount).toArray());
+
+        for (int step = 0; step < 20; step++) {
+            cluster.runFor(2 * SECOND);
+            assertServed(session);
+        }
+        cluster.injectFault(NodeAction.KILL, SECOND, 0, 1, 2, 3, 4, 5);
+        cluster.runFor(8 * SECOND);
+        cluster.injectFault(NodeAction.KILL, 10 * SECOND, 0);
+        cluster.runFor(5 * SECOND);
+
+        assertServed(session);
+        assertThat(cluster.getFrontierLagMicros(2)).isBetween(0L, SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 1})
+    void takesTheRunningTimeWhenAllReplicasRestartWithWrongClocks(int errorHours) {
+        var cluster = ScriptedCluster.startCluster();
+        ScriptedCluster.Session session = cluster.openSession(3);
+        assertServed(session);
+        cluster.injectFault(new Fault.ClockSkew(errorHours * HOUR_MICROS), 100 * SECOND, 0, 1, 2);
+
+        cluster.injectFault(NodeAction.POWER_LOSS, 40 * SECOND, 0, 1, 2);
+        cluster.runFor(46 * SECOND);
+
+        assertServed(session);
+        assertThat(cluster.getFrontierLagMicros(3)).isBetween(0L, SECOND);
+    }
+
+    @Test
+    void acceptsOldTokensAfterAllNodesRestartAnHourBehind() {
+        var cluster = ScriptedCluster.startCluster();
+        ScriptedCluster.Session session = cluster.openSession(3);
+        assertServed(session);
+        cluster.injectFault(new Fault.ClockSkew(-HOUR_MICROS), 100 * SECOND, 0, 1, 2, 3, 4, 5);
+
+        cluster.injectFault(NodeAction.POWER_LOSS, 10 * SECOND, 0, 1, 2, 3, 4, 5);
+        cluster.runFor(16 * SECOND);
+
+        assertServed(session);
         cluster.awaitConvergence();
     }
 
@@ -109,6 +165,11 @@ class ClockAndIdentityTest {
 
         cluster.runUntil(() -> !failures.isEmpty(), 500 * MILLISECOND);
         assertThat(failures.getFirst().code()).isEqualTo(ErrorCode.FOREIGN_CLUSTER);
+    }
+
+    private static void assertServed(ScriptedCluster.Session session) {
+        Version version = session.putValue(KEY);
+        assertThat(session.getValue(KEY).version()).isEqualTo(version);
     }
 
     private static void assertRefused(Reply reply, ErrorCode expectedCode) {

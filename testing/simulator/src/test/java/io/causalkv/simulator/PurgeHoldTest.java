@@ -138,6 +138,7 @@ class PurgeHoldTest {
                 return receiverId == 2 && message instanceof PeerMessage.Status status
                         ? new PeerMessage.Status(
                                 status.epoch(),
+                                status.clusterTimeMicros(),
                                 status.wallClockMicros(),
                                 status.incarnation(),
                                 status.echoedIncarnation(),

@@ -42,6 +42,7 @@ class PurgeTest {
         var absence = (Reply.Value) cluster.sendGet(0, KEY, Context.EMPTY, ReadMode.LATEST);
         // With no peer to reveal the rollback, node 2 answers every context that its old disk covers.
         cluster.cutLinks(60 * SECOND, 2, 0, 1, 3, 4, 5);
+        cluster.runFor(100 * MILLISECOND); // Delivers the statuses in flight.
         cluster.injectFault(NodeAction.OLD_DISK, MILLISECOND, 2);
         cluster.runFor(5 * SECOND);
 

@@ -8,6 +8,7 @@ import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.NodeStates;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.node.LocalNode;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,12 @@ public final class FrontierTracker {
         viewAtMicros = node.getMonotonicMicros();
         lastTickMicros = viewAtMicros;
         postponeTakeover();
+    }
+
+    /** Returns the site's aggregator or, if that is this node, the aggregators that it hears from. */
+    public IntStream listContactIds() {
+        return (isAggregator() ? getAggregatorIds().stream() : IntStream.of(getAggregatorId()))
+                .filter(nodeId -> nodeId >= 0 && nodeId != node.id());
     }
 
     public boolean isAggregator() {

@@ -5,6 +5,9 @@ public interface HostClock {
     /** Returns a time that never decreases, with an arbitrary nonnegative origin. */
     long getMonotonicMicros();
 
+    /** Makes {@link #getMonotonicMicros} current, if the host caches it. */
+    default void refreshMonotonicClock() {}
+
     /** Returns the time since 1970, which may be wrong by any amount and may jump. */
     long getWallClockMicros();
 }

@@ -97,6 +97,7 @@ public sealed interface PeerMessage {
     /**
      * A node's periodic report to each node with which it shares a shard.
      *
+     * @param clusterTimeMicros 0 if the sender has not established it
      * @param incarnation a random number that identifies this start of the sender
      * @param echoedIncarnation the newest incarnation of the addressee that the sender knows; {@code replicas} reflects
      *     everything that the sender will ever accept from earlier ones
@@ -105,6 +106,7 @@ public sealed interface PeerMessage {
      */
     record Status(
             int epoch,
+            long clusterTimeMicros,
             long wallClockMicros,
             long incarnation,
             long echoedIncarnation,

@@ -54,6 +54,7 @@ public final class PeerMessageCodec {
             case PeerMessage.Status status -> {
                 output.writeByte(STATUS)
                         .writeInt(status.epoch())
+                        .writeLong(status.clusterTimeMicros())
                         .writeLong(status.wallClockMicros())
                         .writeLong(status.incarnation())
                         .writeLong(status.echoedIncarnation())
@@ -154,6 +155,7 @@ public final class PeerMessageCodec {
             case STATUS ->
                 new PeerMessage.Status(
                         input.readInt(),
+                        input.readLong(),
                         input.readLong(),
                         input.readLong(),
                         input.readLong(),

@@ -28,7 +28,7 @@ public record LocalNode(
                 host,
                 state,
                 commits,
-                new ClusterClock(config, host.clock(), host.events()),
+                new ClusterClock(config, host.clock()),
                 new GapExchange(state, commits, host),
                 new PeerRouter(id, config, host));
     }

@@ -1,6 +1,5 @@
 package io.causalkv.protocol.node;
 
-import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.message.PeerMessage;
@@ -14,7 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Exchanges {@link PeerMessage.Status} with every node that shares a shard with this one, and keeps the latest. */
@@ -22,12 +22,15 @@ public final class PeerMonitor {
     private record ReceivedStatus(PeerMessage.Status status, long receivedAtMicros) {}
 
     private final LocalNode node;
+    private final ClockSynchronizer synchronizer;
     private final long incarnation;
     private final Map<Integer, ReceivedStatus> statuses = new HashMap<>();
     private Map<Integer, List<Replica>> replicasByPeer = Map.of();
+    private long nextClockExchangeMicros;
 
     public PeerMonitor(LocalNode node) {
         this.node = node;
+        synchronizer = new ClockSynchronizer(node);
         incarnation = node.router().getIncarnation();
     }
 
@@ -61,20 +64,24 @@ public final class PeerMonitor {
         }
     }
 
-    /**
-     * Handles the status of a node that shares no shard with this one. A node that has no peer to confirm its clock sends empty statuses to the members of another shard, which answer with theirs.
-     */
+    /** Handles a status with no replica, which only carries the clocks, or one from a node that is no peer. */
     public void handleNonPeerStatus(int senderId, PeerMessage.Status status) {
-        if (replicasByPeer.isEmpty() || !node.clock().isEstablished()) {
+        if (replicasByPeer.isEmpty()) {
             addClockSample(senderId, status);
+        } else {
+            synchronizer.followClusterTime(status.clusterTimeMicros());
         }
         if (status.replicas().isEmpty() && status.echoedIncarnation() == 0) {
             sendEmptyStatus(senderId, status.incarnation());
         }
     }
 
-    /** Sends a status to every peer after the next commit. {@code upNodes} may confirm the clock if no peer does. */
-    public void sendStatuses(NodeSet upNodes) {
+    /**
+     * Sends a status to every peer after the next commit.
+     *
+     * @param contactIds further nodes to compare the time with, since peers alone do not connect all of the cluster
+     */
+    public void sendStatuses(Supplier<IntStream> contactIds) {
         // The epoch and the echoes are taken before the commit and the watermarks after it, so the watermarks include
         // every record that was accepted from an older incarnation or from a member that this epoch dropped.
         int epoch = node.getMap().getEpoch();
@@ -87,6 +94,7 @@ public final class PeerMonitor {
                     peerId,
                     new PeerMessage.Status(
                             epoch,
+                            node.clock().getTimeMicros(),
                             wallClockMicros,
                             incarnation,
                             echoes.getOrDefault(peerId, 0L),
@@ -95,9 +103,7 @@ public final class PeerMonitor {
                                     .map(replica -> replicaStatuses.computeIfAbsent(replica, Replica::getStatus))
                                     .toList(),
                             node.state().getHolds().listHoldsForPeer(replicas, getReportedHolds(peerId)))));
-            boolean needsSamples = replicasByPeer.isEmpty()
-                    || (statuses.isEmpty() && !node.clock().isEstablished());
-            node.clock().updateOffset(replicasByPeer.size() + (needsSamples ? requestClockSamples(upNodes) : 0));
+            synchronizeClock(contactIds);
         });
     }
 
@@ -167,20 +173,40 @@ public final class PeerMonitor {
     }
 
     private void addClockSample(int senderId, PeerMessage.Status status) {
-        node.clock().addSample(senderId, status.wallClockMicros() + node.getRoundTripMicros(senderId) / 2);
+        synchronizer.followClusterTime(status.clusterTimeMicros());
+        if (status.clusterTimeMicros() == 0) {
+            status.replicas().forEach(replica -> synchronizer.followLoggedPosition(replica.getMaxReceived()));
+        }
+        synchronizer.addWallSample(senderId, status.wallClockMicros() + node.getRoundTripMicros(senderId) / 2);
     }
 
-    /** Returns the number of nodes that were asked. */
-    private int requestClockSamples(NodeSet upNodes) {
+    private void synchronizeClock(Supplier<IntStream> contactIds) {
+        synchronizer.applyWallClocks(replicasByPeer.isEmpty() ? requestWallClocks() : replicasByPeer.keySet());
+        boolean established = node.clock().isEstablished();
+        if (established && node.getMonotonicMicros() < nextClockExchangeMicros) {
+            return;
+        }
+        nextClockExchangeMicros = node.getMonotonicMicros() + node.getTimeoutMicros();
+        int[] nodeIds = contactIds
+                .get()
+                .filter(nodeId -> !replicasByPeer.containsKey(nodeId))
+                .toArray();
+        if (!established) {
+            IntStream.of(nodeIds).forEach(nodeId -> sendEmptyStatus(nodeId, 0));
+        } else if (nodeIds.length > 0) {
+            sendEmptyStatus(nodeIds[node.host().random().nextInt(nodeIds.length)], 0);
+        }
+    }
+
+    /** A node with no peer takes the wall clocks of the members of one shard. Returns their ids. */
+    private List<Integer> requestWallClocks() {
         List<Shard> shards = node.getMap().getShards();
-        List<Integer> memberIds = Stream.concat(
-                        shards.get(node.id() % shards.size()).members().stream().map(Member::nodeId),
-                        upNodes.stream().boxed())
-                .distinct()
-                .filter(nodeId -> nodeId != node.id())
+        List<Integer> memberIds = shards.get(node.id() % shards.size()).members().stream()
+                .filter(member -> member.isParticipant() && member.nodeId() != node.id())
+                .map(Member::nodeId)
                 .toList();
         memberIds.forEach(nodeId -> sendEmptyStatus(nodeId, 0));
-        return memberIds.size();
+        return memberIds;
     }
 
     private void sendEmptyStatus(int nodeId, long echoedIncarnation) {
@@ -188,6 +214,7 @@ public final class PeerMonitor {
                 nodeId,
                 new PeerMessage.Status(
                         node.getMap().getEpoch(),
+                        node.clock().getTimeMicros(),
                         node.host().clock().getWallClockMicros(),
                         incarnation,
                         echoedIncarnation,

@@ -22,6 +22,8 @@ public final class LossMonitor {
     /** False while all replicas and their peers are healthy, so that {@link #updateLosses} has nothing to compute. */
     private boolean updateDue;
 
+    private int updatedEpoch = -1;
+
     public LossMonitor(LocalNode node, PeerMonitor peers) {
         this.node = node;
         this.peers = peers;
@@ -38,6 +40,8 @@ public final class LossMonitor {
 
     /** Must run after a commit, so that the records of its previous run have been applied. */
     public void updateLosses() {
+        updateDue |= node.getMap().getEpoch() != updatedEpoch;
+        updatedEpoch = node.getMap().getEpoch();
         for (Replica replica : node.state().getReplicas()) {
             if (updateDue
                     || replica.isCollecting()
@@ -115,9 +119,14 @@ public final class LossMonitor {
                 && !ShardCreator.isCreationRefused(replica, statuses)) {
             return findLostCopies(replica, statuses).rulesOutLoss() ? 0 : previous;
         }
-        long position = previous > 0 ? previous : node.clock().getTimeMicros();
+        // A sole survivor has no cluster time after a restart, but its versions are at or below its watermarks.
+        long position = previous > 0
+                ? previous
+                : Math.max(node.clock().getTimeMicros(), replica.getStatus().getMaxReceived());
         // An acceptance must reach this bound before the replica's own stream can continue.
-        return replica.isCollecting() ? Math.max(position, StreamCollector.computeOwnPositionBound(node)) : position;
+        return replica.isCollecting() && node.clock().isEstablished()
+                ? Math.max(position, StreamCollector.computeOwnPositionBound(node))
+                : position;
     }
 
     private void stageLoss(Replica replica, ShardLoss loss) {

@@ -36,7 +36,7 @@ public final class StreamCollector {
     private final PeerMonitor peers;
     private final LossMonitor losses;
     private final RangeRepair repair;
-    /** Cluster time at which each dead member was first seen. */
+    /** When each dead member was first seen, relative to the clock's established time, which can be corrected. */
     private final Map<Integer, Long> deadSinceMicros = new HashMap<>();
 
     public StreamCollector(LocalNode node, PeerMonitor peers, LossMonitor losses, RangeRepair repair) {
@@ -105,8 +105,10 @@ public final class StreamCollector {
 
     private void collectDeadStream(Replica replica, Member member) {
         OriginStream stream = Objects.requireNonNull(replica.findStream(member.nodeId()));
-        long deadSince = deadSinceMicros.computeIfAbsent(
-                member.nodeId(), _ -> node.clock().getTimeMicros());
+        long establishedMicros = node.clock().getEstablishedTimeMicros();
+        long deadSince = establishedMicros
+                + deadSinceMicros.computeIfAbsent(
+                        member.nodeId(), _ -> node.clock().getTimeMicros() - establishedMicros);
         if (stream.getComplete() != Watermarks.SEALED
                 && tryCollect(replica, member, computePositionBound(node, deadSince))) {
             continueStream(replica, stream, Watermarks.SEALED);

@@ -27,7 +27,6 @@ public final class StreamResumer {
 
     private final LocalNode node;
     private final PeerMonitor peers;
-    private long startedAtMicros;
 
     public StreamResumer(LocalNode node, PeerMonitor peers) {
         this.node = node;
@@ -36,7 +35,7 @@ public final class StreamResumer {
 
     /** Suspends the streams that the replayed log has left open. */
     public void start() {
-        startedAtMicros = node.getMonotonicMicros();
+
         node.state().getReplicas().forEach(replica -> replica.setSuspended(!replica.isCollecting()));
     }
 
@@ -76,7 +75,8 @@ public final class StreamResumer {
         return replica.getSelf().isActive()
                 && stream.getGaps().size() < MAX_GAP_COUNT
                 // The gap must end above the positions of the previous start, which can be ahead of the time.
-                && node.getMonotonicMicros() - startedAtMicros > node.config().maxClockAheadMicros()
+                && node.clock().getTimeMicros() - node.clock().getEstablishedTimeMicros()
+                        > node.config().maxClockAheadMicros()
                 // A frontier above the disk's watermark is evidence of an old disk, and may have replaced lost dots.
                 && Math.max(
                                 peers.getHighestOwnLimit(),

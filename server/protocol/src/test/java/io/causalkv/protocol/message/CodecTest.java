@@ -69,7 +69,7 @@ class CodecTest {
                 new PeerMessage.Acknowledge(1, 2, 3),
                 new PeerMessage.GapEnvelope(-5, GAPS, new PeerMessage.MapRequest()),
                 new PeerMessage.GapTableRequest(),
-                new PeerMessage.Status(1, 2, -3, 4, 5, List.of(STATUS), List.of(HOLD)),
+                new PeerMessage.Status(1, 6, 2, -3, 4, 5, List.of(STATUS), List.of(HOLD)),
                 new PeerMessage.TransferRequest(1, 2, -3, 4, true, List.of(FROM)),
                 new PeerMessage.TransferChunk(
                         1,

@@ -2,23 +2,31 @@ package io.causalkv.protocol.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.core.context.Context;
 import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.protocol.StalledHost;
+import io.causalkv.protocol.host.Host;
 import io.causalkv.protocol.host.HostClock;
 import io.causalkv.protocol.host.NodeEvent;
+import io.causalkv.protocol.message.LogRecord;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterClockTest {
     private static final long SECOND = 1_000_000;
     private static final long HOUR = 3600 * SECOND;
     private static final long STEP_MICROS = 100_000;
     private static final long START_MICROS = 1_800_000_000 * SECOND;
-    private static final int PEER_COUNT = 4;
+    private static final List<Integer> PEER_IDS = List.of(1, 2);
 
     private final ManualClock host = new ManualClock();
     private final List<NodeEvent> events = new ArrayList<>();
-    private final ClusterClock clock = new ClusterClock(ProtocolConfig.DEFAULT, host, events::add);
+    private final LocalNode node = createNode();
+    private final ClusterClock clock = node.clock();
+    private final ClockSynchronizer synchronizer = new ClockSynchronizer(node);
 
     @Test
     void hasNoTimeUntilPeerConfirmsIt() {
@@ -27,89 +35,94 @@ class ClusterClockTest {
         assertThat(clock.getTimeMicros()).isZero();
 
         runWithPeerErrors(STEP_MICROS, 0, 0);
-        assertThat(clock.getTimeMicros()).isEqualTo(host.getTrueMicros());
+
+        assertThat(getErrorMicros()).isZero();
         assertThat(events).isEmpty();
     }
 
-    @Test
-    void hasNoTimeWhileItsOnlyPeerDisagrees() {
-        runWithPeerErrors(10 * SECOND, HOUR);
+    @ParameterizedTest
+    @ValueSource(longs = {-HOUR, HOUR})
+    void takesMedianWhenOwnWallClockIsWrong(long errorMicros) {
+        host.errorMicros = errorMicros;
 
-        assertThat(clock.isEstablished()).isFalse();
-    }
+        runWithPeerErrors(SECOND, 0, 0);
 
-    @Test
-    void takesMedianWhenOwnWallClockIsWrong() {
-        host.errorMicros = -HOUR;
-
-        runWithPeerErrors(STEP_MICROS, 0, 0, 0, 0);
-
-        assertThat(clock.getTimeMicros()).isEqualTo(host.getTrueMicros());
+        assertThat(getErrorMicros()).isZero();
         assertThat(events).extracting(NodeEvent::type).containsExactly(NodeEvent.Type.CLOCK_CORRECTED);
     }
 
     @Test
     void ignoresMinorityOfWrongPeers() {
-        runWithPeerErrors(10 * SECOND, HOUR, HOUR, 0, 0);
+        runWithPeerErrors(10 * SECOND, HOUR, 0);
 
-        assertThat(clock.getTimeMicros()).isEqualTo(host.getTrueMicros());
+        assertThat(getErrorMicros()).isZero();
     }
 
     @Test
-    void ignoresJumpOfWallClockWhileNoPeerIsReachable() {
-        runWithPeerErrors(SECOND, 0, 0, 0, 0);
-        host.errorMicros = HOUR;
+    void takesTheEarlierOfTwoWallClocks() {
+        runWithPeerErrors(10 * SECOND, HOUR);
 
-        runWithPeerErrors(10 * SECOND);
+        assertThat(getErrorMicros()).isZero();
+    }
 
-        assertThat(clock.getTimeMicros()).isEqualTo(host.getTrueMicros());
+    @ParameterizedTest
+    @ValueSource(longs = {-HOUR, HOUR})
+    void onlySlewsWhenEveryWallClockJumps(long errorMicros) {
+        runWithPeerErrors(SECOND, 0, 0);
+        host.errorMicros = errorMicros;
+
+        runWithPeerErrors(100 * SECOND, errorMicros, errorMicros);
+
+        assertThat(getErrorMicros() * Long.signum(errorMicros)).isBetween(45_000L, 50_000L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-HOUR, HOUR})
+    void prefersTheTimeOfARunningNodeToAllWallClocks(long errorMicros) {
+        host.errorMicros = errorMicros;
+
+        synchronizer.followClusterTime(host.getTrueMicros());
+
+        assertThat(getErrorMicros()).isZero();
     }
 
     @Test
-    void followsMajorityOnlyAfterTwoFailureTimeouts() {
-        runWithPeerErrors(SECOND, 0, 0, 0, 0);
+    void continuesFromItsLogIfAllWallClocksAreBehindIt() {
+        Context frontier = Context.of(0, START_MICROS + HOUR);
+        node.state().applyRecord(new LogRecord.FrontierAdvanced(frontier, frontier));
 
-        runWithPeerErrors(2 * SECOND, HOUR, HOUR, HOUR, 0);
-        assertThat(clock.getTimeMicros()).isEqualTo(host.getTrueMicros());
+        runWithPeerErrors(STEP_MICROS, 0, 0);
 
-        runWithPeerErrors(STEP_MICROS, HOUR, HOUR, HOUR, 0);
-        assertThat(clock.getTimeMicros()).isEqualTo(host.getTrueMicros() + HOUR);
+        assertThat(clock.getTimeMicros()).isEqualTo(START_MICROS + HOUR + 60 * SECOND);
     }
 
     @Test
-    void keepsTheTimeWhileItReadsMessagesThatWereQueuedDuringAPause() {
-        runWithPeerErrors(SECOND, 0, 0, 0, 0);
-        host.monotonicMicros += 26 * SECOND;
+    void leavesASlowStartTimeAndIgnoresQueuedMessages() {
+        synchronizer.followClusterTime(host.getTrueMicros() - 22 * SECOND);
 
-        runWithPeerErrors(3 * SECOND, -22 * SECOND, -22 * SECOND, -22 * SECOND, -22 * SECOND);
-        runWithPeerErrors(4 * SECOND);
+        synchronizer.followClusterTime(host.getTrueMicros());
+        synchronizer.followClusterTime(host.getTrueMicros() - 21 * SECOND);
 
-        assertThat(clock.getTimeMicros()).isEqualTo(host.getTrueMicros());
-        assertThat(events).isEmpty();
+        assertThat(getErrorMicros()).isZero();
+        assertThat(clock.getEstablishedTimeMicros()).isEqualTo(host.getTrueMicros());
     }
 
+    /** Otherwise every pause within one iteration of the event loop would move the whole cluster ahead. */
     @Test
-    void followsAMajorityThatStaysBehind() {
-        runWithPeerErrors(SECOND, 0, 0, 0, 0);
+    void doesNotStepForAMessageThatWasSentDuringItsOwnPause() {
+        runWithPeerErrors(SECOND, 0, 0);
+        host.monotonicMicros += 25 * SECOND;
+        host.cacheAgeMicros = 25 * SECOND;
 
-        runWithPeerErrors(12 * SECOND, -HOUR, -HOUR, -HOUR, 0);
+        synchronizer.followClusterTime(host.getTrueMicros());
 
-        assertThat(clock.getTimeMicros()).isEqualTo(host.getTrueMicros() - HOUR);
-    }
-
-    @Test
-    void leavesASlowStartTimeAlthoughNoMajorityOfClocksAgrees() {
-        runWithPeerErrors(STEP_MICROS, -SECOND, -SECOND, -SECOND, -SECOND);
-        assertThat(clock.getTimeMicros()).isEqualTo(host.getTrueMicros() - SECOND);
-
-        runWithPeerErrors(3 * SECOND, -400_000, -300_000, 300_000, HOUR);
-
-        assertThat(clock.getTimeMicros()).isEqualTo(host.getTrueMicros());
+        host.refreshMonotonicClock();
+        assertThat(getErrorMicros()).isZero();
     }
 
     @Test
     void assignsIncreasingPositionsAboveTheFloor() {
-        runWithPeerErrors(SECOND, 0, 0, 0, 0);
+        runWithPeerErrors(SECOND, 0, 0);
         long nowMicros = clock.getTimeMicros();
 
         assertThat(clock.assignPosition(0)).isEqualTo(nowMicros);
@@ -123,15 +136,31 @@ class ClusterClockTest {
     private void runWithPeerErrors(long durationMicros, long... errorsMicros) {
         for (long elapsedMicros = 0; elapsedMicros < durationMicros; elapsedMicros += STEP_MICROS) {
             host.monotonicMicros += STEP_MICROS;
-            for (int peerId = 0; peerId < errorsMicros.length; peerId++) {
-                clock.addSample(peerId, host.getTrueMicros() + errorsMicros[peerId]);
+            for (int index = 0; index < errorsMicros.length; index++) {
+                synchronizer.addWallSample(PEER_IDS.get(index), host.getTrueMicros() + errorsMicros[index]);
             }
-            clock.updateOffset(PEER_COUNT);
+            long previousMicros = clock.getTimeMicros();
+            synchronizer.applyWallClocks(PEER_IDS);
+            assertThat(clock.getTimeMicros()).isGreaterThanOrEqualTo(previousMicros);
         }
+    }
+
+    private long getErrorMicros() {
+        return clock.getTimeMicros() - host.getTrueMicros();
+    }
+
+    private LocalNode createNode() {
+        Host stalled = new StalledHost().toHost();
+        return LocalNode.create(
+                0,
+                StalledHost.MAP,
+                ProtocolConfig.DEFAULT,
+                new Host(host, stalled.network(), stalled.log(), stalled.store(), stalled.random(), events::add));
     }
 
     private static final class ManualClock implements HostClock {
         private long monotonicMicros;
+        private long cacheAgeMicros;
         private long errorMicros;
 
         long getTrueMicros() {
@@ -140,7 +169,12 @@ class ClusterClockTest {
 
         @Override
         public long getMonotonicMicros() {
-            return monotonicMicros;
+            return monotonicMicros - cacheAgeMicros;
+        }
+
+        @Override
+        public void refreshMonotonicClock() {
+            cacheAgeMicros = 0;
         }
 
         @Override

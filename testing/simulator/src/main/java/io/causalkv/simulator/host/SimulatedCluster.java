@@ -78,6 +78,19 @@ public final class SimulatedCluster {
         return SimulatedClock.EPOCH_MICROS + environment.getNowMicros();
     }
 
+    /** Returns the true time, unless all nodes have restarted with wrong clocks and so have moved cluster time away. */
+    public long getClusterTimeMicros() {
+        return map.getNodes().stream()
+                .map(node -> getNode(node.id()))
+                .filter(SimulatedNode::isRunning)
+                .mapToLong(node -> node.getProtocol().getDiagnostics().timeMicros())
+                .filter(timeMicros -> timeMicros > 0)
+                .limit(1)
+                .filter(timeMicros -> Math.abs(timeMicros - getTrueTimeMicros()) > profile.maxClockOffsetMicros())
+                .findFirst()
+                .orElse(getTrueTimeMicros());
+    }
+
     public SimulatedNode getNode(int nodeId) {
         return Objects.requireNonNull(nodesById.get(nodeId), "no map has had the node");
     }

@@ -233,7 +233,7 @@ public final class SimulatedNode {
     /** Replaces the disk of the stopped node with its backup. */
     public void restoreBackup() {
         replaceDisk(Objects.requireNonNull(backup, "backup").copyDisk());
-        rollbackTimeMicros = cluster.getTrueTimeMicros();
+        rollbackTimeMicros = cluster.getClusterTimeMicros();
     }
 
     /** Records that the operator has given the node up, so that its disk counts as lost even if the node returns. */

@@ -4,7 +4,6 @@ import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
 import io.causalkv.protocol.ShardCondition;
 import io.causalkv.protocol.message.Row;
-import io.causalkv.simulator.host.SimulatedClock;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
 import java.util.List;
@@ -30,7 +29,9 @@ public final class ConvergenceChecker {
                     && node.hasRebuiltReplicas()
                     && node.getProtocol().listShardConditions().stream().noneMatch(ShardCondition::lost)
                     && frontier.getCapCount() == 0
-                    && frontier.getTimestamp() >= SimulatedClock.EPOCH_MICROS + sinceMicros;
+                    && frontier.getTimestamp()
+                            >= cluster.getClusterTimeMicros()
+                                    - (cluster.getEnvironment().getNowMicros() - sinceMicros);
             return recovered
                     ? Optional.empty()
                     : Optional.of(

@@ -30,7 +30,7 @@ final class BlockDamager {
                 .filter(partition -> cluster.getEnvironment().random().drawChance(0.3)
                         && nodeIdByPartition.computeIfAbsent(partition, _ -> node.getId()) == node.getId()));
         if (!ranges.isEmpty()) {
-            node.damageBlocks(ranges, Math.min(maxPosition, cluster.getTrueTimeMicros()));
+            node.damageBlocks(ranges, Math.min(maxPosition, cluster.getClusterTimeMicros()));
         }
     }
 }

@@ -42,7 +42,7 @@ public final class FrontierAdversary {
     }
 
     private void raiseFrontier(SimulatedNode node, ProtocolNode protocol) {
-        long timestamp = cluster.getTrueTimeMicros() - random.nextLong(maxLagMicros);
+        long timestamp = cluster.getClusterTimeMicros() - random.nextLong(maxLagMicros);
         List<Cap> caps = new ArrayList<>();
         for (SimulatedNode origin : cluster.getNodes()) {
             if (random.drawChance(origin.isRunning() ? capProbability : 0.7)) {

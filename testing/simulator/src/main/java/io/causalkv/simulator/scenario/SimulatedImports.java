@@ -65,7 +65,7 @@ public final class SimulatedImports {
     }
 
     private void startImport(SeededRandom random, long durationMicros) {
-        long timestamp = cluster.getTrueTimeMicros() - random.drawOne(0L, 0L, SECOND, 5 * SECOND);
+        long timestamp = cluster.getClusterTimeMicros() - random.drawOne(0L, 0L, SECOND, 5 * SECOND);
         PurgeHold hold = PurgeHold.createActive("import" + holds.size(), "", timestamp, timestamp, 1);
         holds.add(hold);
         sendHold(hold, drawNodes(random));
@@ -98,7 +98,7 @@ public final class SimulatedImports {
         }
         CausalPast past = ledger.createEmptyPast();
         WriteRecord write = ledger.beginPut(past, random.drawElement(ledger.getKeys()), 0);
-        boolean isOld = cluster.getTrueTimeMicros() - hold.minTimestamp()
+        boolean isOld = cluster.getClusterTimeMicros() - hold.minTimestamp()
                 > cluster.getConfig().maxVersionAgeMicros();
         Consumer<WriteRecord.Outcome> finishWrite = outcome -> {
             ledger.finishWrite(past, write, outcome);

@@ -148,7 +148,7 @@ public final class TopologyChanger {
                 reports.put(node.getId(), toProgress(node.getProtocol().getDiagnostics()));
             }
         }
-        lastStep = stepper.computeStep(cluster.getMap(), target, reports, cluster.getTrueTimeMicros());
+        lastStep = stepper.computeStep(cluster.getMap(), target, reports, cluster.getClusterTimeMicros());
         if (lastStep instanceof Step.Install(ClusterMap map)) {
             environment.traceOperation(
                     () -> String.format(Locale.ROOT, "MAP epoch=%d %s", map.getEpoch(), MapText.describeShards(map)));

@@ -1,0 +1,152 @@
+package io.causalkv.protocol.node;
+
+import io.causalkv.protocol.host.NodeEvent;
+import io.causalkv.protocol.message.Watermarks;
+import io.causalkv.protocol.state.OriginStream;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Keeps this node's {@link ClusterClock} together with those of the others.
+ *
+ * <ul>
+ *   <li>A node that hears a later cluster time steps forward to it. Messages only arrive late, so no node overtakes the
+ *       one that it follows.
+ *   <li>Wall clocks only slew the time, so an error of any size moves it by at most {@link #MAX_SLEW_PPM}.
+ *   <li>Only if no running node has a cluster time does it start from the wall clocks, and then never below a position
+ *       in the node's log.
+ * </ul>
+ */
+final class ClockSynchronizer {
+    private static final long MAX_SLEW_PPM = 500;
+    private static final long RESTART_MARGIN_MICROS = 60_000_000;
+    private static final long NEVER = -1;
+
+    /** Another node's wall clock minus the local monotonic clock. */
+    private record WallSample(long offsetMicros, long takenAtMicros) {}
+
+    private final LocalNode node;
+    private final ClusterClock clock;
+    private final Map<Integer, WallSample> wallSamples = new HashMap<>();
+    private long quorumSinceMicros = NEVER;
+    private long appliedAtMicros;
+    private long highestLoggedPosition;
+    private boolean wallErrorReported;
+
+    ClockSynchronizer(LocalNode node) {
+        this.node = node;
+        clock = node.clock();
+    }
+
+    /** Follows the cluster time at which another node sent a message, which is 0 if that node has none. */
+    void followClusterTime(long sentAtMicros) {
+        if (sentAtMicros <= clock.getTimeMicros()) {
+            return;
+        }
+        if (clock.isEstablished()) {
+            clock.advanceTo(sentAtMicros);
+            return;
+        }
+        // A wall clock that is a little later probably shows how long the message took.
+        long wallMicros = node.host().clock().getWallClockMicros();
+        boolean wallAgrees = wallMicros > sentAtMicros && wallMicros - sentAtMicros <= clock.getToleranceMicros();
+        establishTime(wallAgrees ? wallMicros : sentAtMicros);
+    }
+
+    /** Keeps the time above {@code position}, which comes from the log of a node that has restarted. */
+    void followLoggedPosition(long position) {
+        highestLoggedPosition = Math.max(highestLoggedPosition, position);
+        if (clock.isEstablished()) {
+            // The wall clocks are behind, so they do not show for how long the nodes that are still down went on.
+            boolean isFarBehind =
+                    position - clock.getTimeMicros() > node.config().maxClockAheadMicros() + node.getTimeoutMicros();
+            clock.advanceTo(position + (isFarBehind ? RESTART_MARGIN_MICROS : 1));
+        }
+    }
+
+    void addWallSample(int nodeId, long wallClockMicros) {
+        long nowMicros = node.getMonotonicMicros();
+        var sample = new WallSample(wallClockMicros - nowMicros, nowMicros);
+        // Queueing only lowers a sample, so a recent higher one is the better estimate.
+        wallSamples.merge(
+                nodeId,
+                sample,
+                (old, _) -> old.offsetMicros > sample.offsetMicros
+                                && nowMicros - old.takenAtMicros < node.getTimeoutMicros()
+                        ? old
+                        : sample);
+    }
+
+    /** Establishes or slews the time. Call it periodically, with the nodes from which samples are expected. */
+    void applyWallClocks(Collection<Integer> sourceIds) {
+        long nowMicros = node.getMonotonicMicros();
+        if (clock.isEstablished()) {
+            slewToWallClocks(Math.clamp(nowMicros - appliedAtMicros, 0, node.getTimeoutMicros()));
+        } else {
+            establishFromWallClocks(sourceIds);
+        }
+        appliedAtMicros = nowMicros;
+    }
+
+    private void establishFromWallClocks(Collection<Integer> sourceIds) {
+        long targetMicros = estimateWallTime();
+        // Failure groups that restart while they are cut off must wait, because the others may have a cluster time.
+        if (wallSamples.isEmpty()
+                || !new GroupQuorum(node.getMap(), addSelf(sourceIds)).isMetBy(addSelf(wallSamples.keySet()))) {
+            quorumSinceMicros = NEVER;
+            return;
+        }
+        quorumSinceMicros = quorumSinceMicros == NEVER ? node.getMonotonicMicros() : quorumSinceMicros;
+        if (wallSamples.keySet().containsAll(sourceIds)
+                || node.getMonotonicMicros() - quorumSinceMicros > node.getTimeoutMicros() / 2) {
+            establishTime(targetMicros);
+        }
+    }
+
+    private void establishTime(long timeMicros) {
+        clock.advanceTo(timeMicros);
+        followLoggedPosition(Math.max(highestLoggedPosition, findHighestPosition()));
+    }
+
+    /** Moves the time toward the wall clocks, as far as the rate allows for {@code elapsedMicros}. */
+    private void slewToWallClocks(long elapsedMicros) {
+        long maxSlewMicros = elapsedMicros * MAX_SLEW_PPM / 1_000_000;
+        clock.slewBy(Math.clamp(estimateWallTime() - clock.getTimeMicros(), -maxSlewMicros, maxSlewMicros));
+        long errorMicros = node.host().clock().getWallClockMicros() - clock.getTimeMicros();
+        boolean isWrong = Math.abs(errorMicros) > clock.getToleranceMicros();
+        if (isWrong && !wallErrorReported) {
+            node.reportEvent(NodeEvent.Type.CLOCK_CORRECTED, "wall_clock_error_us=" + errorMicros);
+        }
+        wallErrorReported = isWrong;
+    }
+
+    /** Returns the node's wall clock if it agrees with the median of the recent samples, and otherwise that median. */
+    private long estimateWallTime() {
+        long nowMicros = node.getMonotonicMicros();
+        wallSamples.values().removeIf(sample -> nowMicros - sample.takenAtMicros > 3 * node.getTimeoutMicros());
+        long ownMicros = node.host().clock().getWallClockMicros();
+        long[] times = LongStream.concat(
+                        LongStream.of(ownMicros),
+                        wallSamples.values().stream().mapToLong(sample -> nowMicros + sample.offsetMicros))
+                .sorted()
+                .toArray();
+        // Of two middle values the lower is taken, because the cluster follows whichever node is furthest ahead.
+        long medianMicros = times[(times.length - 1) / 2];
+        return Math.abs(ownMicros - medianMicros) <= clock.getToleranceMicros() ? ownMicros : medianMicros;
+    }
+
+    private long findHighestPosition() {
+        return node.state().getReplicas().stream()
+                .flatMap(replica -> replica.getStreams().stream())
+                .mapToLong(OriginStream::getReceived)
+                .filter(position -> position != Watermarks.SEALED)
+                .reduce(node.state().getFrontier().getTimestamp(), Math::max);
+    }
+
+    private IntStream addSelf(Collection<Integer> nodeIds) {
+        return IntStream.concat(IntStream.of(node.id()), nodeIds.stream().mapToInt(Integer::intValue));
+    }
+}
