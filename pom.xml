@@ -225,7 +225,7 @@
       <properties>
         <causalkv.build.directory>target/lint</causalkv.build.directory>
         <maven.compiler.failOnWarning>true</maven.compiler.failOnWarning>
-        <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:WildcardImport:ERROR -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:ReferenceEquality:OFF -Xep:DoNotCallSuggester:OFF -Xep:JdkObsolete:OFF</errorprone.options>
+        <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:WildcardImport:ERROR -Xep:DefaultLocale:ERROR -Xep:StringCaseLocaleUsage:ERROR -Xep:DefaultCharset:ERROR -Xep:JavaTimeDefaultTimeZone:ERROR -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:ReferenceEquality:OFF -Xep:DoNotCallSuggester:OFF -Xep:JdkObsolete:OFF</errorprone.options>
       </properties>
       <build>
         <plugins>
