@@ -17,11 +17,6 @@ final class LoadShedder {
             Router.routeAttempt(operation, nowMicros);
             return;
         }
-        if (!Objects.equals(operation.shard, operation.dispatcher.getMap().findShard(operation.key.getLocator()))) {
-            // The map has changed during the attempt, and may no longer have the other members.
-            Router.routeAttempt(operation, nowMicros);
-            return;
-        }
         NodeLink next = Router.selectReplica(operation, shard, Objects.requireNonNull(operation.binding), nowMicros);
         if (next != null && !next.isCongested()) {
             Router.routeAttempt(operation, nowMicros);

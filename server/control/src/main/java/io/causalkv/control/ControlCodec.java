@@ -144,7 +144,8 @@ record ControlCodec<T>(BiConsumer<ByteBuf, T> writer, Function<ByteBuf, T> reade
         output.writeBoolean(replica.initialized())
                 .writeBoolean(replica.collecting())
                 .writeLong(replica.maxReceived())
-                .writeBoolean(replica.awaitsCheckpoint());
+                .writeBoolean(replica.awaitsCheckpoint())
+                .writeBoolean(replica.hasGap());
         writeEntries(output, replica.completeByOrigin(), ByteBuf::writeLong);
     }
 
@@ -153,6 +154,7 @@ record ControlCodec<T>(BiConsumer<ByteBuf, T> writer, Function<ByteBuf, T> reade
                 input.readBoolean(),
                 input.readBoolean(),
                 input.readLong(),
+                input.readBoolean(),
                 input.readBoolean(),
                 readEntries(input, ByteBuf::readLong));
     }

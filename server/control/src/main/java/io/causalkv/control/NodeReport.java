@@ -73,6 +73,7 @@ record NodeReport(
                 status.collecting(),
                 status.getMaxReceived(),
                 replica.awaitsCheckpoint(),
+                status.hasGap(),
                 status.streams().stream().collect(Collectors.toMap(Watermarks::origin, Watermarks::complete)));
     }
 }

@@ -38,6 +38,10 @@ public record ReplicaStatus(
                 .orElse(0);
     }
 
+    public boolean hasGap() {
+        return streams.stream().anyMatch(stream -> !stream.gaps().isEmpty());
+    }
+
     /** Returns whether the replica has a whole, intact copy of the shard, up to its watermarks. */
     public boolean isWholeCopy() {
         return initialized() && hasAllRows;

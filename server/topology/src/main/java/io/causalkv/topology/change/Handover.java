@@ -69,7 +69,7 @@ final class Handover {
                 .anyMatch(origin -> replica.getComplete(origin.nodeId()) != ReplicaProgress.SEALED)) {
             return Condition.SEAL;
         }
-        if (!hasPassedBarrier(nodeId)) {
+        if (!hasPassedBarrier(nodeId) || replica.hasGap()) {
             return Condition.HANDOVER;
         }
         // A map without the member discards its stream, so the stream's writes must be durable in the version store.

@@ -14,6 +14,7 @@ public record NodeProgress(int epoch, Map<Integer, ReplicaProgress> replicas) {
      *
      * @param maxReceived the highest {@code received} watermark of the streams that are not sealed
      * @param awaitsCheckpoint whether a sealed stream has an entry that is not yet durable in the version store
+     * @param hasGap whether the watermarks of some stream skip positions of which another member may hold writes
      * @param completeByOrigin the {@code complete} watermark of each stream; {@link #SEALED} once it has ended
      */
     public record ReplicaProgress(
@@ -21,6 +22,7 @@ public record NodeProgress(int epoch, Map<Integer, ReplicaProgress> replicas) {
             boolean collecting,
             long maxReceived,
             boolean awaitsCheckpoint,
+            boolean hasGap,
             Map<Integer, Long> completeByOrigin) {
         public static final long SEALED = Long.MAX_VALUE;
 

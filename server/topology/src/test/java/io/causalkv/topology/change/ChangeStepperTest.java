@@ -37,9 +37,10 @@ class ChangeStepperTest {
     void activatesAMemberOnlyWhenItHasCaughtUp() {
         replaceUntil(3, Role.JOINING);
 
-        assertThat(runStepWith(3, replica -> new ReplicaProgress(false, true, 0, false, replica.completeByOrigin())))
+        assertThat(runStepWith(
+                        3, replica -> new ReplicaProgress(false, true, 0, false, false, replica.completeByOrigin())))
                 .isEqualTo(createWait(3, Condition.COPY));
-        assertThat(runStepWith(3, _ -> new ReplicaProgress(true, true, 0, false, Map.of(0, 1L, 1, 1L, 2, 1L))))
+        assertThat(runStepWith(3, _ -> new ReplicaProgress(true, true, 0, false, false, Map.of(0, 1L, 1, 1L, 2, 1L))))
                 .isEqualTo(createWait(3, Condition.COPY));
     }
 
@@ -48,7 +49,8 @@ class ChangeStepperTest {
         replaceUntil(3, Role.JOINING);
         long maxReceived = cluster.nowMicros + 60_000_000;
 
-        runStepWith(1, replica -> new ReplicaProgress(true, false, maxReceived, false, replica.completeByOrigin()));
+        runStepWith(
+                1, replica -> new ReplicaProgress(true, false, maxReceived, false, false, replica.completeByOrigin()));
 
         assertThat(findMember(3)).extracting(Member::startPosition).containsExactly(maxReceived);
     }
@@ -58,7 +60,8 @@ class ChangeStepperTest {
         replaceUntil(3, Role.ACTIVE);
         cluster.nowMicros += 5_000_000;
 
-        assertThat(runStepWith(3, replica -> new ReplicaProgress(true, true, 0, false, replica.completeByOrigin())))
+        assertThat(runStepWith(
+                        3, replica -> new ReplicaProgress(true, true, 0, false, false, replica.completeByOrigin())))
                 .isEqualTo(createWait(3, Condition.STREAM_START));
     }
 
@@ -68,7 +71,8 @@ class ChangeStepperTest {
 
         assertThat(runStepWith(2, replica -> withComplete(replica, 0, cluster.nowMicros)))
                 .isEqualTo(createWait(2, Condition.SEAL));
-        assertThat(runStepWith(2, replica -> new ReplicaProgress(true, false, 0, true, replica.completeByOrigin())))
+        assertThat(runStepWith(
+                        2, replica -> new ReplicaProgress(true, false, 0, true, false, replica.completeByOrigin())))
                 .isEqualTo(createWait(2, Condition.CHECKPOINT));
         cluster.runStep();
         assertThat(findMember(0)).isEmpty();
@@ -79,7 +83,8 @@ class ChangeStepperTest {
     void dropsAMemberOnlyWhenTheOthersHoldWhatItReceivedHoweverFarAheadOfTheClock() {
         replaceUntil(0, Role.LEAVING);
         long lastPosition = cluster.nowMicros + 60_000_000;
-        runStepWith(0, replica -> new ReplicaProgress(true, false, lastPosition, false, replica.completeByOrigin()));
+        runStepWith(
+                0, replica -> new ReplicaProgress(true, false, lastPosition, false, false, replica.completeByOrigin()));
 
         while (cluster.nowMicros < lastPosition) {
             assertThat(cluster.runStep()).isEqualTo(createWait(1, Condition.HANDOVER));
@@ -94,7 +99,8 @@ class ChangeStepperTest {
     void keepsALeavingMemberWhileAnotherRecoversFromALostDisk() {
         replaceUntil(0, Role.LEAVING);
 
-        assertThat(runStepWith(1, replica -> new ReplicaProgress(true, true, 0, false, replica.completeByOrigin())))
+        assertThat(runStepWith(
+                        1, replica -> new ReplicaProgress(true, true, 0, false, false, replica.completeByOrigin())))
                 .isEqualTo(createWait(1, Condition.STREAM_START));
     }
 
@@ -125,6 +131,15 @@ class ChangeStepperTest {
     }
 
     @Test
+    void keepsALeavingMemberWhileAStreamHasAGap() {
+        replaceUntil(0, Role.LEAVING);
+
+        assertThat(runStepWith(
+                        2, replica -> new ReplicaProgress(true, false, 0, false, true, replica.completeByOrigin())))
+                .isEqualTo(createWait(2, Condition.HANDOVER));
+    }
+
+    @Test
     void keepsADeadMemberUntilItsReplacementIsActive() {
         cluster.downNodeIds.addAll(List.of(0, 3));
         cluster.target =
@@ -147,7 +162,7 @@ class ChangeStepperTest {
                 .createTarget();
 
         for (int stepCount = 0; stepCount < 5; stepCount++) {
-            runStepWith(1, _ -> new ReplicaProgress(false, true, 0, false, Map.of()));
+            runStepWith(1, _ -> new ReplicaProgress(false, true, 0, false, false, Map.of()));
         }
         assertThat(findMember(3)).extracting(Member::role).containsExactly(Role.JOINING);
         assertThat(findMember(4)).isNotEmpty();
@@ -210,7 +225,7 @@ class ChangeStepperTest {
                 cluster.createPlanner().replaceNode(0, NONE).markDead(0).createTarget();
         cluster.runStep();
 
-        assertThat(runStepWith(1, _ -> new ReplicaProgress(false, true, 0, false, Map.of())))
+        assertThat(runStepWith(1, _ -> new ReplicaProgress(false, true, 0, false, false, Map.of())))
                 .isEqualTo(createWait(0, Condition.FORCE));
     }
 
@@ -221,7 +236,7 @@ class ChangeStepperTest {
         cluster.target = planner.createTarget();
         cluster.runStep();
 
-        assertThat(runStepWith(2, _ -> new ReplicaProgress(false, true, 0, false, Map.of())))
+        assertThat(runStepWith(2, _ -> new ReplicaProgress(false, true, 0, false, false, Map.of())))
                 .isEqualTo(createWait(0, Condition.FORCE));
     }
 
@@ -286,7 +301,7 @@ class ChangeStepperTest {
     private static ReplicaProgress withComplete(ReplicaProgress replica, int origin, long complete) {
         var completeByOrigin = new HashMap<>(replica.completeByOrigin());
         completeByOrigin.put(origin, complete);
-        return new ReplicaProgress(true, false, replica.maxReceived(), false, completeByOrigin);
+        return new ReplicaProgress(true, false, replica.maxReceived(), false, false, completeByOrigin);
     }
 
     private static Step createWait(int nodeId, Condition condition) {

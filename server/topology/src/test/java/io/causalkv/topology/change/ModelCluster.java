@@ -82,7 +82,8 @@ final class ModelCluster {
                         .replicas()
                         .put(
                                 shard.id(),
-                                new ReplicaProgress(true, member.role() == Role.JOINING, nowMicros, false, streams));
+                                new ReplicaProgress(
+                                        true, member.role() == Role.JOINING, nowMicros, false, false, streams));
             }
         }
         reports.keySet().removeAll(downNodeIds);

@@ -179,6 +179,7 @@ public final class TopologyChanger {
                 status.collecting(),
                 status.getMaxReceived(),
                 replica.awaitsCheckpoint(),
+                status.hasGap(),
                 status.streams().stream().collect(Collectors.toMap(Watermarks::origin, Watermarks::complete)));
     }
 }
