@@ -132,15 +132,20 @@ final class ExplainCommand implements Callable<Integer> {
                     .findFirst()
                     .orElse(null);
             return new ReplicaReport(
-                    name, member.nodeId(), member.role(), newest, Json.decode(json, ReplicaExplanation.class));
+                    name,
+                    member.nodeId(),
+                    member.role(),
+                    newest,
+                    Json.decode(json, ReplicaExplanation.class)
+                            .applyLoss(newest == null ? 0 : newest.version().timestamp()));
         } catch (IOException e) {
             ErrorCode code = e instanceof AdminException refused ? refused.getCode() : ErrorCode.UNREACHABLE;
             String message = String.valueOf(e.getMessage());
             if (!code.isRetryable()) {
                 throw new IllegalStateException(message, e);
             }
-            var explanation =
-                    new ReplicaExplanation(NodeState.UNREACHABLE, new ReadRefusal(code, message), List.of(), List.of());
+            var explanation = new ReplicaExplanation(
+                    NodeState.UNREACHABLE, new ReadRefusal(code, message), List.of(), List.of(), null);
             return new ReplicaReport(name, member.nodeId(), member.role(), null, explanation);
         }
     }

@@ -2,6 +2,8 @@ package io.causalkv.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.causalkv.backup.file.BackupDirectory;
 import io.causalkv.client.CausalKvClient;
@@ -82,18 +84,36 @@ class CompatibilityTest {
         }
     }
 
-    @Test
-    void servesTheDataToTheTokensAndKeepsTheControlState() throws IOException, InterruptedException {
+    private void startNodes(String directoryPrefix) throws IOException, InterruptedException {
         portLock = acquirePortLock();
         assertThat(NodePorts.isRangeFree(BASE_PORT, SITE_COUNT))
                 .as("no other program uses ports %d to %d", BASE_PORT, LOCK_PORT - 1)
                 .isTrue();
         for (int nodeId = 0; nodeId < SITE_COUNT; nodeId++) {
             NodeConfig config = NodeConfig.createDefault(
-                            nodeId, directory.resolve("node-" + nodeId), directory.resolve("cluster-map.bin"))
+                            nodeId, directory.resolve(directoryPrefix + nodeId), directory.resolve("cluster-map.bin"))
                     .withStorage(StorageConfig.ofMemoryBytes(32 << 20));
             nodes.add(NodeServer.start(config, List.of(new ControlService())));
         }
+    }
+
+    /** That release recorded no first start, so only its map tells that the cluster is not new. */
+    @Test
+    void refusesTheShardsIfTheFirstStartAfterTheUpgradeHasNoVolumes() throws IOException, InterruptedException {
+        startNodes("unmounted-");
+
+        try (CausalKvClient client =
+                createBuilder("site1").setTimeout(Duration.ofSeconds(5)).connect()) {
+            await().atMost(Duration.ofMinutes(1))
+                    .untilAsserted(
+                            () -> assertThatThrownBy(() -> client.openSession().getText(CART))
+                                    .hasMessageContaining("have started without their data"));
+        }
+    }
+
+    @Test
+    void servesTheDataToTheTokensAndKeepsTheControlState() throws IOException, InterruptedException {
+        startNodes("node-");
         List<TokenKey> tokenKeys = List.of(new TokenKey("k".repeat(32).getBytes(UTF_8)));
 
         for (String site : List.of("site1", "site2", "site3")) {

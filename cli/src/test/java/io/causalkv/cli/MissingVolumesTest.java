@@ -1,6 +1,7 @@
 package io.causalkv.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.causalkv.cluster.NodePorts;
 import io.causalkv.monitoring.MonitoringService;
@@ -75,10 +76,12 @@ class MissingVolumesTest {
         assertThat(fetchMetrics()).contains("causalkv_shard_lost{shard=\"0\"} 1");
         assertThat(runCommand("get", "carts/alice", "--timeout-ms=2000").errors())
                 .contains("RECOVERING", "have started without their data");
-        stopNodes();
-        Files.move(directory.resolve("data"), directory.resolve("unused"));
-        Files.move(directory.resolve("volumes"), directory.resolve("data"));
-        startNodes();
+        remountVolumes("site2-0");
+        waitUntilLost();
+        assertThat(runCommand("explain", "carts/alice").output())
+                .contains("have started without their data")
+                .doesNotContain("answers");
+        remountVolumes("site1-0", "site3-0");
         waitUntilHealthy();
         assertThat(runCommand("get", "carts/alice").output()).contains("book");
     }
@@ -100,6 +103,16 @@ class MissingVolumesTest {
         assertThat(fetchMetrics()).contains("causalkv_shard_lost{shard=\"0\"} 0");
     }
 
+    private void remountVolumes(String... names) throws IOException {
+        stopNodes();
+        for (String name : names) {
+            Path mountPoint = directory.resolve("data").resolve(name);
+            Files.move(mountPoint, directory.resolve("unused-" + name));
+            Files.move(directory.resolve("volumes").resolve(name), mountPoint);
+        }
+        startNodes();
+    }
+
     private void startNodes() throws IOException {
         for (String site : SITES) {
             NodeConfig config = NodeConfigFile.readConfig(directory.resolve("config/" + site + "-0.yaml"));
@@ -107,11 +120,11 @@ class MissingVolumesTest {
         }
     }
 
-    private void waitUntilHealthy() throws InterruptedException {
+    private void waitUntilHealthy() {
         waitUntil(() -> runCommand("status", "--check").exitStatus() == 0);
     }
 
-    private void waitUntilLost() throws InterruptedException {
+    private void waitUntilLost() {
         waitUntil(() -> nodes.stream()
                         .allMatch(node -> node.queryProtocol(protocol -> protocol.listShardConditions()
                                         .getFirst()
@@ -120,14 +133,8 @@ class MissingVolumesTest {
                 && runCommand("status").output().contains("Lost shards: 0"));
     }
 
-    private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-        while (!condition.getAsBoolean()) {
-            assertThat(System.nanoTime() - deadlineNanos)
-                    .as("nanoseconds past the timeout")
-                    .isNegative();
-            Thread.sleep(200);
-        }
+    private static void waitUntil(BooleanSupplier condition) {
+        await().atMost(TIMEOUT).until(condition::getAsBoolean);
     }
 
     private String fetchMetrics() throws IOException {

@@ -11,6 +11,7 @@ import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.message.ReplicaStatus;
+import io.causalkv.protocol.request.LossCheck;
 import io.causalkv.protocol.request.Refusal;
 import io.causalkv.server.NodeContext;
 import io.causalkv.server.admin.AdminCommand;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Produces a {@link ReplicaExplanation}. It needs the admin right on the key's keyspace. */
 record ExplainKeyCommand(NodeContext node, Executor executor) implements AdminCommand {
@@ -51,7 +53,16 @@ record ExplainKeyCommand(NodeContext node, Executor executor) implements AdminCo
                         .flatMap(ExplainKeyCommand::describeWrite)
                         .sorted(Comparator.comparing(UnsettledVersion::version).reversed())
                         .limit(MAX_UNSETTLED_VERSIONS)
-                        .toList());
+                        .toList(),
+                replica == null ? null : describeLoss(replica));
+    }
+
+    private static ReplicaExplanation.@Nullable Loss describeLoss(ReplicaStatus replica) {
+        Refusal refusal = LossCheck.checkVersion(replica.shardId(), replica.loss(), null);
+        return refusal == null
+                ? null
+                : new ReplicaExplanation.Loss(
+                        replica.loss().getEndPosition(), new ReadRefusal(refusal.code(), refusal.message()));
     }
 
     private static List<StreamProgress> describeStreams(ReplicaStatus replica, Context context, Context frontier) {

@@ -17,13 +17,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param refusal why the node would refuse the read under the given context, or null
  * @param unsettledVersions the newest ones, if there are many
+ * @param loss null unless the shard may have lost writes
  */
 public record ReplicaExplanation(
         NodeState state,
         @Nullable ReadRefusal refusal,
         List<StreamProgress> streams,
-        List<UnsettledVersion> unsettledVersions) {
+        List<UnsettledVersion> unsettledVersions,
+        @Nullable Loss loss) {
     public static final String COMMAND = "explain";
+
+    /** Adds the refusal of {@code loss}, given the timestamp of the key's newest version, or 0 if it has none. */
+    public ReplicaExplanation applyLoss(long newestTimestamp) {
+        return refusal == null && loss != null && newestTimestamp <= loss.endPosition()
+                ? new ReplicaExplanation(state, loss.refusal(), streams, unsettledVersions, loss)
+                : this;
+    }
+
+    /** A key with no version above {@code endPosition} gets {@code refusal}. */
+    public record Loss(long endPosition, ReadRefusal refusal) {}
 
     /** The error that a read would get. */
     public record ReadRefusal(ErrorCode code, String message) {}

@@ -2,6 +2,7 @@ package io.causalkv.cluster;
 
 import io.causalkv.client.transport.Endpoint;
 import io.causalkv.cluster.ClusterState.LocalNode;
+import io.causalkv.protocol.ShardCondition;
 import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.security.ClientCredentials;
 import java.io.IOException;
@@ -16,12 +17,14 @@ import java.util.Locale;
 /** Waits until nodes report that they are available. */
 final class ReadinessProbe {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration LOSS_TIMEOUT = Duration.ofSeconds(10);
     private static final int REPORTED_LOG_LINES = 15;
 
     private final ClusterDirectory directory;
     private final ClusterState state;
     private final int clusterId;
     private final ClientCredentials credentials;
+    private long lossFreeAtNanos = System.nanoTime();
 
     ReadinessProbe(ClusterDirectory directory, ClusterState state) throws IOException {
         this.directory = directory;
@@ -43,6 +46,9 @@ final class ReadinessProbe {
             while (!pending.isEmpty() && isReady(pending.getFirst())) {
                 pending.removeFirst();
             }
+            if (!pending.isEmpty()) {
+                checkNoShardStaysLost(pending.getFirst());
+            }
             return pending.isEmpty();
         };
         if (!Polling.waitUntil(allReady, timeout)) {
@@ -52,12 +58,38 @@ final class ReadinessProbe {
     }
 
     private boolean isReady(LocalNode local) {
-        try (var client = AdminClient.connect(
-                credentials.openConnection(Endpoint.ofNode(clusterId, local.node()), REQUEST_TIMEOUT))) {
+        try (AdminClient client = connectToNode(local)) {
             return client.fetchState().available();
         } catch (IOException notListening) {
             return false;
         }
+    }
+
+    /** Such a node needs an operator, so waiting for the rest of the timeout would not help. */
+    private void checkNoShardStaysLost(LocalNode local) throws IOException {
+        List<Integer> lostIds = listLostShardIds(local);
+        if (lostIds.isEmpty()) {
+            lossFreeAtNanos = System.nanoTime();
+        } else if (System.nanoTime() - lossFreeAtNanos > LOSS_TIMEOUT.toNanos()) {
+            throw createFailure(
+                    local, "is running, but refuses the lost shards " + lostIds + "; see 'causalkv status'");
+        }
+    }
+
+    private List<Integer> listLostShardIds(LocalNode local) {
+        try (AdminClient client = connectToNode(local)) {
+            return client.fetchShardConditions().stream()
+                    .filter(ShardCondition::lost)
+                    .map(ShardCondition::shardId)
+                    .toList();
+        } catch (IOException notListening) {
+            return List.of();
+        }
+    }
+
+    private AdminClient connectToNode(LocalNode local) throws IOException {
+        return AdminClient.connect(
+                credentials.openConnection(Endpoint.ofNode(clusterId, local.node()), REQUEST_TIMEOUT));
     }
 
     private IOException createFailure(LocalNode local, String problem) throws IOException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causalkv.simulator.host.MessageFilter;
 import io.causalkv.simulator.runtime.Trace;
 import io.causalkv.simulator.scenario.ScenarioGenerator;
+import io.causalkv.simulator.scenario.ScenarioKind;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
@@ -30,8 +31,6 @@ class SeedTest {
                         "event.rollback_detected",
                         "event.ranges_damaged",
                         "store.deleted_rows_removed",
-                        "event.copies_returned",
-                        "oracle.lost_writes_probed",
                         "outage.necessary_refusals",
                         "protocol.aborted_entries",
                         "protocol.requirements_logged",
@@ -40,6 +39,24 @@ class SeedTest {
                         "topology.maps",
                         "write.indeterminate",
                         "write.rejected");
+    }
+
+    /** The first seeds have too few of these scenarios to be sure that one of them destroys a write. */
+    @Test
+    void findsNoViolationWhenDisksAreLostOrReturn() {
+        SimulationReport report = SeedRunner.runSeeds(
+                0,
+                30,
+                2,
+                seed -> Simulation.runScenario(
+                        seed,
+                        ScenarioGenerator.drawScenario(seed, ScenarioKind.DISK_LOSSES),
+                        Trace.NONE,
+                        MessageFilter.NONE),
+                _ -> {});
+
+        assertThat(report.violations()).isEmpty();
+        assertThat(report.coverage()).containsKeys("event.copies_returned", "oracle.lost_writes_probed");
     }
 
     @Test

@@ -138,6 +138,25 @@ class ShardLossTest {
                 .isInstanceOf(Reply.Value.class);
     }
 
+    @Test
+    void recordsALossIfTheRemovedMemberHadAlreadySealedItsStream() {
+        writeWhileNode2IsDown();
+        Member origin = Member.createFounder(0);
+        Member survivor = Member.createFounder(2);
+        changeMembers(origin, new Member(1, Member.Role.LEAVING, 0, origin.startPosition()), survivor);
+        // The seal that node 2 gets does not prove that it has all that node 1 has of the stream of node 0.
+        cluster.getNode(0).killNode();
+        cluster.getNode(0).wipeDisk();
+        restartNodes(_ -> {});
+        cluster.getNode(1).cutPower();
+        cluster.getNode(0).startNode();
+        cluster.runFor(5 * SECOND);
+
+        changeMembers(origin, markDead(1), survivor);
+
+        assertRefusedEverywhere(ErrorCode.DATA_LOST, 0, 2);
+    }
+
     /** Leaves node 2 stopped, and returns the version of the message, which only the nodes 0 and 1 have. */
     private Version writeWhileNode2IsDown() {
         writer.putValue(MESSAGE);
@@ -183,7 +202,7 @@ class ShardLossTest {
         ClusterMap next =
                 map.createSuccessor(map.getSites(), map.getNodes(), map.getKeyspaces(), shards, map.getRings());
         cluster.getCluster().commitMap(next);
-        cluster.getNode(2).runAction(protocol -> protocol.installMap(next));
+        cluster.getCluster().getNodes().forEach(node -> node.runAction(protocol -> protocol.installMap(next)));
         cluster.runFor(8 * SECOND);
     }
 

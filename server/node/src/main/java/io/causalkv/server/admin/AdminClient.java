@@ -7,6 +7,7 @@ import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.wire.Fields;
 import io.causalkv.core.wire.Reply;
+import io.causalkv.protocol.ShardCondition;
 import io.causalkv.server.emulation.EmulationRules;
 import io.causalkv.server.emulation.Emulator;
 import io.causalkv.server.security.ClientCredentials;
@@ -65,6 +66,14 @@ public final class AdminClient implements Closeable {
 
     public NodeStatus fetchStatus() throws IOException {
         return Json.decode(executeCommand(NodeStatus.COMMAND, new byte[0]), NodeStatus.class);
+    }
+
+    public List<ShardCondition> fetchShardConditions() throws IOException {
+        return declareLoss(new LossCommand.Declaration(false, List.of()));
+    }
+
+    List<ShardCondition> declareLoss(LossCommand.Declaration declaration) throws IOException {
+        return List.of(Json.decode(executeCommand(LossCommand.NAME, declaration.toBytes()), ShardCondition[].class));
     }
 
     /** Returns a digest for each shard of the node. The node reads all its rows. */

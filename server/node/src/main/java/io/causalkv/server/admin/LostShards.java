@@ -88,8 +88,7 @@ public record LostShards(ClusterMap map, Function<Node, NodeConnection> connecto
         List<ShardCondition> conditions = nodes.stream()
                 .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_NODES, node -> {
                     try (AdminClient admin = AdminClient.connect(connector.apply(node))) {
-                        byte[] result = admin.executeCommand(LossCommand.NAME, declaration.toBytes());
-                        return List.of(Json.decode(result, ShardCondition[].class));
+                        return admin.declareLoss(declaration);
                     } catch (IOException e) {
                         failures.add(e);
                         return List.<ShardCondition>of();

@@ -7,16 +7,19 @@ import io.causalkv.protocol.state.Replica;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses a result that a lost write may have replaced. */
-final class LossCheck {
+public final class LossCheck {
     private LossCheck() {}
 
     /** Checks one key's {@code version}. It is null for an absent key, and for a scan, which omits the absent keys. */
     static @Nullable Refusal checkVersion(Replica replica, @Nullable Version version) {
-        ShardLoss loss = replica.getLoss();
+        return checkVersion(replica.getShard().id(), replica.getLoss(), version);
+    }
+
+    public static @Nullable Refusal checkVersion(int shardId, ShardLoss loss, @Nullable Version version) {
         if (!loss.maySupersede(version)) {
             return null;
         }
-        String shard = "shard " + replica.getShard().id();
+        String shard = "shard " + shardId;
         return loss.withSuspectedThrough(0).maySupersede(version)
                 ? Refusal.of(
                         ErrorCode.DATA_LOST,

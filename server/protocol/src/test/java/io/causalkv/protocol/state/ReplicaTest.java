@@ -1,0 +1,52 @@
+package io.causalkv.protocol.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.causalkv.core.Invariants;
+import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.protocol.StalledHost;
+import io.causalkv.protocol.message.LogRecord;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.ReplicaPhase;
+import io.causalkv.protocol.message.Watermarks;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReplicaTest {
+    private final DurableState state = new DurableState(
+            0,
+            StalledHost.MAP,
+            ProtocolConfig.DEFAULT,
+            new StalledHost().toHost().store());
+
+    @Test
+    void rejectsAPhaseChangeThatSkipsTheCopy() {
+        state.applyRecord(new PeerMessage.MapUpdate(StalledHost.MAP));
+
+        assertThatThrownBy(() -> state.getReplicas().getFirst().createPhaseChange(ReplicaPhase.OPEN))
+                .isInstanceOf(Invariants.ViolationError.class)
+                .hasMessageContaining("from phase=EMPTY to OPEN");
+    }
+
+    @Test
+    void ignoresAPhaseChangeThatARollbackHasOvertaken() {
+        StalledHost.INITIAL_RECORDS.forEach(state::applyRecord);
+        state.applyRecord(new LogRecord.ReplicaMarked(0, false, true));
+
+        state.applyRecord(new LogRecord.PhaseChanged(0, ReplicaPhase.COLLECTED, ReplicaPhase.OPEN));
+
+        assertThat(state.getReplicas().getFirst().getPhase()).isEqualTo(ReplicaPhase.EMPTY);
+    }
+
+    @Test
+    void rejectsALoggedAppendThatLeavesAGap() {
+        StalledHost.INITIAL_RECORDS.forEach(state::applyRecord);
+        var append = new PeerMessage.Append(
+                0, 0, new Watermarks(1, 500, 500), new Watermarks(1, 600, 600), List.of(), List.of());
+
+        assertThatThrownBy(() -> state.applyRecord(append))
+                .isInstanceOf(Invariants.ViolationError.class)
+                .hasMessageContaining("from received=500");
+    }
+}
