@@ -51,7 +51,9 @@ class SiteSessionTest {
     private CheckedSiteSession session;
     private SimulatedClient client;
     private int[] siteNodeIds;
-    private int messageCount;
+    /** For each message of the session that has been sent, an action that delivers it. */
+    private final List<Runnable> deliveries = new ArrayList<>();
+
     private int maxRequestDotCount;
 
     @ParameterizedTest
@@ -109,13 +111,13 @@ class SiteSessionTest {
         cluster.startWorkload(ScriptedCluster.KEYS, 5);
         cluster.injectFault(NodeAction.KILL, SECOND, FIRST_NODE);
         cluster.runFor(6 * SECOND);
-        assertThat(messageCount).isZero();
+        assertThat(deliveries).isEmpty();
 
         assertThat(putValue(FIRST_NODE, MESSAGE)).isPresent();
         cluster.runFor(7 * SECOND);
-        messageCount = 0;
+        deliveries.clear();
         cluster.runFor(5 * SECOND);
-        assertThat(messageCount).isZero();
+        assertThat(deliveries).isEmpty();
     }
 
     @ParameterizedTest
@@ -179,6 +181,20 @@ class SiteSessionTest {
         cluster.runFor(10 * SECOND);
         Version written = putValue(SECOND_NODE, MESSAGE).orElseThrow();
         assertThat(getVersion(FIRST_NODE, MESSAGE)).contains(written);
+    }
+
+    @Test
+    void readsEachWriteWhileOldMessagesArriveLate() {
+        startSite(3);
+        for (int index = 0; index < 30; index++) {
+            Version written = putValue(FIRST_NODE + index % 3, MESSAGE).orElseThrow();
+            // Of each three messages, this delivers one again.
+            List<Runnable> earlier = List.copyOf(deliveries);
+            deliveries.clear();
+            IntStream.range(0, earlier.size() / 3)
+                    .forEach(number -> earlier.reversed().get(3 * number).run());
+            assertThat(getVersion(FIRST_NODE + (index + 1) % 3, MESSAGE)).contains(written);
+        }
     }
 
     @Test
@@ -325,7 +341,10 @@ class SiteSessionTest {
         cluster.getCluster().setFilter(new MessageFilter() {
             @Override
             public PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
-                messageCount += message instanceof PeerMessage.SiteSession ? 1 : 0;
+                if (message instanceof PeerMessage.SiteSession) {
+                    deliveries.add(() -> cluster.getNode(receiverId)
+                            .runAction(protocol -> protocol.handleMessage(senderId, message)));
+                }
                 return message;
             }
 

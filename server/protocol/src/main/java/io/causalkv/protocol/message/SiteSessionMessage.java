@@ -7,7 +7,7 @@ import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.Fields;
 import io.netty.buffer.ByteBuf;
 
-/** A message between the lease holders and the registrars of one site's session. */
+/** A message between the lease holders and the registrars of one site's session. Any may be lost or overtaken. */
 public sealed interface SiteSessionMessage {
     /**
      * From a holder: requests or renews a lease, adds {@code past} to the session, and acknowledges a round.
@@ -23,15 +23,17 @@ public sealed interface SiteSessionMessage {
     /**
      * From a registrar: grants a lease, and announces a round.
      *
+     * @param incarnation a random number; within one incarnation, the past of a round covers those of earlier rounds
      * @param leaseStartMicros the {@code sentAtMicros} of the report from which the lease runs
      * @param confirmedSequence the newest report whose past is durable at the sender and known to all of its holders
      * @param past covers everything that the sender has confirmed, or will confirm in {@code round}
      */
-    record Grant(long leaseId, long leaseStartMicros, long confirmedSequence, long round, Context past)
+    record Grant(
+            long leaseId, long leaseStartMicros, long confirmedSequence, long incarnation, long round, Context past)
             implements SiteSessionMessage {}
 
-    /** From a holder: it no longer uses any grant. */
-    record Release() implements SiteSessionMessage {}
+    /** From a holder: it no longer uses any grant of {@code leaseId}. */
+    record Release(long leaseId) implements SiteSessionMessage {}
 
     /** From a recovering registrar: asks for what the addressee knows of the session. */
     record PastRequest(long requestId) implements SiteSessionMessage {}
@@ -59,9 +61,10 @@ public sealed interface SiteSessionMessage {
                                 .writeLong(grant.leaseId)
                                 .writeLong(grant.leaseStartMicros)
                                 .writeLong(grant.confirmedSequence)
+                                .writeLong(grant.incarnation)
                                 .writeLong(grant.round),
                         grant.past);
-            case Release _ -> output.writeByte(3);
+            case Release release -> output.writeByte(3).writeLong(release.leaseId);
             case PastRequest request -> output.writeByte(4).writeLong(request.requestId);
             case PastReply reply ->
                 writeContext(output.writeByte(5).writeLong(reply.requestId).writeBoolean(reply.intact), reply.past);
@@ -74,8 +77,14 @@ public sealed interface SiteSessionMessage {
             case 1 ->
                 new Report(input.readLong(), input.readLong(), input.readLong(), input.readLong(), readContext(input));
             case 2 ->
-                new Grant(input.readLong(), input.readLong(), input.readLong(), input.readLong(), readContext(input));
-            case 3 -> new Release();
+                new Grant(
+                        input.readLong(),
+                        input.readLong(),
+                        input.readLong(),
+                        input.readLong(),
+                        input.readLong(),
+                        readContext(input));
+            case 3 -> new Release(input.readLong());
             case 4 -> new PastRequest(input.readLong());
             case 5 -> new PastReply(input.readLong(), input.readBoolean(), readContext(input));
             default -> throw Fields.createMalformed("unknown site session message type " + type);

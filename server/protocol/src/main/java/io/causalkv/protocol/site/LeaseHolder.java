@@ -17,8 +17,7 @@ final class LeaseHolder {
 
     // By the index of the registrar in registrarIds.
     private final int[] registrarIds;
-    private final Context[] grantedPasts;
-    private final long[] rounds;
+    private final SiteSessionMessage.Grant[] newestGrants;
     private final long[] leaseEndsMicros;
     private final long[] confirmedSequences;
 
@@ -43,9 +42,8 @@ final class LeaseHolder {
         leaseId = node.host().random().nextLong();
         createdAtMicros = node.getMonotonicMicros();
         registrarIds = registrars.nodeIds().stream().toArray();
-        grantedPasts = new Context[registrarIds.length];
-        Arrays.fill(grantedPasts, Context.EMPTY);
-        rounds = new long[registrarIds.length];
+        newestGrants = new SiteSessionMessage.Grant[registrarIds.length];
+        Arrays.fill(newestGrants, new SiteSessionMessage.Grant(leaseId, 0, 0, 0, 0, Context.EMPTY));
         leaseEndsMicros = new long[registrarIds.length];
         confirmedSequences = new long[registrarIds.length];
         sendRequiredReports();
@@ -95,16 +93,18 @@ final class LeaseHolder {
                 registrarId,
                 grant.confirmedSequence(),
                 sequence);
-        setPast(environment.applyChange(past, grantedPasts[index], grant.past()));
-        grantedPasts[index] = grant.past();
-        leaseEndsMicros[index] = grant.leaseStartMicros() + environment.getLeaseMicros();
+        SiteSessionMessage.Grant previous = newestGrants[index];
+        boolean continues = grant.incarnation() == previous.incarnation();
+        if (!continues || grant.round() > previous.round()) {
+            setPast(environment.applyChange(past, continues ? previous.past() : Context.EMPTY, grant.past()));
+            newestGrants[index] = grant;
+            sendReport(index);
+        }
+        leaseEndsMicros[index] =
+                Math.max(leaseEndsMicros[index], grant.leaseStartMicros() + environment.getLeaseMicros());
         confirmedSequences[index] = Math.max(confirmedSequences[index], grant.confirmedSequence());
         leaseEndMicros = findMajorityValue(leaseEndsMicros);
         confirmedSequence = findMajorityValue(confirmedSequences);
-        if (rounds[index] != grant.round()) {
-            rounds[index] = grant.round();
-            sendReport(index);
-        }
     }
 
     /** Begins a tick, before its proposals. */
@@ -127,7 +127,7 @@ final class LeaseHolder {
     /** Gives up the leases, so that no round waits for this node. The holder must not be used afterwards. */
     void releaseLeases() {
         for (int registrarId : registrarIds) {
-            environment.sendMessage(registrarId, registrars, new SiteSessionMessage.Release());
+            environment.sendMessage(registrarId, registrars, new SiteSessionMessage.Release(leaseId));
         }
     }
 
@@ -151,7 +151,8 @@ final class LeaseHolder {
         environment.sendMessage(
                 registrarIds[index],
                 registrars,
-                new SiteSessionMessage.Report(leaseId, node.getMonotonicMicros(), sequence, rounds[index], past));
+                new SiteSessionMessage.Report(
+                        leaseId, node.getMonotonicMicros(), sequence, newestGrants[index].round(), past));
     }
 
     /** Returns the highest value that a majority of {@code values} has reached. */

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Registrar {
     private static final class Lease {
         private final long id;
+        private final int holderId;
         /** On the holder's clock. */
         private long startMicros;
 
@@ -38,7 +39,8 @@ final class Registrar {
         private long confirmedSequence;
         private boolean grantOutdated;
 
-        Lease(long id) {
+        Lease(long id, int holderId) {
+            this.holderId = holderId;
             this.id = id;
         }
     }
@@ -52,12 +54,13 @@ final class Registrar {
     private final SiteEnvironment environment;
     private final LocalNode node;
     private final Registrars registrars;
-    private final Map<Integer, Lease> leasesByHolderId = new TreeMap<>();
+    private final long incarnation;
+    private final Map<Long, Lease> leasesById = new TreeMap<>();
     private @Nullable RegistrarRecovery recovery;
     private Context past;
     private Context roundPast = Context.EMPTY;
     private RoundState roundState = RoundState.FINISHED;
-    /** Starts at a random number, so that no acknowledgment to an earlier start of the node counts. */
+    /** Starts at the random {@code incarnation}, so that no acknowledgment to an earlier one counts. */
     private long round;
 
     private int tickRoundCount;
@@ -68,7 +71,8 @@ final class Registrar {
         this.past = past;
         this.recovery = recovery;
         node = environment.node();
-        round = node.host().random().nextLong();
+        incarnation = node.host().random().nextLong(1, Long.MAX_VALUE / 2);
+        round = incarnation;
     }
 
     boolean isRecovered() {
@@ -77,10 +81,9 @@ final class Registrar {
 
     void handleReport(int holderId, SiteSessionMessage.Report report) {
         long nowMicros = node.getMonotonicMicros();
-        Lease lease = leasesByHolderId.get(holderId);
-        if (lease == null || lease.id != report.leaseId()) {
-            lease = new Lease(report.leaseId());
-            leasesByHolderId.put(holderId, lease);
+        Lease lease = leasesById.computeIfAbsent(report.leaseId(), id -> new Lease(id, holderId));
+        if (report.sequence() < lease.reportedSequence) {
+            return;
         }
         past = environment.applyChange(past, lease.reportedPast, report.past());
         lease.reportedPast = report.past();
@@ -103,11 +106,11 @@ final class Registrar {
         }
         lease.grantOutdated |= nowMicros >= lease.nextResendMicros;
         advanceRounds();
-        sendOutdatedGrant(holderId, lease);
+        sendOutdatedGrant(lease);
     }
 
-    void handleRelease(int holderId) {
-        leasesByHolderId.remove(holderId);
+    void handleRelease(long leaseId) {
+        leasesById.remove(leaseId);
         advanceRounds();
     }
 
@@ -121,15 +124,15 @@ final class Registrar {
 
     /** Ends the registrar's part, after the site's registrars have changed. It confirms and logs nothing more. */
     void stopRegistrar() {
-        leasesByHolderId.clear();
+        leasesById.clear();
         roundPast = past;
     }
 
     void handleTick() {
         tickRoundCount = 0;
-        if (!leasesByHolderId.isEmpty()) {
+        if (!leasesById.isEmpty()) {
             long expiredBeforeMicros = node.getMonotonicMicros() - environment.getGrantedLeaseMicros();
-            leasesByHolderId.values().removeIf(lease -> lease.reportedAtMicros < expiredBeforeMicros);
+            leasesById.values().removeIf(lease -> lease.reportedAtMicros < expiredBeforeMicros);
             advanceRounds();
         }
     }
@@ -153,13 +156,13 @@ final class Registrar {
             startRound();
         }
         if (finishes || starts) {
-            leasesByHolderId.forEach(this::sendOutdatedGrant);
+            leasesById.values().forEach(this::sendOutdatedGrant);
         }
     }
 
     private boolean isAwaitingHolder() {
         long nowMicros = node.getMonotonicMicros();
-        return leasesByHolderId.values().stream().anyMatch(lease -> nowMicros < lease.awaitedUntilMicros);
+        return leasesById.values().stream().anyMatch(lease -> nowMicros < lease.awaitedUntilMicros);
     }
 
     private void startRound() {
@@ -167,7 +170,7 @@ final class Registrar {
         tickRoundCount++;
         roundPast = past;
         roundState = RoundState.LOGGING;
-        for (Lease lease : leasesByHolderId.values()) {
+        for (Lease lease : leasesById.values()) {
             lease.awaitedUntilMicros = lease.endMicros;
             lease.roundSequence = lease.reportedSequence;
             lease.grantOutdated = true;
@@ -180,7 +183,7 @@ final class Registrar {
 
     private void finishRound() {
         roundState = RoundState.FINISHED;
-        for (Lease lease : leasesByHolderId.values()) {
+        for (Lease lease : leasesById.values()) {
             lease.missedRound |= lease.awaitedUntilMicros != 0;
             confirmRoundSequence(lease);
         }
@@ -191,15 +194,15 @@ final class Registrar {
         lease.confirmedSequence = lease.roundSequence;
     }
 
-    private void sendOutdatedGrant(int holderId, Lease lease) {
+    private void sendOutdatedGrant(Lease lease) {
         if (lease.grantOutdated && isRecovered()) {
             lease.grantOutdated = false;
             lease.nextResendMicros = node.getMonotonicMicros() + environment.getResendIntervalMicros();
             environment.sendMessage(
-                    holderId,
+                    lease.holderId,
                     registrars,
                     new SiteSessionMessage.Grant(
-                            lease.id, lease.startMicros, lease.confirmedSequence, round, roundPast));
+                            lease.id, lease.startMicros, lease.confirmedSequence, incarnation, round, roundPast));
         }
     }
 }

@@ -102,7 +102,7 @@ final class SiteCommands {
 
     void handleGrant(int registrarId, SiteSessionMessage.Grant grant) {
         if (holder == null) {
-            environment.sendMessage(registrarId, registrars, new SiteSessionMessage.Release());
+            environment.sendMessage(registrarId, registrars, new SiteSessionMessage.Release(grant.leaseId()));
         } else {
             holder.handleGrant(registrarId, grant);
             finishCommands();

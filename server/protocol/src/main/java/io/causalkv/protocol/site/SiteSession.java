@@ -175,7 +175,7 @@ public final class SiteSession {
         }
         switch (message.body()) {
             case SiteSessionMessage.Report report -> getRegistrar(history).handleReport(senderId, report);
-            case SiteSessionMessage.Release _ -> getRegistrar(history).handleRelease(senderId);
+            case SiteSessionMessage.Release release -> getRegistrar(history).handleRelease(release.leaseId());
             case SiteSessionMessage.PastReply reply -> getRegistrar(history).handlePastReply(senderId, reply);
             case SiteSessionMessage.PastRequest request -> {
                 if (node.getMonotonicMicros() - history.changedAtMicros >= environment.getGrantedLeaseMicros()) {
