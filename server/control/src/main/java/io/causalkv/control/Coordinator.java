@@ -86,8 +86,10 @@ final class Coordinator implements AutoCloseable {
             return MIN_ROUND_INTERVAL;
         }
         runningNodes = NodeReport.findRunningNodes(reports);
+        // Before the step, so that a change is never complete while a wiped voter still counts.
+        voters.removeVotersWithLostState(state.map(), reports);
         runStep(state, reports);
-        voters.updateVoters(state, reports);
+        voters.updateVoters(state.target().placement(), reports);
         if (getStatus().complete()) {
             poller.close();
             return IDLE_ROUND_INTERVAL;

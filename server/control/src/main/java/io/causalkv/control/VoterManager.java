@@ -46,13 +46,15 @@ final class VoterManager {
                 || !raft.listSilentVoterIds(deadVoterTimeout).isEmpty();
     }
 
-    void updateVoters(ControlState state, Map<Integer, NodeReport> reports) throws IOException {
-        ClusterMap placement = state.target().placement();
-        // Ratis would let a wiped voter vote with part of the log, so it leaves the group and joins as a new one.
+    /** Ratis would let a wiped voter vote with part of the log, so it leaves the group and joins as a new one. */
+    void removeVotersWithLostState(ClusterMap map, Map<Integer, NodeReport> reports) throws IOException {
         removeVoters(raft.getVoterIds().stream()
-                .filter(nodeId -> hasLostState(state.map(), nodeId, reports))
+                .filter(nodeId -> hasLostState(map, nodeId, reports))
                 .toList());
+    }
 
+    /** Adds one missing voter, or else removes the voters that others have replaced. */
+    void updateVoters(ClusterMap placement, Map<Integer, NodeReport> reports) throws IOException {
         List<Integer> currentIds = raft.getVoterIds();
         List<Node> voters = Voters.replaceDeadVoters(
                 placement,

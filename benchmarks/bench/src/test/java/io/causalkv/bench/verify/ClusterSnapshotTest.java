@@ -63,7 +63,8 @@ final class ClusterSnapshotTest {
             assertThat(dumpedEntryCount).hasValue(0);
             assertThat(duringPartition.isComplete(writeTime)).isFalse();
             assertThat(countDifferentKeys(duringPartition)).isEqualTo(3);
-            assertThat(dumpedEntryCount).hasValue(8);
+            // The added key is missing at c, and at b until it learns that the write is committed.
+            assertThat(dumpedEntryCount).hasValueBetween(7, 8);
         }
     }
 
