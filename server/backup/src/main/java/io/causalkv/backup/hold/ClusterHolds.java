@@ -1,5 +1,6 @@
 package io.causalkv.backup.hold;
 
+import io.causalkv.client.model.CausalKvException;
 import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
@@ -7,6 +8,7 @@ import io.causalkv.core.map.Node;
 import io.causalkv.protocol.message.PurgeHold;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -30,6 +33,7 @@ public final class ClusterHolds implements AutoCloseable {
     /** How long a call waits for the other nodes after the first answer. */
     private static final Duration STRAGGLER_TIMEOUT = Duration.ofSeconds(2);
 
+    private static final Duration AVAILABILITY_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration VISIBILITY_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -124,6 +128,37 @@ public final class ClusterHolds implements AutoCloseable {
 
     /** Returns the reports of the available nodes, of which there is at least one, in the order of {@code targets}. */
     private SequencedMap<Node, HoldReport> callNodes(List<Node> targets, HoldRequest request) throws IOException {
+        long deadlineNanos = System.nanoTime() + AVAILABILITY_TIMEOUT.toNanos();
+        while (true) {
+            var reports = new LinkedHashMap<Node, HoldReport>();
+            var errors = new ArrayList<Throwable>();
+            sendRequests(targets, request).forEach((node, call) -> {
+                if (call.isCompletedExceptionally()) {
+                    errors.add(call.exceptionNow());
+                } else if (call.state() == Future.State.SUCCESS
+                        && call.resultNow().available()) {
+                    reports.put(node, call.resultNow());
+                }
+            });
+            if (!reports.isEmpty()) {
+                return reports;
+            }
+            for (Throwable error : errors) {
+                if (error instanceof CausalKvException refusal
+                        && !refusal.getCode().isRetryable()) {
+                    throw new IOException(refusal.getMessage(), refusal);
+                }
+            }
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new IOException("no node has been serving for " + AVAILABILITY_TIMEOUT.toSeconds() + " s"
+                        + (errors.isEmpty() ? "" : "; " + errors.getFirst().getMessage()));
+            }
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+    }
+
+    /** Returns when all calls have ended, or {@link #STRAGGLER_TIMEOUT} after an available node has answered. */
+    private Map<Node, CompletableFuture<HoldReport>> sendRequests(List<Node> targets, HoldRequest request) {
         var timeout = new CompletableFuture<Boolean>();
         var calls = new LinkedHashMap<Node, CompletableFuture<HoldReport>>();
         for (Node node : targets) {
@@ -142,21 +177,7 @@ public final class ClusterHolds implements AutoCloseable {
         }
         CompletableFuture<?> allCalls = CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new));
         CompletableFuture.anyOf(timeout, allCalls.handle((_, _) -> true)).join();
-        var reports = new LinkedHashMap<Node, HoldReport>();
-        calls.forEach((node, call) -> {
-            if (call.state() == Future.State.SUCCESS && call.resultNow().available()) {
-                reports.put(node, call.resultNow());
-            }
-        });
-        if (reports.isEmpty()) {
-            throw new IOException(calls.values().stream()
-                    .filter(CompletableFuture::isCompletedExceptionally)
-                    .map(call -> "; " + call.exceptionNow().getMessage())
-                    .distinct()
-                    .limit(3)
-                    .collect(Collectors.joining("", "no serving node accepted the request", "")));
-        }
-        return reports;
+        return calls;
     }
 
     private NodeConnection getConnection(Node node) {

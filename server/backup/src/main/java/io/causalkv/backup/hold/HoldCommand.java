@@ -68,7 +68,8 @@ public final class HoldCommand implements AdminCommand {
         if (Math.max(hold.maxTimestamp(), hold.endPosition())
                 > timeMicros + node.getConfig().protocol().maxVersionAgeMicros()) {
             throw new InvalidInputException(
-                    ErrorCode.VERSION_AHEAD, "the times of import " + hold.name() + " are ahead of the cluster's time");
+                    timeMicros == 0 ? ErrorCode.RECOVERING : ErrorCode.INVALID_REQUEST,
+                    "the times of import " + hold.name() + " are ahead of the cluster's time");
         }
         List<PurgeHold> sameName = knownHolds.stream()
                 .filter(known -> known.name().equals(hold.name()))
