@@ -52,7 +52,7 @@ final class IncomingCatchUp extends IncomingTransfer {
             node.commits().stageRecord(new LogRecord.RowsReceived(shard.id(), shard.rangeEpoch(), settled, false));
         }
         TransferEnd end = chunk.end();
-        if (end != null && (expectsOmissions || chunk.omitted().isEmpty())) {
+        if (end != null && !end.watermarks().isEmpty() && (expectsOmissions || chunk.omitted().isEmpty())) {
             stageEnd(end, chunk.omitted());
         }
         confirmAfterCommit(chunk);

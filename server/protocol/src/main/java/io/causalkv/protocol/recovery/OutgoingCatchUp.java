@@ -30,6 +30,8 @@ final class OutgoingCatchUp extends OutgoingTransfer {
     private final Map<Integer, Long> completeByOrigin;
     private final TransferEnd end;
     private final boolean needsWholeCopy;
+private final MissingRows omitted;
+private final long damageCount;
 
     OutgoingCatchUp(LocalNode node, Replica replica, int peerId, PeerMessage.TransferRequest request) {
         super(node, replica, peerId, request.transferId());
@@ -43,7 +45,10 @@ final class OutgoingCatchUp extends OutgoingTransfer {
         // A peer below the purge horizon has missed deletes of which no tombstone is left.
         needsWholeCopy = (replica.isInitialized() && !request.initialized())
                 || request.watermarks().stream().anyMatch(watermarks -> watermarks.complete() < end.purgeHorizon());
-        entryBatches.addAll(Batches.splitBySize(
+        // A repair that ends during the transfer is not in its snapshot.
+omitted = findOmittedRows();
+damageCount = node.state().getDamageCount();
+entryBatches.addAll(Batches.splitBySize(
                 replica.listEntries(origin -> completeByOrigin.getOrDefault(origin, 0L)),
                 held -> held.entry().getByteCount(),
                 node.config().transferChunkBytes()));
@@ -56,9 +61,11 @@ final class OutgoingCatchUp extends OutgoingTransfer {
 
     @Override
     Contents createContents(int sequence, List<Row> rows, boolean isLast) {
-        return isLast
-                ? new Contents(rows, null, findOmittedRows(), end)
-                : new Contents(rows, null, MissingRows.NONE, null);
+        if (node.state().getDamageCount() != damageCount) {
+// The cursor may have skipped rows. An end with no watermarks makes the peer ask again.
+return new Contents(List.of(), null, MissingRows.NONE, new TransferEnd(List.of(), false, 0));
+}
+return isLast ? new Contents(rows, null, omitted, end) : new Contents(rows, null, MissingRows.NONE, null);
     }
 
     /** A replica that lacks rows cannot add to a gap that the peer has passed, so it leaves the peer's view of it as it is. */
@@ -79,7 +86,7 @@ final class OutgoingCatchUp extends OutgoingTransfer {
         return new GapMerge(requested, endWatermarks);
     }
 
-    /** Runs after the last read, so that it includes the damage that the reads have met. */
+    
     private MissingRows findOmittedRows() {
         MissingRows missing = replica.getMissingRows();
         var bounds = new ArrayList<SettledBound>();

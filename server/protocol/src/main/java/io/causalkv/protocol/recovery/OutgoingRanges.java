@@ -1,5 +1,6 @@
 package io.causalkv.protocol.recovery;
 
+import io.causalkv.core.map.Member;
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.LocatorRanges;
@@ -57,31 +58,32 @@ final class OutgoingRanges extends OutgoingTransfer {
         return new TransferEnd(List.of(), replica.isInitialized(), offer.purgeHorizon());
     }
 
-    /** Returns whether the peer has merged a third member's entries inside a gap, and this replica has not. */
-    private static boolean lacksGapEntries(Replica replica, int peerId, ReplicaStatus status) {
-        NodeSet bothIds = NodeSet.of(peerId, replica.getSelf().nodeId());
-        for (Watermarks own : replica.listWatermarks()) {
-            Watermarks theirs = status.findStream(own.origin());
-            for (StreamGap gap : own.gaps()) {
-                StreamGap theirGap = theirs == null ? null : theirs.findGap(gap.end());
-                if (theirGap != null && !gap.sourceIds().uniteWith(bothIds).containsAll(theirGap.sourceIds())) {
-                    return true;
-                }
-            }
-        }
-        return false;
-    }
+    /** Returns whether the peer may have had a requested write inside a gap that this replica has not merged yet. */
+private static boolean lacksGapEntries(Replica replica, int peerId, PeerMessage.RangeRequest request) {
+for (Watermarks own : replica.listWatermarks()) {
+Watermarks theirs = request.status().findStream(own.origin());
+for (StreamGap gap : own.gaps()) {
+StreamGap theirGap = theirs == null ? null : theirs.findGap(gap.end());
+// Only a member that had not answered the origin can have entries that the origin did not know.
+if (theirGap != null && request.missing().getBound(own.origin()) > gap.held()
+ && replica.listPeers().stream().map(Member::nodeId).anyMatch(id -> id != peerId && gap.unansweredIds().contains(id) && theirGap.sourceIds().contains(id) && !gap.sourceIds().contains(id))) {
+return true;
+}
+}
+}
+return false;
+}
 
     private static RangeOffer createOffer(
             LocalNode node, Replica replica, int peerId, PeerMessage.RangeRequest request) {
         MissingRows requested = request.missing();
         if (!replica.isInitialized()
-                || lacksGapEntries(replica, peerId, request.status())
+                
                 || replica.getStreams().stream()
                         .anyMatch(stream -> stream.getComplete() < requested.getBound(stream.getOrigin()))) {
             return RangeOffer.NOTHING;
         }
-        LocatorRanges lacked = replica.getMissingRows().findCommonRanges(requested);
+        LocatorRanges lacked = lacksGapEntries(replica, peerId, request) ? requested.ranges() : replica.getMissingRows().findCommonRanges(requested);
         LocatorRanges ranges = request.includesLacked()
                 ? requested.ranges()
                 : requested.ranges().subtractRanges(lacked);
