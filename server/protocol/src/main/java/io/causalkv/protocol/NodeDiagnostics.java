@@ -43,8 +43,8 @@ public record NodeDiagnostics(
      * @param awaitsCheckpoint whether a sealed stream has an entry that is not yet durable in the version store
      * @param transferSourceId the peer from which it is catching up, or -1
      * @param transferredRowCount the rows that the current transfer has received
-     * @param missingRangeCount the key ranges that it refuses, because they are damaged or not copied yet
-     * @param lostRangeCount those of them that every other replica lacks too
+     * @param missingRangeCount the key ranges that it refuses, because they are damaged or a rebuild has not copied them
+     * @param lostRangeCount the ranges that every replica lacks
      */
     public record ReplicaDiagnostics(
             ReplicaStatus status,

@@ -24,6 +24,7 @@ import io.causalkv.protocol.outage.HandoffResponder;
 import io.causalkv.protocol.outage.Resubmitter;
 import io.causalkv.protocol.recovery.AntiEntropy;
 import io.causalkv.protocol.recovery.CatchUp;
+import io.causalkv.protocol.recovery.ChangedPartitions;
 import io.causalkv.protocol.recovery.DiskVerifier;
 import io.causalkv.protocol.recovery.GapCloser;
 import io.causalkv.protocol.recovery.GarbageCollector;
@@ -47,6 +48,7 @@ import io.causalkv.protocol.state.DotCoverage;
 import io.causalkv.protocol.state.Replica;
 import io.causalkv.protocol.state.Settler;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -75,6 +77,7 @@ public final class ProtocolNode {
     private final GapCloser gapCloser;
     private final RangeRepair repair;
     private final CatchUp catchUp;
+    private final ChangedPartitions changes;
     private final TransferSource transferSource;
     private final LossMonitor losses;
     private final ShardCreator creator;
@@ -118,7 +121,9 @@ public final class ProtocolNode {
         gapCloser = new GapCloser(node, peers);
         repair = new RangeRepair(node, peers);
         catchUp = new CatchUp(node, peers, streams, frontier, repair);
-        transferSource = new TransferSource(node);
+        changes = new ChangedPartitions(node, peers);
+        node.state().getRowWatchers().setListener(changes::handleMergedRow);
+        transferSource = new TransferSource(node, peers, catchUp, changes);
         losses = new LossMonitor(node, peers);
         creator = new ShardCreator(node, peers);
         collector = new StreamCollector(node, peers, losses, repair);
@@ -166,7 +171,9 @@ public final class ProtocolNode {
         if (!firstStart && !node.state().isMapLogged()) {
             node.commits().stageRecord(new LogRecord.SitePastsMarked(true));
         }
-        node.state().finishReplay();
+        if (node.state().finishReplay()) {
+            node.commits().stageRecord(new LogRecord.ReplayFinished());
+        }
         repair.start();
 
         followReplicaChanges();
@@ -394,8 +401,11 @@ public final class ProtocolNode {
     public BackupSource openBackup(int epoch, Set<Integer> shardIds) {
         closeExpiredBackup();
         if (backup != null) {
-            throw new IllegalStateException("node %d is serving another backup; one that was killed expires after %d s"
-                    .formatted(node.id(), BackupSource.LEASE_MICROS / 1_000_000));
+            throw new IllegalStateException(String.format(
+                    Locale.ROOT,
+                    "node %d is serving another backup; one that was killed expires after %d s",
+                    node.id(),
+                    BackupSource.LEASE_MICROS / 1_000_000));
         }
         backup = new BackupSource(node, epoch, shardIds);
         return backup;
@@ -463,6 +473,7 @@ public final class ProtocolNode {
         streams.handleBatchApplied();
         followReplicaChanges();
         splitRouter.handleBatchApplied();
+        changes.startRecordings(frontier.getLiveNodes());
         if (!node.host().store().isFull() && settler.settleSomeWrites()) {
             node.commits().requestFlush();
         }
@@ -504,6 +515,7 @@ public final class ProtocolNode {
             scans.removeIdleSnapshots();
             garbageCollector.collectGarbage(backup == null ? Long.MAX_VALUE : backup.getRetainedPosition());
             antiEntropy.startRoundIfDue();
+            changes.endRecordings();
             handoffRequester.removeCoveredDots();
             handoffResponder.removeCoveredDots();
         }
@@ -543,7 +555,9 @@ public final class ProtocolNode {
                 Checkpointer.awaitsCheckpoint(replica),
                 catchUp.getSourceId(shardId),
                 catchUp.getRowCount(shardId),
-                replica.getMissingRows().ranges().getRangeCount(),
+                replica.getMissingRows().getSincePosition() > 0
+                        ? 0
+                        : replica.getMissingRows().ranges().getRangeCount(),
                 repair.getLostRanges(shardId).getRangeCount());
     }
 }

@@ -1,8 +1,5 @@
 package io.causalkv.simulator;
 
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,12 +15,15 @@ import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.simulator.host.MessageFilter;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.Workload;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -230,43 +230,47 @@ final class DamageTest {
     }
 
     @Test
-void passesOnARangeThatWasMissingWhenACatchUpBegan() {
-cluster.getNode(2).killNode();
-ScriptedCluster.Session session = cluster.openSession(0);
-KEYS.forEach(key -> versions.put(key, session.putValue(key)));
-cluster.runFor(8 * SECOND);
-// After a restart, node 0 sends the missed rows from a snapshot, and not by key.
-cluster.injectFault(NodeAction.KILL, MILLISECOND, 0);
-cluster.runFor(8 * SECOND);
-var heldRequests = new ArrayList<PeerMessage>();
-var catchUpBegan = new AtomicBoolean();
-cluster.getCluster().setFilter(new MessageFilter() {
-@Override
-public @Nullable PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
-PeerMessage content = message.unwrapContent();
-if (receiverId == 2 && content instanceof PeerMessage.TransferChunk chunk && !chunk.getRows().isEmpty()) {
-catchUpBegan.set(true);
-}
-if (content instanceof PeerMessage.RangeRequest && !catchUpBegan.get()) {
-heldRequests.add(content);
-return null;
-}
-return senderId == 1 && receiverId == 2 && content instanceof PeerMessage.Status && !catchUpBegan.get() ? null : message;
-}
-});
-damageKeys(0, 5, 7);
-discoverDamage(0);
-cluster.runUntil(() -> !heldRequests.isEmpty(), SECOND);
-cluster.getNode(2).startNode();
-cluster.runUntil(catchUpBegan::get, 5 * SECOND);
-cluster.getNode(1).runAction(protocol -> protocol.handleMessage(0, heldRequests.getFirst()));
-cluster.runFor(10 * SECOND);
+    void passesOnARangeThatWasMissingWhenACatchUpBegan() {
+        cluster.getNode(2).killNode();
+        ScriptedCluster.Session session = cluster.openSession(0);
+        KEYS.forEach(key -> versions.put(key, session.putValue(key)));
+        cluster.runFor(8 * SECOND);
+        // After a restart, node 0 sends the missed rows from a snapshot, and not by key.
+        cluster.injectFault(NodeAction.KILL, MILLISECOND, 0);
+        cluster.runFor(8 * SECOND);
+        var heldRequests = new ArrayList<PeerMessage>();
+        var catchUpBegan = new AtomicBoolean();
+        cluster.getCluster().setFilter(new MessageFilter() {
+            @Override
+            public @Nullable PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
+                PeerMessage content = message.unwrapContent();
+                if (receiverId == 2
+                        && content instanceof PeerMessage.TransferChunk chunk
+                        && !chunk.getRows().isEmpty()) {
+                    catchUpBegan.set(true);
+                }
+                if (content instanceof PeerMessage.RangeRequest && !catchUpBegan.get()) {
+                    heldRequests.add(content);
+                    return null;
+                }
+                return senderId == 1 && receiverId == 2 && content instanceof PeerMessage.Status && !catchUpBegan.get()
+                        ? null
+                        : message;
+            }
+        });
+        damageKeys(0, 5, 7);
+        discoverDamage(0);
+        cluster.runUntil(() -> !heldRequests.isEmpty(), SECOND);
+        cluster.getNode(2).startNode();
+        cluster.runUntil(catchUpBegan::get, 5 * SECOND);
+        cluster.getNode(1).runAction(protocol -> protocol.handleMessage(0, heldRequests.getFirst()));
+        cluster.runFor(10 * SECOND);
 
-assertEveryReplicaServes(KEYS);
-assertThat(cluster.getCount("event.divergence_repaired")).isZero();
-}
+        assertEveryReplicaServes(KEYS);
+        assertThat(cluster.getCount("event.divergence_repaired")).isZero();
+    }
 
-private void deleteAndPurge(List<Key> keys) {
+    private void deleteAndPurge(List<Key> keys) {
         keys.forEach(cluster.openSession(1)::deleteValue);
         keys.forEach(versions::remove);
         cluster.runFor(20 * SECOND);

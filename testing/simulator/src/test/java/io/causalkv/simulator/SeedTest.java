@@ -30,6 +30,7 @@ class SeedTest {
                         "event.isolated",
                         "event.rollback_detected",
                         "event.ranges_damaged",
+                        "event.rows_deferred",
                         "store.deleted_rows_removed",
                         "outage.necessary_refusals",
                         "protocol.aborted_entries",

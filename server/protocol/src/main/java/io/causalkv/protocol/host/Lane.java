@@ -16,6 +16,8 @@ public enum Lane {
                 || content instanceof PeerMessage.SiteSession) {
             return FRONTIER;
         }
-        return content instanceof PeerMessage.TransferChunk ? TRANSFER : REPLICATION;
+        return content instanceof PeerMessage.TransferChunk || content instanceof PeerMessage.RangeRequest
+                ? TRANSFER
+                : REPLICATION;
     }
 }

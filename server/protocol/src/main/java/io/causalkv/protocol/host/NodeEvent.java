@@ -21,12 +21,14 @@ public record NodeEvent(Type type, String detail) {
         ROLLBACK_DETECTED,
         /** The store has dropped damaged blocks, whose ranges the node refuses until a peer has supplied them. */
         RANGES_DAMAGED,
-        /** A replica has all of its rows, after damage or a rebuild. */
+        /** A replica has all of its rows, after damage, a rebuild or {@link #ROWS_DEFERRED}. */
         RANGES_RESTORED,
         /** Every replica of a shard lacks the same ranges. */
         RANGES_LOST,
         CATCH_UP_STARTED,
         CATCH_UP_FINISHED,
+        /** A catch-up has brought the watermarks before some of the rows. */
+        ROWS_DEFERRED,
         STREAM_RESUMED,
         /** A stream has resumed after a restart although a member of its shard has not answered. */
         GAP_OPENED,

@@ -20,6 +20,7 @@ public sealed interface LogRecord
                 LogRecord.RowsOmitted,
                 LogRecord.RangesRestored,
                 LogRecord.RecordsLost,
+                LogRecord.ReplayFinished,
                 LogRecord.ReplicaMarked,
                 LogRecord.FirstStarted,
                 LogRecord.PhaseChanged,
@@ -76,6 +77,9 @@ public sealed interface LogRecord
 
     /** Stands, in a replay, for any number of damaged records. */
     record RecordsLost() implements LogRecord {}
+
+    /** Marks where a replay with {@link RecordsLost} ended, so that a later one resets the replicas there too. */
+    record ReplayFinished() implements LogRecord {}
 
     /** Discards a replica's rows, entries and watermarks. Only the logs of earlier releases have it. */
     record ShardCleared(int shardId, int rangeEpoch) implements LogRecord {}

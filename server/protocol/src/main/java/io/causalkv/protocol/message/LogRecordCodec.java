@@ -40,6 +40,7 @@ public final class LogRecordCodec {
     private static final int ROWS_OMITTED = 31;
     private static final int RANGES_RESTORED = 32;
     private static final int RECORDS_LOST = 33;
+    private static final int REPLAY_FINISHED = 34;
     private static final int FIRST_STARTED = 40;
     private static final int PHASE_CHANGED = 41;
     private static final int LOSS_CHANGED = 42;
@@ -103,6 +104,7 @@ public final class LogRecordCodec {
                         ranges.restored());
                 writeList(output.writeLong(ranges.purgeHorizon()), ranges.deletedKeys(), Fields::writeKey);
             }
+            case LogRecord.ReplayFinished _ -> output.writeByte(REPLAY_FINISHED);
             case LogRecord.RecordsLost _ -> output.writeByte(RECORDS_LOST);
             case LogRecord.ShardCleared cleared ->
                 output.writeByte(SHARD_CLEARED).writeInt(cleared.shardId()).writeInt(cleared.rangeEpoch());
@@ -156,6 +158,7 @@ public final class LogRecordCodec {
                         MissingRows.readMissingRows(input),
                         input.readLong(),
                         readList(input, Fields::readKey));
+            case REPLAY_FINISHED -> new LogRecord.ReplayFinished();
             case RECORDS_LOST -> new LogRecord.RecordsLost();
             case SHARD_CLEARED -> new LogRecord.ShardCleared(input.readInt(), input.readInt());
             case REPLICA_MARKED ->

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * at or below the bound of its origin. In place of such a write it may have an older or a deleted version.
  *
  * @param bounds all 0 if they are unknown, as after a damaged log
- * @param floors it lacks no write at or below these positions. Empty unless a peer's damage caused the loss
+ * @param floors it lacks no write at or below these positions. Empty unless a catch-up has left the rows out
  */
 public record MissingRows(LocatorRanges ranges, List<SettledBound> bounds, List<SettledBound> floors) {
     public static final MissingRows NONE = new MissingRows(LocatorRanges.EMPTY, List.of());
@@ -30,11 +30,22 @@ public record MissingRows(LocatorRanges ranges, List<SettledBound> bounds, List<
         return findPosition(bounds, origin);
     }
 
+    /** Returns a position up to which no write is missing, or 0. */
+    public long getSincePosition() {
+        return bounds.stream()
+                .filter(bound -> bound.position() > findPosition(floors, bound.origin()))
+                .mapToLong(bound -> findPosition(floors, bound.origin()))
+                .min()
+                .orElse(0);
+    }
+
     /** Returns the ranges in which a write may be missing both here and in {@code other}. */
     public LocatorRanges findCommonRanges(MissingRows other) {
         boolean isAbove =
                 other.bounds.stream().allMatch(bound -> findPosition(floors, bound.origin()) >= bound.position());
-        return isAbove && !floors.isEmpty() ? LocatorRanges.EMPTY : ranges.intersectWith(other.ranges);
+        long maxBound = bounds.stream().mapToLong(SettledBound::position).max().orElse(0);
+        boolean isBelow = maxBound > 0 && maxBound <= other.getSincePosition();
+        return (isAbove && !floors.isEmpty()) || isBelow ? LocatorRanges.EMPTY : ranges.intersectWith(other.ranges);
     }
 
     private static long findPosition(List<SettledBound> positions, int origin) {

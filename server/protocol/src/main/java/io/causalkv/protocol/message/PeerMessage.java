@@ -121,9 +121,16 @@ public sealed interface PeerMessage {
      * @param transferId a random number that the chunks repeat
      * @param epoch the requester's map epoch, which the addressee must share
      * @param initialized if false, the requester needs every row
+     * @param acceptsKeysFirst whether the addressee may list the changed partitions instead of sending their rows
      */
     record TransferRequest(
-            int shardId, int rangeEpoch, long transferId, int epoch, boolean initialized, List<Watermarks> watermarks)
+            int shardId,
+            int rangeEpoch,
+            long transferId,
+            int epoch,
+            boolean initialized,
+            boolean acceptsKeysFirst,
+            List<Watermarks> watermarks)
             implements ShardMessage {}
 
     /**

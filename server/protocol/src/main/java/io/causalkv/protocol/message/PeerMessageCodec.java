@@ -66,7 +66,8 @@ public final class PeerMessageCodec {
                 writeHeader(output, TRANSFER_REQUEST, request)
                         .writeLong(request.transferId())
                         .writeInt(request.epoch())
-                        .writeBoolean(request.initialized());
+                        .writeBoolean(request.initialized())
+                        .writeBoolean(request.acceptsKeysFirst());
                 writeList(output, request.watermarks(), ReplicaFields::writeWatermarks);
             }
             case PeerMessage.RangeRequest request -> {
@@ -168,6 +169,7 @@ public final class PeerMessageCodec {
                         input.readInt(),
                         input.readLong(),
                         input.readInt(),
+                        input.readBoolean(),
                         input.readBoolean(),
                         readList(input, ReplicaFields::readWatermarks));
             case RANGE_REQUEST ->

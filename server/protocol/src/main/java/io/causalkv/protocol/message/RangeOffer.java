@@ -13,16 +13,22 @@ import java.util.List;
  * @param ranges the requested ranges of which it sends every row, in key order
  * @param lackedRanges the requested ranges that it lacks itself
  * @param unsettledDots its writes in {@code ranges} that are not rows yet, although the receiver may need them as rows
- * @param purgeHorizon a key for which it sends no row has no version up to this timestamp, or has been deleted since
+ * @param sincePosition if above 0, it sends only the rows above this position, and in no order
+ * @param purgeHorizon otherwise, a key for which it sends no row has no version up to this timestamp, or has been deleted since
  */
-public record RangeOffer(LocatorRanges ranges, LocatorRanges lackedRanges, List<Dot> unsettledDots, long purgeHorizon) {
-    public static final RangeOffer NOTHING = new RangeOffer(LocatorRanges.EMPTY, LocatorRanges.EMPTY, List.of(), 0);
+public record RangeOffer(
+        LocatorRanges ranges,
+        LocatorRanges lackedRanges,
+        List<Dot> unsettledDots,
+        long sincePosition,
+        long purgeHorizon) {
+    public static final RangeOffer NOTHING = new RangeOffer(LocatorRanges.EMPTY, LocatorRanges.EMPTY, List.of(), 0, 0);
 
     static void writeOffer(ByteBuf output, RangeOffer offer) {
         LocatorRanges.writeRanges(output, offer.ranges);
         LocatorRanges.writeRanges(output, offer.lackedRanges);
         Fields.writeList(output, offer.unsettledDots, ContextCodec::writeDot);
-        output.writeLong(offer.purgeHorizon);
+        output.writeLong(offer.sincePosition).writeLong(offer.purgeHorizon);
     }
 
     static RangeOffer readOffer(ByteBuf input) {
@@ -30,6 +36,7 @@ public record RangeOffer(LocatorRanges ranges, LocatorRanges lackedRanges, List<
                 LocatorRanges.readRanges(input),
                 LocatorRanges.readRanges(input),
                 Fields.readList(input, ContextCodec::readDot),
+                input.readLong(),
                 input.readLong());
     }
 }

@@ -49,11 +49,11 @@ public final class AntiEntropy {
     }
 
     public void startRoundIfDue() {
-// A purge horizon that is only staged now would otherwise outdate the round before its reply arrives.
-node.commits().runAfterCommit(this::startRound);
-}
+        // A purge horizon that is only staged now would otherwise outdate the round before its reply arrives.
+        node.commits().runAfterCommit(this::startRound);
+    }
 
-private void startRound() {
+    private void startRound() {
         List<Replica> replicas = node.state().getReplicas();
         if (readInFlight
                 || replicas.isEmpty()

@@ -56,6 +56,11 @@ public final class CatchUp {
         return repair.getRowCount(shardId) + (transfer == null ? 0 : transfer.getRowCount());
     }
 
+    /** Returns whether the shard's current transfer may bring watermarks without their rows. */
+    boolean mayDeferRows(int shardId) {
+        return transfersByShardId.get(shardId) instanceof IncomingCatchUp transfer && transfer.acceptsKeysFirst();
+    }
+
     /** Handles a source's receipt for a request, and ignores any other acknowledgment. */
     public void handleReceipt(PeerMessage.TransferAcknowledge receipt) {
         streamTransfers().forEach(transfer -> transfer.handleReceipt(receipt.transferId()));
@@ -86,7 +91,14 @@ public final class CatchUp {
             int sourceId = hasMemoryForTransfer() ? selectSource(replica) : -1;
             if (sourceId >= 0) {
                 ReplicaStatus source = Objects.requireNonNull(peers.findStatus(sourceId, replica));
-                transfersByShardId.put(shardId, new IncomingCatchUp(node, replica, sourceId, source));
+                transfersByShardId.put(
+                        shardId,
+                        new IncomingCatchUp(
+                                node,
+                                replica,
+                                sourceId,
+                                source,
+                                !tracker.isCurrent() && replica.isInitialized() && replica.hasAllRows()));
             }
         }
     }

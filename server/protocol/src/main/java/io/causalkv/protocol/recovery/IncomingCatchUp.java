@@ -1,5 +1,6 @@
 package io.causalkv.protocol.recovery;
 
+import io.causalkv.core.map.LocatorSet;
 import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.message.LogRecord;
@@ -23,10 +24,12 @@ final class IncomingCatchUp extends IncomingTransfer {
     /** If false, the source was selected as complete, and another should be considered if it turns out not to be. */
     private final boolean expectsOmissions;
 
+    private final boolean acceptsKeysFirst;
     private boolean hasRows;
 
-    IncomingCatchUp(LocalNode node, Replica replica, int sourceId, ReplicaStatus source) {
+    IncomingCatchUp(LocalNode node, Replica replica, int sourceId, ReplicaStatus source, boolean acceptsKeysFirst) {
         super(node, replica, sourceId);
+        this.acceptsKeysFirst = acceptsKeysFirst;
         expectsOmissions =
                 !replica.isInitialized() || !source.hasAllRows() || replica.getMinComplete() < source.purgeHorizon();
         node.sendMessage(
@@ -37,7 +40,12 @@ final class IncomingCatchUp extends IncomingTransfer {
                         transferId,
                         node.getMap().getEpoch(),
                         replica.isInitialized(),
+                        acceptsKeysFirst,
                         replica.listWatermarks()));
+    }
+
+    boolean acceptsKeysFirst() {
+        return acceptsKeysFirst;
     }
 
     @Override
@@ -52,10 +60,16 @@ final class IncomingCatchUp extends IncomingTransfer {
             node.commits().stageRecord(new LogRecord.RowsReceived(shard.id(), shard.rangeEpoch(), settled, false));
         }
         TransferEnd end = chunk.end();
-        if (end != null && !end.watermarks().isEmpty() && (expectsOmissions || chunk.omitted().isEmpty())) {
+        if (end != null && !end.watermarks().isEmpty() && acceptsOmission(chunk.omitted())) {
             stageEnd(end, chunk.omitted());
         }
         confirmAfterCommit(chunk);
+    }
+
+    private boolean acceptsOmission(MissingRows omitted) {
+        // A replica that rebuilds copies in key order, so it lacks the last partition until it has finished.
+        boolean isFromRebuild = omitted.ranges().contains(LocatorSet.NONE - 1);
+        return omitted.isEmpty() || expectsOmissions || (acceptsKeysFirst && !isFromRebuild);
     }
 
     private void stageEnd(TransferEnd end, MissingRows omitted) {
@@ -63,6 +77,11 @@ final class IncomingCatchUp extends IncomingTransfer {
             if (!entries.isEmpty()) {
                 node.commits().stageRecord(new LogRecord.EntriesReceived(transferId, entries));
             }
+        }
+        if (omitted.getSincePosition() > 0) {
+            node.reportEvent(
+                    NodeEvent.Type.ROWS_DEFERRED,
+                    "shard=" + shard.id() + " ranges=" + omitted.ranges().getRangeCount());
         }
         if (!omitted.isEmpty()) {
             node.commits().stageRecord(new LogRecord.RowsOmitted(shard.id(), shard.rangeEpoch(), omitted));

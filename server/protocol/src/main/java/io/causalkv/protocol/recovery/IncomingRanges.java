@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The replica's own rows are read alongside. One that it has already is not written again, so a repair needs no
  * space for a second copy. One that the source has deleted and purged is removed.
+ *
+ * <p>If only the rows since some position are missing, they come from the change index, and count at the end.
  */
 final class IncomingRanges extends IncomingTransfer {
     /** Each removal flushes the store, so removals are collected up to this many keys, or this many chunks. */
@@ -108,7 +110,7 @@ final class IncomingRanges extends IncomingTransfer {
             offer = newOffer;
             suppliedRanges = offer.ranges().subtractRanges(findUnsettledPartitions());
             closeOwnCursor();
-            if (!offer.ranges().isEmpty()) {
+            if (!offer.ranges().isEmpty() && offer.sincePosition() == 0) {
                 ownCursor = node.host()
                         .store()
                         .openSortedCursor(
@@ -213,7 +215,9 @@ final class IncomingRanges extends IncomingTransfer {
         }
         if (chunk.end() != null) {
             stageRestoredRanges(suppliedRanges);
-        } else if (!chunk.getRows().isEmpty() && (deletedKeys.isEmpty() || chunk.sequence() % MAX_REMOVAL_BATCH == 0)) {
+        } else if (!chunk.getRows().isEmpty()
+                && offer.sincePosition() == 0
+                && (deletedKeys.isEmpty() || chunk.sequence() % MAX_REMOVAL_BATCH == 0)) {
             long openLocator = chunk.getRows().getLast().key().getLocator();
             stageRestoredRanges(suppliedRanges.subtractRanges(LocatorRanges.between(openLocator, Long.MAX_VALUE)));
         }

@@ -14,6 +14,7 @@ import io.causalkv.protocol.state.Batches;
 import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -23,18 +24,21 @@ import org.jspecify.annotations.Nullable;
  * Sends a peer what it lacks of one shard's streams: the unsettled entries above its watermarks, the rows that have
  * replaced such entries, and finally this replica's watermarks from the start of the transfer.
  *
- * <p>It omits the rows that this replica lacks itself, and all rows if the peer needs a whole copy. The peer then
- * requests those by range, from any replica.
+ * <p>It omits the rows that this replica lacks itself, those that it defers so that the peer can serve sooner, and all
+ * rows if the peer needs a whole copy. The peer then requests those by range, from any replica.
  */
 final class OutgoingCatchUp extends OutgoingTransfer {
     private final Map<Integer, Long> completeByOrigin;
     private final TransferEnd end;
     private final boolean needsWholeCopy;
-private final MissingRows omitted;
-private final long damageCount;
+    private final MissingRows deferred;
+    private final MissingRows omitted;
+    private final long damageCount;
 
-    OutgoingCatchUp(LocalNode node, Replica replica, int peerId, PeerMessage.TransferRequest request) {
+    OutgoingCatchUp(
+            LocalNode node, Replica replica, int peerId, PeerMessage.TransferRequest request, MissingRows deferred) {
         super(node, replica, peerId, request.transferId());
+        this.deferred = deferred;
         GapMerge merge = replica.hasAllRows() || !request.initialized()
                 ? GapMerge.planTransfer(replica, request.watermarks())
                 : planWithoutGaps(request.watermarks());
@@ -46,9 +50,9 @@ private final long damageCount;
         needsWholeCopy = (replica.isInitialized() && !request.initialized())
                 || request.watermarks().stream().anyMatch(watermarks -> watermarks.complete() < end.purgeHorizon());
         // A repair that ends during the transfer is not in its snapshot.
-omitted = findOmittedRows();
-damageCount = node.state().getDamageCount();
-entryBatches.addAll(Batches.splitBySize(
+        omitted = findOmittedRows().uniteWith(deferred);
+        damageCount = node.state().getDamageCount();
+        entryBatches.addAll(Batches.splitBySize(
                 replica.listEntries(origin -> completeByOrigin.getOrDefault(origin, 0L)),
                 held -> held.entry().getByteCount(),
                 node.config().transferChunkBytes()));
@@ -56,16 +60,18 @@ entryBatches.addAll(Batches.splitBySize(
 
     @Override
     VersionStore.@Nullable RowCursor openCursor() {
-        return needsWholeCopy ? null : MissedRows.openCursor(node, replica, completeByOrigin);
+        var startByOrigin = new HashMap<>(completeByOrigin);
+        startByOrigin.replaceAll((origin, complete) -> Math.max(complete, deferred.getBound(origin)));
+        return needsWholeCopy ? null : MissedRows.openCursor(node, replica, startByOrigin);
     }
 
     @Override
     Contents createContents(int sequence, List<Row> rows, boolean isLast) {
         if (node.state().getDamageCount() != damageCount) {
-// The cursor may have skipped rows. An end with no watermarks makes the peer ask again.
-return new Contents(List.of(), null, MissingRows.NONE, new TransferEnd(List.of(), false, 0));
-}
-return isLast ? new Contents(rows, null, omitted, end) : new Contents(rows, null, MissingRows.NONE, null);
+            // The cursor may have skipped rows. An end with no watermarks makes the peer ask again.
+            return new Contents(List.of(), null, MissingRows.NONE, new TransferEnd(List.of(), false, 0));
+        }
+        return isLast ? new Contents(rows, null, omitted, end) : new Contents(rows, null, MissingRows.NONE, null);
     }
 
     /** A replica that lacks rows cannot add to a gap that the peer has passed, so it leaves the peer's view of it as it is. */
@@ -86,7 +92,6 @@ return isLast ? new Contents(rows, null, omitted, end) : new Contents(rows, null
         return new GapMerge(requested, endWatermarks);
     }
 
-    
     private MissingRows findOmittedRows() {
         MissingRows missing = replica.getMissingRows();
         var bounds = new ArrayList<SettledBound>();

@@ -1,16 +1,15 @@
 package io.causalkv.protocol.recovery;
 
-import io.causalkv.core.map.Member;
 import io.causalkv.core.context.Dot;
-import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.LocatorRanges;
+import io.causalkv.core.map.LocatorSet;
+import io.causalkv.core.map.Member;
 import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.message.MissingRows;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.RangeOffer;
-import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.protocol.message.StreamGap;
 import io.causalkv.protocol.message.TransferEnd;
@@ -25,6 +24,9 @@ final class OutgoingRanges extends OutgoingTransfer {
     /** Keeps an offer within one message. A replica with more is about to settle them. */
     private static final int MAX_UNSETTLED_DOT_COUNT = 50_000;
 
+    /** With more ranges, reading all changed rows of the shard is cheaper than a seek to each range. */
+    private static final int MAX_SOUGHT_RANGE_COUNT = 1024;
+
     private final RangeOffer offer;
     private final long damageCount;
 
@@ -36,12 +38,17 @@ final class OutgoingRanges extends OutgoingTransfer {
 
     @Override
     VersionStore.@Nullable RowCursor openCursor() {
-        return offer.ranges().isEmpty()
-                ? null
-                : node.host()
-                        .store()
-                        .openSortedCursor(
-                                offer.ranges().restrictLocators(node.state().getLocators(replica)));
+        if (offer.ranges().isEmpty()) {
+            return null;
+        }
+        LocatorSet shardLocators = node.state().getLocators(replica);
+        LocatorSet locators = offer.ranges().restrictLocators(shardLocators);
+        VersionStore store = node.host().store();
+        return offer.sincePosition() == 0
+                ? store.openSortedCursor(locators)
+                : store.openCursor(
+                        offer.ranges().getRangeCount() > MAX_SOUGHT_RANGE_COUNT ? shardLocators : locators,
+                        offer.sincePosition());
     }
 
     @Override
@@ -51,7 +58,12 @@ final class OutgoingRanges extends OutgoingTransfer {
                 || (!offer.ranges().isEmpty() && replica.getPurgeHorizon() != offer.purgeHorizon())) {
             return new Contents(List.of(), RangeOffer.NOTHING, MissingRows.NONE, describeReplica());
         }
-        return new Contents(rows, sequence == 0 ? offer : null, MissingRows.NONE, isLast ? describeReplica() : null);
+        List<Row> offeredRows = rows.stream()
+                .filter(row -> row.position() > offer.sincePosition()
+                        && offer.ranges().contains(row.key().getLocator()))
+                .toList();
+        return new Contents(
+                offeredRows, sequence == 0 ? offer : null, MissingRows.NONE, isLast ? describeReplica() : null);
     }
 
     private TransferEnd describeReplica() {
@@ -59,31 +71,41 @@ final class OutgoingRanges extends OutgoingTransfer {
     }
 
     /** Returns whether the peer may have had a requested write inside a gap that this replica has not merged yet. */
-private static boolean lacksGapEntries(Replica replica, int peerId, PeerMessage.RangeRequest request) {
-for (Watermarks own : replica.listWatermarks()) {
-Watermarks theirs = request.status().findStream(own.origin());
-for (StreamGap gap : own.gaps()) {
-StreamGap theirGap = theirs == null ? null : theirs.findGap(gap.end());
-// Only a member that had not answered the origin can have entries that the origin did not know.
-if (theirGap != null && request.missing().getBound(own.origin()) > gap.held()
- && replica.listPeers().stream().map(Member::nodeId).anyMatch(id -> id != peerId && gap.unansweredIds().contains(id) && theirGap.sourceIds().contains(id) && !gap.sourceIds().contains(id))) {
-return true;
-}
-}
-}
-return false;
-}
+    private static boolean lacksGapEntries(Replica replica, int peerId, PeerMessage.RangeRequest request) {
+        for (Watermarks own : replica.listWatermarks()) {
+            Watermarks theirs = request.status().findStream(own.origin());
+            for (StreamGap gap : own.gaps()) {
+                StreamGap theirGap = theirs == null ? null : theirs.findGap(gap.end());
+                // Only a member that had not answered the origin can have entries that the origin did not know.
+                if (theirGap != null
+                        && request.missing().getBound(own.origin()) > gap.held()
+                        && replica.listPeers().stream()
+                                .map(Member::nodeId)
+                                .anyMatch(id -> id != peerId
+                                        && gap.unansweredIds().contains(id)
+                                        && theirGap.sourceIds().contains(id)
+                                        && !gap.sourceIds().contains(id))) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
 
     private static RangeOffer createOffer(
             LocalNode node, Replica replica, int peerId, PeerMessage.RangeRequest request) {
-        MissingRows requested = request.missing();
+        // Below the purge horizon, only a comparison of all rows finds the deleted ones.
+        MissingRows requested = request.missing().getSincePosition() < replica.getPurgeHorizon()
+                ? new MissingRows(request.missing().ranges(), request.missing().bounds())
+                : request.missing();
         if (!replica.isInitialized()
-                
                 || replica.getStreams().stream()
                         .anyMatch(stream -> stream.getComplete() < requested.getBound(stream.getOrigin()))) {
             return RangeOffer.NOTHING;
         }
-        LocatorRanges lacked = lacksGapEntries(replica, peerId, request) ? requested.ranges() : replica.getMissingRows().findCommonRanges(requested);
+        LocatorRanges lacked = lacksGapEntries(replica, peerId, request)
+                ? requested.ranges()
+                : replica.getMissingRows().findCommonRanges(requested);
         LocatorRanges ranges = request.includesLacked()
                 ? requested.ranges()
                 : requested.ranges().subtractRanges(lacked);
@@ -100,8 +122,10 @@ return false;
                 .filter(dot -> dot.position() <= Math.max(settlePosition, requested.getBound(dot.origin()))
                         && ranges.contains(dot.locator()))
                 .toList();
+
         return unsettledDots.size() > MAX_UNSETTLED_DOT_COUNT
                 ? RangeOffer.NOTHING
-                : new RangeOffer(ranges, lacked, unsettledDots, replica.getPurgeHorizon());
+                : new RangeOffer(
+                        ranges, lacked, unsettledDots, requested.getSincePosition(), replica.getPurgeHorizon());
     }
 }

@@ -1,19 +1,36 @@
 package io.causalkv.protocol.recovery;
 
+import io.causalkv.core.map.LocatorRanges;
+import io.causalkv.protocol.message.MissingRows;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.ReplicaStatus;
+import io.causalkv.protocol.message.SettledBound;
+import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.node.PeerMonitor;
+import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Serves the transfers that peers request, one of each kind per peer and shard. */
 public final class TransferSource {
     private record Destination(int peerId, int shardId, boolean hasRanges) {}
 
     private final LocalNode node;
+    private final PeerMonitor peers;
+    private final CatchUp catchUp;
+    private final ChangedPartitions changes;
     private final Map<Destination, OutgoingTransfer> transfers = new LinkedHashMap<>();
 
-    public TransferSource(LocalNode node) {
+    public TransferSource(LocalNode node, PeerMonitor peers, CatchUp catchUp, ChangedPartitions changes) {
+        this.peers = peers;
+        this.catchUp = catchUp;
+        this.changes = changes;
         this.node = node;
     }
 
@@ -21,7 +38,8 @@ public final class TransferSource {
         if (request.epoch() == node.getMap().getEpoch()) {
             startTransfer(
                     new Destination(senderId, request.shardId(), false),
-                    new OutgoingCatchUp(node, replica, senderId, request),
+                    new OutgoingCatchUp(
+                            node, replica, senderId, request, selectDeferredRows(replica, senderId, request)),
                     !request.initialized());
         }
     }
@@ -42,6 +60,53 @@ public final class TransferSource {
                 transfer.handleAcknowledgment(acknowledge.nextSequence(), acknowledge.resend());
             }
         }
+    }
+
+    /**
+     * Returns the rows of which a catch-up sends only the partitions. The requester's watermarks will cover them before it
+     * has them, so they are limited to what a third replica can supply too, in case this one loses its disk.
+     */
+    private MissingRows selectDeferredRows(Replica replica, int requesterId, PeerMessage.TransferRequest request) {
+        // Two replicas that deferred each other's rows at the same time could not supply them.
+        if (!request.acceptsKeysFirst() || !replica.hasAllRows() || catchUp.mayDeferRows(request.shardId())) {
+            return MissingRows.NONE;
+        }
+        ReplicaStatus third = replica.listPeers().stream()
+                .filter(peer -> peer.nodeId() != requesterId)
+                .flatMap(peer -> Stream.ofNullable(peers.findStatus(peer.nodeId(), replica)))
+                .filter(ReplicaStatus::isWholeCopy)
+                .max(Comparator.comparingLong(status -> getGaplessComplete(status, node.id())))
+                .orElse(null);
+        if (third == null) {
+            return MissingRows.NONE;
+        }
+        var completeByOrigin = new HashMap<Integer, Long>();
+        var floors = new ArrayList<SettledBound>();
+        var bounds = new ArrayList<SettledBound>();
+        for (Watermarks theirs : request.watermarks()) {
+            OriginStream stream = replica.findStream(theirs.origin());
+            long floor = theirs.getGaplessComplete();
+            // The entries inside a gap differ between replicas, so none of them is deferred.
+            long bound = stream == null || !theirs.gaps().isEmpty()
+                    ? 0
+                    : Math.min(
+                            Math.min(
+                                    stream.getSettledBound(),
+                                    stream.getWatermarks().getGaplessComplete()),
+                            getGaplessComplete(third, theirs.origin()));
+            completeByOrigin.put(theirs.origin(), floor);
+            floors.add(new SettledBound(theirs.origin(), floor));
+            bounds.add(new SettledBound(theirs.origin(), bound));
+        }
+        var deferred = new MissingRows(LocatorRanges.FULL, bounds, floors);
+        return deferred.getSincePosition() > 0
+                ? deferred.withRanges(changes.listPartitions(replica, completeByOrigin))
+                : MissingRows.NONE;
+    }
+
+    private static long getGaplessComplete(ReplicaStatus status, int origin) {
+        Watermarks watermarks = status.findStream(origin);
+        return watermarks == null ? 0 : watermarks.getGaplessComplete();
     }
 
     private void startTransfer(Destination destination, OutgoingTransfer transfer, boolean needsReceipt) {

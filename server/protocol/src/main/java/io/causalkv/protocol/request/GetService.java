@@ -147,9 +147,7 @@ public final class GetService {
             }
             var result = new ReadResult(context, request.stable());
             result.observeKey(replica, selected, row);
-            if (missingRows
-                    .uniteWith(replica.getMissingRows())
-                    .maySupersede(request.key().getLocator(), result.getVersion())) {
+            if (mayLackVersion(missingRows, result) || mayLackVersion(replica.getMissingRows(), result)) {
                 refuseRead(Guard.refuseMissingRows(node, replica));
                 return;
             }
@@ -187,6 +185,15 @@ public final class GetService {
             } else {
                 refuseRead(Refusal.forContendedSnapshot());
             }
+        }
+
+        /** Like a replica that lags, one that awaits recent rows answers an older context if no other replica can. */
+        private boolean mayLackVersion(MissingRows missing, ReadResult result) {
+            return missing.maySupersede(request.key().getLocator(), result.getVersion())
+                    && !(request.lastResort()
+                            && request.mode() == Request.ReadMode.LATEST
+                            && result.getVersion() != null
+                            && context.getMaxPosition() < missing.getSincePosition());
         }
 
         private boolean isRepeat() {

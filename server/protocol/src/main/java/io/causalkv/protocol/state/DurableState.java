@@ -200,11 +200,11 @@ public final class DurableState {
 
     /**
      * After a damaged log, each replica starts as on an empty disk, because its watermarks may cover lost records. It
-     * keeps its rows and writes, which may have no other copy.
+     * keeps its rows and writes, which may have no other copy. Returns whether the log was damaged.
      */
-    public void finishReplay() {
+    public boolean finishReplay() {
         if (!recordsLost) {
-            return;
+            return false;
         }
         recordsLost = false;
         for (Replica old : replicas) {
@@ -215,6 +215,7 @@ public final class DurableState {
                     .filter(held -> held.entry() instanceof Entry.Write)
                     .toList());
         }
+        return true;
     }
 
     public void applyRecord(LogRecord record) {
@@ -258,6 +259,7 @@ public final class DurableState {
                 }
             }
             case LogRecord.RangesRestored ranges -> restoreRanges(ranges);
+            case LogRecord.ReplayFinished _ -> finishReplay();
             case LogRecord.RecordsLost _ -> recordsLost = true;
             case LogRecord.ShardCleared cleared -> clearShard(cleared);
             case LogRecord.ReplicaMarked marked -> {

@@ -6,8 +6,9 @@ import io.causalkv.protocol.message.Row;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 
-/** Passes each row that is merged into the store to the scans that are reading its range at that time. */
+/** Passes each row that is merged into the store to the scans that are reading its range at that time, and to one listener. */
 public final class RowWatchers {
     /** A read of a range that is in progress. */
     public interface Watcher {
@@ -17,6 +18,13 @@ public final class RowWatchers {
     }
 
     private final Long2ObjectOpenHashMap<Set<Watcher>> watchersByPartition = new Long2ObjectOpenHashMap<>();
+
+    private Consumer<Row> listener = _ -> {};
+
+    /** Sets the receiver of all merged rows. */
+    public void setListener(Consumer<Row> newListener) {
+        listener = newListener;
+    }
 
     public void addWatcher(Watcher watcher) {
         watchersByPartition
@@ -32,6 +40,7 @@ public final class RowWatchers {
     }
 
     void notifyWatchers(Row row) {
+        listener.accept(row);
         Set<Watcher> watchers =
                 watchersByPartition.get(Locator.toPartition(row.key().getLocator()));
         if (watchers != null) {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -209,13 +210,14 @@ public final class SimulatedNode {
         replaceDisk(disk);
     }
 
-    /** Returns the lowest {@code complete} watermark of the node's initialized replicas, now or when it stopped. */
+    /** Returns the lowest {@code complete} watermark of the node's initialized replicas, now or when it stopped. It is 0 while rows are deferred. */
     public long getMinCompletePosition() {
         if (process != null) {
             minCompletePosition = getProtocol().getDiagnostics().replicas().stream()
                     .filter(replica -> replica.status().initialized())
-                    .flatMap(replica -> replica.status().streams().stream())
-                    .mapToLong(Watermarks::complete)
+                    .flatMapToLong(replica -> replica.status().hasAllRows() || replica.missingRangeCount() > 0
+                            ? replica.status().streams().stream().mapToLong(Watermarks::getGaplessComplete)
+                            : LongStream.of(0))
                     .min()
                     .orElse(Long.MAX_VALUE);
         }

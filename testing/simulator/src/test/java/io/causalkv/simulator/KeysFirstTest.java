@@ -1,0 +1,142 @@
+package io.causalkv.simulator;
+
+import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.causalkv.core.Key;
+import io.causalkv.core.KeyRange;
+import io.causalkv.core.Version;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.simulator.host.MessageFilter;
+import io.causalkv.simulator.scenario.Fault.NodeAction;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Node 2 has returned from an outage, and has the list of changed partitions, but its requests for the rows are lost. */
+final class KeysFirstTest {
+    private static final List<Key> KEYS = ScriptedCluster.getKeys(0);
+    private static final List<Key> CHANGED_KEYS = KEYS.subList(0, 40);
+    private static final Key CHANGED_KEY = KEYS.getFirst();
+    private static final Key DELETED_KEY = KEYS.get(40);
+    private static final Key CREATED_KEY = KEYS.get(41);
+    private static final Key UNCHANGED_KEY = KEYS.getLast();
+
+    private final ScriptedCluster cluster =
+            ScriptedCluster.startCluster(ScriptedCluster.MAP, ScriptedCluster.createConfig(SECOND, 1, 2));
+    private final Map<Key, Version> versions = new HashMap<>();
+    private Version oldVersion;
+    private boolean holdsRows = true;
+
+    @BeforeEach
+    void returnFromOutage() {
+        ScriptedCluster.Session session = cluster.openSession(0);
+        KEYS.stream().filter(key -> !key.equals(CREATED_KEY)).forEach(key -> versions.put(key, session.putValue(key)));
+        oldVersion = versions.get(CHANGED_KEY);
+        cluster.awaitConvergence();
+        cluster.getCluster().setFilter(new MessageFilter() {
+            @Override
+            public @Nullable PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
+                return holdsRows && message.unwrapContent() instanceof PeerMessage.RangeRequest ? null : message;
+            }
+        });
+
+        cluster.getNode(2).killNode();
+        CHANGED_KEYS.forEach(key -> versions.put(key, session.putValue(key)));
+        versions.put(CREATED_KEY, session.putValue(CREATED_KEY));
+        session.deleteValue(DELETED_KEY);
+        cluster.runFor(10 * SECOND);
+        cluster.getNode(2).startNode();
+        cluster.runFor(2 * SECOND);
+    }
+
+    @AfterEach
+    void convergeOnceTheRowsArrive() {
+        holdsRows = false;
+        cluster.runFor(20 * SECOND);
+        cluster.awaitConvergence();
+        assertThat(cluster.getCount("event.divergence_repaired")).isZero();
+    }
+
+    @Test
+    void servesUnchangedKeysAndRefusesChangedOnesAcrossRestarts() {
+        for (int round = 0; round < 3; round++) {
+            assertThat(readKey(2, UNCHANGED_KEY)).isEqualTo(versions.get(UNCHANGED_KEY));
+            assertRefusesChangedKeys(2);
+            cluster.injectFault(NodeAction.KILL, MILLISECOND, 2);
+            cluster.runFor(5 * SECOND);
+        }
+    }
+
+    @Test
+    void acknowledgesWritesAndServesTheKeysThatTheyReplace() {
+        cluster.injectFault(NodeAction.KILL, 10 * SECOND, 1);
+        Version version = cluster.openSession(0).putValue(CHANGED_KEY);
+        cluster.runFor(4 * SECOND);
+
+        assertThat(readKey(2, CHANGED_KEY)).isEqualTo(version);
+    }
+
+    @Test
+    void answersAnOldContextAsTheLastResort() {
+        cluster.injectFault(NodeAction.KILL, 10 * SECOND, 0, 1);
+        cluster.runFor(4 * SECOND);
+
+        assertThat(cluster.sendGet(2, CHANGED_KEY, Context.EMPTY, Request.ReadMode.LATEST))
+                .isInstanceOfSatisfying(
+                        Reply.Value.class, value -> assertThat(value.version()).isEqualTo(oldVersion));
+        assertThat(readKey(2, UNCHANGED_KEY)).isEqualTo(versions.get(UNCHANGED_KEY));
+        assertRefusesChangedKeys(2);
+    }
+
+    @Test
+    void passesNoOldValueToAReplicaThatRebuildsFromIt() {
+        cluster.injectFault(NodeAction.KILL, 15 * SECOND, 0, 1);
+        cluster.getNode(1).wipeDisk();
+        cluster.injectFault(NodeAction.KILL, 30 * SECOND, 0);
+        holdsRows = false;
+        cluster.runFor(25 * SECOND);
+
+        assertThat(cluster.getNode(1).findRow(UNCHANGED_KEY)).isNotNull();
+        assertThat(cluster.getNode(1).findRow(CHANGED_KEY)).isNull();
+        assertThat(cluster.sendGet(1, CHANGED_KEY, Context.EMPTY, Request.ReadMode.LATEST))
+                .isInstanceOf(Reply.Failure.class);
+    }
+
+    @Test
+    void holdsBackPurgesAndBackups() {
+        cluster.runFor(30 * SECOND);
+
+        assertThat(cluster.getNode(0).findRow(DELETED_KEY)).isNotNull();
+        assertThatThrownBy(() -> cluster.getNode(2).getProtocol().openBackup(0, Set.of(0)))
+                .hasMessageContaining("missing key ranges");
+    }
+
+    private Version readKey(int nodeId, Key key) {
+        Reply reply = cluster.sendRequest(
+                nodeId,
+                new Request.Get(0, key, cluster.getDiagnostics(nodeId).frontier(), Request.ReadMode.LATEST, false));
+        assertThat(reply).isInstanceOf(Reply.Value.class);
+        return ((Reply.Value) reply).version();
+    }
+
+    private void assertRefusesChangedKeys(int nodeId) {
+        Context context = cluster.getDiagnostics(nodeId).frontier();
+        for (Key key : List.of(CHANGED_KEY, DELETED_KEY, CREATED_KEY)) {
+            assertThat(cluster.sendGet(nodeId, key, context, Request.ReadMode.LATEST))
+                    .isInstanceOf(Reply.Failure.class);
+            assertThat(cluster.sendRequest(nodeId, new Request.Scan(0, new KeyRange(key, null), 10, context, true)))
+                    .isInstanceOf(Reply.Failure.class);
+        }
+    }
+}
