@@ -50,13 +50,15 @@ Removing any of seven such rules fails `PurgeHoldTest`. No test isolates the bou
 | without hedges; 6 million, ten kills, busy machine | 75,000 | 18.1% |
 | a resumed run reads what was in flight; 8 million, no kill, idle machine, three runs | 170,000 to 190,000 | 1.3 to 2.8% |
 | up to 262,144 in flight; 6 million, ten kills, load average 60 to 80 | 44,000 | 3.3% |
+| the same; 8 million, no kill, load average 20 to 40 | 167,000 | 5.6% |
 
 Every kill repeated a whole window, and 200,000 records a second over these round trips need about 80,000 in flight. A smaller
 window would have met the goal for repeats at the cost of the one for speed. Reading an item costs one replica a lookup, where
 writing it costs three or four a log write, so a resumed run reads the blocks in doubt first.
 
 The idle runs wrote 190,000 to 255,000 records a second after the check and the ramp-up, which take about 7 s. That matches the
-window divided by the longest round trip, which is why the window was widened.
+window divided by the longest round trip, which is why the window was widened. The last run reached 298,000 in its best
+5 s. Its repeats are the client's retries; their cause was not examined.
 
 ## Restoring lost shards
 
