@@ -31,7 +31,10 @@ final class SimulateCommand implements Callable<Integer> {
             description = "Use one kind for all seeds: ${COMPLETION-CANDIDATES}.")
     private @Nullable ScenarioKind scenarioKind;
 
-    @Option(names = "--nodes", paramLabel = "N", description = "Run LARGE_CLUSTER with at least N nodes on 12 sites.")
+    @Option(
+            names = "--nodes",
+            paramLabel = "N",
+            description = "Run LARGE_CLUSTER, or AGED_CLUSTER, with at least N nodes on 12 sites.")
     private @Nullable Integer nodeCount;
 
     @Option(names = "--threads", paramLabel = "N", description = "Seeds that run at once (default: one per core).")
@@ -78,7 +81,10 @@ final class SimulateCommand implements Callable<Integer> {
     private Scenario drawScenario(long seed) {
         return nodeCount == null
                 ? ScenarioGenerator.drawScenario(seed, scenarioKind)
-                : ScenarioGenerator.drawLargeScenario(seed, nodeCount);
+                : ScenarioGenerator.drawLargeScenario(
+                        seed,
+                        scenarioKind == ScenarioKind.AGED_CLUSTER ? scenarioKind : ScenarioKind.LARGE_CLUSTER,
+                        nodeCount);
     }
 
     private static String formatReport(SimulationReport report) {

@@ -88,7 +88,7 @@ final class MultiGet {
         for (int index = 0; index < replies.length; index++) {
             Reply.Value reply = Objects.requireNonNull(replies[index]);
             long keyLocator = keys.get(index).getLocator();
-            if (new ReadValidity(reply.context(), reply.validUntil(), originsKnownUntil[index])
+            if (new ReadValidity(reply.context(), reply.validUntil(), originsKnownUntil[index], reply.cappedValidity())
                     .holdsUnder(united, locator -> locator == keyLocator)) {
                 results.add(new ReadResult(keys.get(index), reply.version(), reply.value()));
             } else {

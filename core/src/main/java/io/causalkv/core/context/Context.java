@@ -119,6 +119,16 @@ public final class Context {
         return dot.position() <= getLimit(dot.origin());
     }
 
+    /** Returns whether the limits of this context cover the limits and the dots of {@code other}. */
+    public boolean coversByLimits(Context other) {
+        for (Dot dot : other.dots) {
+            if (!coversByLimit(dot)) {
+                return false;
+            }
+        }
+        return containsLimits(other);
+    }
+
     public boolean listsDot(Dot dot) {
         return Arrays.binarySearch(dots, dot) >= 0;
     }
@@ -140,6 +150,12 @@ public final class Context {
     public boolean exceedsCap(Cap cap) {
         if (timestamp <= cap.position()) {
             return false;
+        }
+        // Nearly always both contexts took this cap from the same frontier.
+        for (Cap own : caps) {
+            if (own.position() == cap.position() && own.origins().containsAll(cap.origins())) {
+                return false;
+            }
         }
         NodeSet uncapped = cap.origins();
         for (int index = 0; index < caps.length && caps[index].position() <= cap.position(); index++) {

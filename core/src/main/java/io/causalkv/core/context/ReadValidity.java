@@ -1,6 +1,7 @@
 package io.causalkv.core.context;
 
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The contexts under which the result of a read is still causally correct. Scans and multi-gets use it to decide
@@ -10,28 +11,37 @@ import java.util.function.LongPredicate;
  * @param validUntil the replica held no newer version at or below this position, and will never receive one from an
  *     origin that it knew
  * @param originsKnownUntil every origin that only a later map has starts its stream at or above this position
+ * @param capped null unless a stream of the replica has stopped; it holds only under the same map
  */
-public record ReadValidity(Context verified, long validUntil, long originsKnownUntil) {
-    public ReadValidity(Context verified, long validUntil) {
-        this(verified, validUntil, 0);
-    }
+public record ReadValidity(
+        Context verified,
+        long validUntil,
+        long originsKnownUntil,
+        @Nullable CappedValidity capped) {
 
     /** Returns whether the result is correct under {@code united}, given the test for the locators that were read. */
     public boolean holdsUnder(Context united, LongPredicate wasRead) {
         // Under a newer map the same limits can cover an origin that the replica did not know, and so did not check.
         boolean hasNewerMap = united.getEpoch() > verified.getEpoch();
         long maxPosition = hasNewerMap ? Math.min(validUntil, originsKnownUntil) : validUntil;
-        if (united.getTimestamp() > maxPosition && (hasNewerMap || !verified.containsLimits(united))) {
+        if (united.getTimestamp() > maxPosition && (hasNewerMap || !containsLimits(united))) {
             return false;
         }
         for (int index = 0; index < united.getDotCount(); index++) {
             Dot dot = united.getDot(index);
             if (dot.position() > maxPosition
                     && (dot.isShardDot() || wasRead.test(dot.locator()))
-                    && !verified.listsDot(dot)) {
+                    && !verified.listsDot(dot)
+                    && (capped == null || hasNewerMap || !capped.coversDot(dot))) {
                 return false;
             }
         }
         return true;
+    }
+
+    private boolean containsLimits(Context united) {
+        return verified.containsLimits(united)
+                || (capped != null
+                        && capped.limits().uniteWith(verified.removeDots()).containsLimits(united));
     }
 }

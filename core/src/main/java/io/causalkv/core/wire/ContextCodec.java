@@ -20,7 +20,7 @@ import java.util.Locale;
 
 /** The encoding of a {@link Context}: 10 bytes, plus about 12 for each dot and 8 for each cap. */
 public final class ContextCodec {
-    private static final long MAX_POSITION = (1L << 56) - 1;
+    public static final long MAX_POSITION = (1L << 56) - 1;
 
     private ContextCodec() {}
 

@@ -2,6 +2,7 @@ package io.causalkv.core.wire;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Version;
+import io.causalkv.core.context.CappedValidity;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
@@ -52,6 +53,7 @@ public sealed interface Reply {
      * @param value null if the key is absent or deleted
      * @param validUntil see {@link io.causalkv.core.context.ReadValidity}; 0 in the mode LATEST
      * @param inherited for a stable read, the causal past of the result alone, without the request's context
+     * @param cappedValidity extends {@code validUntil} while a stream of the shard has stopped; not sent in wire version 1
      */
     record Value(
             long id,
@@ -59,10 +61,11 @@ public sealed interface Reply {
             @Nullable Version version,
             byte @Nullable [] value,
             long validUntil,
-            @Nullable Context inherited)
+            @Nullable Context inherited,
+            @Nullable CappedValidity cappedValidity)
             implements Reply {
         public Value(long id, Context context, @Nullable Version version, byte @Nullable [] value, long validUntil) {
-            this(id, context, version, value, validUntil, null);
+            this(id, context, version, value, validUntil, null, null);
         }
     }
 

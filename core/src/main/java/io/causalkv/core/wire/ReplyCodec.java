@@ -20,6 +20,7 @@ import static io.causalkv.core.wire.Fields.writeVersion;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Version;
+import io.causalkv.core.context.CappedValidity;
 import io.causalkv.core.context.Context;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ public final class ReplyCodec {
     private static final int MAP_CHUNKS = 8;
     private static final int SNAPSHOT_PAGE = 10;
 
+    private static final int INHERITED_FLAG = 1;
+    private static final int CAPPED_VALIDITY_FLAG = 2;
+
     private ReplyCodec() {}
 
     public static void writeReply(ByteBuf output, Reply reply) {
@@ -55,7 +59,8 @@ public final class ReplyCodec {
             }
             writeNullableBytes(output, value.value());
             writeVarLong(output, value.validUntil());
-            writeInherited(output, value.inherited());
+            writeValueExtensions(
+                    output, value.inherited(), wireVersion == WireVersion.V1 ? null : value.cappedValidity());
         } else if (reply instanceof Reply.Done done) {
             writeContext(writeHeader(output, DONE, reply), done.context());
         } else if (reply instanceof Reply.Page page) {
@@ -95,14 +100,7 @@ public final class ReplyCodec {
         int type = input.readUnsignedByte();
         long id = input.readLong();
         return switch (type) {
-            case VALUE ->
-                new Reply.Value(
-                        id,
-                        readContext(input),
-                        input.readBoolean() ? readVersion(input) : null,
-                        readNullableBytes(input),
-                        readVarLong(input),
-                        readInherited(input));
+            case VALUE -> readValue(input, id);
             case DONE -> new Reply.Done(id, readContext(input));
             case PAGE -> readPage(input, id);
             case SNAPSHOT_PAGE -> new Reply.SnapshotPage(input.readLong(), readPage(input, id));
@@ -143,6 +141,37 @@ public final class ReplyCodec {
 
     private static ByteBuf writeHeader(ByteBuf output, int type, Reply reply) {
         return output.writeByte(type).writeLong(reply.id());
+    }
+
+    /** Writes nothing if both are null, and otherwise a byte of flags and those that are present. */
+    private static void writeValueExtensions(
+            ByteBuf output, @Nullable Context inherited, @Nullable CappedValidity capped) {
+        if (inherited != null || capped != null) {
+            output.writeByte((inherited == null ? 0 : INHERITED_FLAG) | (capped == null ? 0 : CAPPED_VALIDITY_FLAG));
+            writeInherited(output, inherited);
+        }
+        if (capped != null) {
+            writeVarLong(output, capped.gapEnd());
+            writeContext(output, capped.limits());
+        }
+    }
+
+    private static Reply.Value readValue(ByteBuf input, long id) {
+        Context context = readContext(input);
+        Version version = input.readBoolean() ? readVersion(input) : null;
+        byte[] value = readNullableBytes(input);
+        long validUntil = readVarLong(input);
+        int flags = input.isReadable() ? input.readUnsignedByte() : 0;
+        return new Reply.Value(
+                id,
+                context,
+                version,
+                value,
+                validUntil,
+                (flags & INHERITED_FLAG) == 0 ? null : readContext(input),
+                (flags & CAPPED_VALIDITY_FLAG) == 0
+                        ? null
+                        : new CappedValidity(readVarLong(input), readContext(input)));
     }
 
     /** The field is last and has no marker, so the reply to a read that is not stable has the encoding of version 1. */

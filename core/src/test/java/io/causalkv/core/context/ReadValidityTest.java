@@ -8,7 +8,7 @@ class ReadValidityTest {
     private static final long LOCATOR = 7;
 
     /** Verified up to 300 under epoch 1. A later map may add an origin whose stream starts at 200. */
-    private final ReadValidity validity = new ReadValidity(Context.of(1, 300), 400, 200);
+    private final ReadValidity validity = new ReadValidity(Context.of(1, 300), 400, 200, null);
 
     @Test
     void holdsUnderANewerMapOnlyBelowTheStartOfItsOrigins() {

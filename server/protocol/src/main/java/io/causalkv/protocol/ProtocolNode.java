@@ -2,6 +2,7 @@ package io.causalkv.protocol;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.wire.Reply;
@@ -22,6 +23,7 @@ import io.causalkv.protocol.outage.ContextCompactor;
 import io.causalkv.protocol.outage.HandoffRequester;
 import io.causalkv.protocol.outage.HandoffResponder;
 import io.causalkv.protocol.outage.Resubmitter;
+import io.causalkv.protocol.outage.StreamFencer;
 import io.causalkv.protocol.recovery.AntiEntropy;
 import io.causalkv.protocol.recovery.CatchUp;
 import io.causalkv.protocol.recovery.ChangedPartitions;
@@ -75,6 +77,7 @@ public final class ProtocolNode {
     private final DiskVerifier verifier;
     private final StreamResumer resumer;
     private final GapCloser gapCloser;
+    private final StreamFencer fencer;
     private final RangeRepair repair;
     private final CatchUp catchUp;
     private final ChangedPartitions changes;
@@ -118,7 +121,9 @@ public final class ProtocolNode {
         frontier = new FrontierTracker(node);
         verifier = new DiskVerifier(node, peers, frontier);
         resumer = new StreamResumer(node, peers);
-        gapCloser = new GapCloser(node, peers);
+        gapCloser = new GapCloser(
+                node, peers, dots -> dispatchMessage(nodeId, new PeerMessage.HandoffRequest(dots, false)));
+        fencer = new StreamFencer(node, peers);
         repair = new RangeRepair(node, peers);
         catchUp = new CatchUp(node, peers, streams, frontier, repair);
         changes = new ChangedPartitions(node, peers);
@@ -180,6 +185,7 @@ public final class ProtocolNode {
         maps.installMap(initialMap);
         verifier.start();
         resumer.start();
+        fencer.start();
         node.gaps().start();
         node.reportEvent(NodeEvent.Type.STARTED, "epoch=" + getMap().getEpoch() + " replicas=" + knownReplicas.size());
     }
@@ -268,7 +274,7 @@ public final class ProtocolNode {
 
     /** Call every {@link ProtocolConfig#tickMicros()}. */
     public void handleTick() {
-        node.router().sendProbes(getMap(), frontier.getReportingNodes());
+        node.router().sendProbes(getMap(), frontier.isConnected() ? frontier.getReportingNodes() : NodeSet.EMPTY);
         siteSession.handleTick();
         parked.retryRequests();
         if (tickAwaitsCommit) {
@@ -280,6 +286,9 @@ public final class ProtocolNode {
         tickCount++;
         streams.requestHeartbeats();
         if (tickCount % STATUS_INTERVAL_TICKS == 0) {
+            if (isStreaming()) {
+                fencer.stageFences();
+            }
             peers.sendStatuses(frontier::listContactIds);
         }
         node.commits().runAfterCommit(this::finishTick);
@@ -486,16 +495,17 @@ public final class ProtocolNode {
         gapCloser.publishGaps();
         frontier.sendReport(verifier.isVerified());
         frontier.aggregateReports();
-        verifier.handleTick();
+        if (node.clock().isEstablished()) {
+            fencer.repeatPromises();
+            verifier.handleTick();
+        }
         if (tickCount % STATUS_INTERVAL_TICKS == 1) {
             losses.updateLosses();
         }
         if (!verifier.isVerified()) {
             return;
         }
-        if (node.clock().isEstablished()) {
-            resumer.resumeStreams();
-        }
+        resumer.resumeStreams();
         catchUp.handleTick();
         repair.handleTick();
         transferSource.closeObsoleteTransfers();

@@ -13,6 +13,7 @@ import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Member;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.ProtocolConfig;
@@ -72,7 +73,9 @@ class AvailabilityTest {
         cluster.cutLinks(OUTAGE_MICROS, 0, 1, 2);
         cluster.runFor(3 * SECOND);
         for (int second = 0; second < 10; second++) {
-            assertThat(cluster.getDiagnostics(5).frontier().getCappedOrigins()).isEqualTo(NodeSet.of(0));
+            assertThat(cluster.getDiagnostics(5).frontier().getCappedOrigins().stream()
+                            .boxed())
+                    .isSubsetOf(0);
             assertServesFrontier(cluster, 1, 2);
             cluster.runFor(SECOND);
         }
@@ -135,6 +138,20 @@ class AvailabilityTest {
         cluster.injectFault(NodeAction.WIPE, SECOND, 1);
         cluster.runFor(8 * SECOND);
         assertServesFrontier(cluster, 1);
+    }
+
+    @Test
+    void opensStreamOfActivatedMemberWhilePeerIsDown() {
+        var cluster = ScriptedCluster.startCluster();
+        cluster.changeMember(new Member(3, Member.Role.JOINING, 1, 0), 1);
+        cluster.runFor(3 * SECOND);
+        cluster.changeMember(
+                new Member(3, Member.Role.ACTIVE, 1, cluster.getCluster().getTrueTimeMicros() + SECOND), 1);
+        cluster.injectFault(NodeAction.POWER_LOSS, OUTAGE_MICROS, 0);
+        cluster.runFor(3 * SECOND);
+        assertThat(cluster.getDiagnostics(3).available()).isTrue();
+        assertThat(cluster.sendRequest(3, cluster.createPut(OTHER_SHARD_KEY))).isInstanceOf(Reply.Done.class);
+        assertServesFrontier(cluster, 1, 2, 3);
     }
 
     @Test

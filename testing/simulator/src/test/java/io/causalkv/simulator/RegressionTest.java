@@ -173,14 +173,16 @@ class RegressionTest {
         cluster.getCluster().setFilter(new MessageFilter() {
             @Override
             public PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
-                if (senderId == 5 && message instanceof PeerMessage.SiteReport report) {
+                if (senderId == 5 && receiverId == 3 && message instanceof PeerMessage.SiteReport report) {
                     reports.add(report);
                 }
                 return message;
             }
         });
+        cluster.cutDirectLinks(20 * SECOND, 0, 3);
         cluster.runFor(20 * SECOND);
         PeerMessage.SiteReport delayedReport = reports.getLast();
+        assertThat(delayedReport.summaries()).anyMatch(summary -> summary.aggregatorId() == 0);
         cluster.injectFault(NodeAction.KILL, 3 * SECOND, 0);
         cluster.runFor(3 * SECOND);
         cluster.testbed.awaitRecovery();

@@ -39,6 +39,7 @@ import io.causalkv.simulator.scenario.WorkloadProfile;
 import io.causalkv.topology.Topology;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -190,6 +191,20 @@ final class ScriptedCluster {
                 Fault.LinkAction.dropMessages(Scope.ofNodes(peerIds), Fault.Direction.BOTH), durationMicros, nodeId);
     }
 
+    /** Commits a map that adds {@code member} to shard 0 or replaces its entry there, and tells one node. */
+    void changeMember(Member member, int informedNodeId) {
+        ClusterMap map = getCluster().getMap();
+        var membersByNodeId = new LinkedHashMap<Integer, Member>();
+        map.getShards().getFirst().members().forEach(old -> membersByNodeId.put(old.nodeId(), old));
+        membersByNodeId.put(member.nodeId(), member);
+        var shards = new ArrayList<>(map.getShards());
+        shards.set(0, new Shard(0, Shard.NO_PARENT, 0, List.copyOf(membersByNodeId.values())));
+        ClusterMap next =
+                map.createSuccessor(map.getSites(), map.getNodes(), map.getKeyspaces(), shards, map.getRings());
+        getCluster().commitMap(next);
+        getNode(informedNodeId).runAction(protocol -> protocol.installMap(next));
+    }
+
     /** Waits for the recovery and the convergence of the cluster, whose faults must have ended. */
     void awaitConvergence() {
         testbed.awaitRecovery();
@@ -265,6 +280,10 @@ final class ScriptedCluster {
 
         ReadResult getValue(Key key) {
             return awaitSuccess(callback -> checked.getValue(key, callback));
+        }
+
+        List<ReadResult> getValues(List<Key> keys) {
+            return awaitSuccess(callback -> checked.getValues(keys, callback));
         }
 
         /** Performs a get that must fail. */

@@ -62,8 +62,11 @@ class SeedTest {
 
     @Test
     void runsSeveralNodesPerSiteOfTheReferenceDeployment() {
-        SeedResult result =
-                Simulation.runScenario(0, ScenarioGenerator.drawLargeScenario(0, 36), Trace.NONE, MessageFilter.NONE);
+        SeedResult result = Simulation.runScenario(
+                0,
+                ScenarioGenerator.drawLargeScenario(0, ScenarioKind.LARGE_CLUSTER, 36),
+                Trace.NONE,
+                MessageFilter.NONE);
 
         assertThat(result.error()).isNull();
     }

@@ -167,8 +167,8 @@ final class Aggregator {
     private void advanceFrontier(Holdings holdings) {
         var caps = new ArrayList<>(holdings.limits().getCaps());
         caps.addAll(shardBounds.listCaps(node.getMap(), holdings, frontier));
-        frontier = frontier.uniteWith(
-                Intersection.mergeCaps(holdings.limits().getTimestamp(), caps, getCapWindowMicros()));
+        Context limits = Intersection.mergeCaps(holdings.limits().getTimestamp(), caps, getCapWindowMicros());
+        frontier = frontier.uniteWith(Intersection.capUnusedIds(limits, node.getMap()));
     }
 
     /** A site counts only if it hears this one too, so a site that can receive but not send is isolated. */

@@ -3,11 +3,15 @@ package io.causalkv.protocol.frontier;
 import io.causalkv.core.context.Cap;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.map.ClusterMap;
 import io.causalkv.protocol.message.Holdings;
 import io.causalkv.protocol.message.NodeStates;
 import io.causalkv.protocol.message.ReplicaLag;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Intersects the limits of reports. */
@@ -50,6 +54,28 @@ final class Intersection {
             shared.add(new Cap(lowerLimit(cap.position(), shared, windowMicros), cap.origins()));
         }
         return Context.of(0, lowerLimit(timestamp, shared, windowMicros), shared);
+    }
+
+    /**
+     * Gives each id that no node has the higher limit of the nodes before and after it. A token encodes runs of ids, so the ids of replaced nodes would otherwise divide the cap of a failed site.
+     */
+    static Context capUnusedIds(Context limits, ClusterMap map) {
+        if (limits.getCapCount() == 0) {
+            return limits;
+        }
+        var unusedIdsByLimit = new TreeMap<Long, BitSet>();
+        NodeSet cappedIds = limits.getCappedOrigins();
+        int previousId = cappedIds.findNext(0, true);
+        for (int id = previousId; id >= 0; previousId = id, id = cappedIds.findNext(id + 1, true)) {
+            if (id > previousId + 1
+                    && IntStream.range(previousId + 1, id).allMatch(between -> map.findNode(between) == null)) {
+                long limit = Math.max(limits.getLimit(previousId), limits.getLimit(id));
+                unusedIdsByLimit.computeIfAbsent(limit, _ -> new BitSet()).set(previousId + 1, id);
+            }
+        }
+        var caps = new ArrayList<>(limits.getCaps());
+        unusedIdsByLimit.forEach((limit, ids) -> caps.add(new Cap(limit, NodeSet.copyOf(ids))));
+        return Context.of(0, limits.getTimestamp(), caps);
     }
 
     private static long lowerLimit(long limit, List<Cap> lowerCaps, long windowMicros) {

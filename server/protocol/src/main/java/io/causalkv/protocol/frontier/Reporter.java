@@ -112,7 +112,7 @@ final class Reporter {
             NodeSet stalledOrigins = NodeSet.EMPTY;
             for (OriginStream stream : replica.getStreams()) {
                 int origin = stream.getOrigin();
-                long position = stream.getComplete();
+                long position = replica.getReadablePosition(stream);
                 if (!isAwaited(replica, origin)) {
                     caps.add(new Cap(position, NodeSet.of(origin)));
                     continue;
@@ -145,7 +145,7 @@ final class Reporter {
         private boolean isPassed(Replica replica, long maxStallMicros) {
 
             for (OriginStream stream : replica.getStreams()) {
-                long position = stream.getComplete();
+                long position = replica.getReadablePosition(stream);
                 long toleranceMicros = nowMicros - position > maxStallMicros ? 0 : maxStallMicros / 2;
                 if (position < Math.min(nowMicros, frontier.getLimit(stream.getOrigin())) - toleranceMicros) {
                     return true;

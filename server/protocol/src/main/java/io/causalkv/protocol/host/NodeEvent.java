@@ -33,6 +33,7 @@ public record NodeEvent(Type type, String detail) {
         /** A stream has resumed after a restart although a member of its shard has not answered. */
         GAP_OPENED,
         GAP_CLOSED,
+        STREAM_FENCED,
         /** Two or more replicas of a shard lack their data, so its reads are refused. */
         COPIES_MISSING,
         /** Enough of their disks have returned, and no write is lost. */

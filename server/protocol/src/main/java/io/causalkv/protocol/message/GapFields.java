@@ -6,6 +6,7 @@ import static io.causalkv.core.wire.Fields.readList;
 import static io.causalkv.core.wire.Fields.writeList;
 
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 
 /** The encodings of {@link StreamGap} and {@link GapTable}. */
 final class GapFields {
@@ -22,12 +23,12 @@ final class GapFields {
                 input.readLong(), input.readLong(), input.readLong(), readNodeSet(input), readNodeSet(input));
     }
 
-    static void writeTable(ByteBuf output, GapTable table) {
-        writeList(output, table.listOriginGaps(), GapFields::writeOriginGaps);
+    static void writeTable(ByteBuf output, List<GapTable.OriginGaps> table) {
+        writeList(output, table, GapFields::writeOriginGaps);
     }
 
-    static GapTable readTable(ByteBuf input) {
-        return GapTable.EMPTY.uniteWith(readList(input, GapFields::readOriginGaps));
+    static List<GapTable.OriginGaps> readTable(ByteBuf input) {
+        return readList(input, GapFields::readOriginGaps);
     }
 
     private static void writeOriginGaps(ByteBuf output, GapTable.OriginGaps gaps) {

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link StreamGap gaps} of all streams in the cluster. The frontier does not cover a dot inside one. Immutable.
@@ -85,29 +84,16 @@ public final class GapTable {
         return false;
     }
 
-    /** Returns the table that also has {@code additions}; this instance if they add nothing. */
+    /** Returns whether {@code gaps} would add nothing to this table. */
+    public boolean includesGaps(OriginGaps gaps) {
+        OriginGaps known = gapsByOrigin.get(gaps.origin);
+        return known != null && (known.equals(gaps) || known.equals(known.uniteWith(gaps)));
+    }
+
     public GapTable uniteWith(List<OriginGaps> additions) {
-        Map<Integer, OriginGaps> united = null;
-        for (OriginGaps added : additions) {
-            OriginGaps known = Objects.requireNonNullElse(united, gapsByOrigin)
-                    .getOrDefault(added.origin, new OriginGaps(added.origin, 0, List.of()));
-            OriginGaps merged = known.uniteWith(added);
-            if (!merged.equals(known)) {
-                united = united != null ? united : new TreeMap<>(gapsByOrigin);
-                united.put(added.origin, merged);
-            }
-        }
-        return united == null ? this : new GapTable(united);
-    }
-
-    @Override
-    public boolean equals(@Nullable Object other) {
-        return other instanceof GapTable table && gapsByOrigin.equals(table.gapsByOrigin);
-    }
-
-    @Override
-    public int hashCode() {
-        return gapsByOrigin.hashCode();
+        var united = new TreeMap<>(gapsByOrigin);
+        additions.forEach(added -> united.merge(added.origin, added, OriginGaps::uniteWith));
+        return new GapTable(united);
     }
 
     @Override

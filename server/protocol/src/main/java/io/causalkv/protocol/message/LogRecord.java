@@ -28,16 +28,20 @@ public sealed interface LogRecord
                 LogRecord.HorizonAdvanced,
                 LogRecord.GapsAdvanced,
                 LogRecord.GapClosed,
+                LogRecord.FenceAdvanced,
                 LogRecord.HoldChanged,
                 LogRecord.ReplicaRestored {
     /** Raises the frontier, and the part of it up to which versions settle. */
     record FrontierAdvanced(Context frontier, Context settleFrontier) implements LogRecord {}
 
     /** Adds to the gaps that the frontier does not cover. */
-    record GapsAdvanced(GapTable table) implements LogRecord {}
+    record GapsAdvanced(List<GapTable.OriginGaps> changes) implements LogRecord {}
 
     /** Closes the {@link StreamGap} that ends at {@code end}. */
     record GapClosed(int shardId, int origin, long end) implements LogRecord {}
+
+    /** Raises the fence of one stream. */
+    record FenceAdvanced(int shardId, Fence change) implements LogRecord {}
 
     /** Replaces the causal past of the session of {@code siteId}, of which the node is a registrar. */
     record SitePastAdvanced(int siteId, Context past) implements LogRecord {}

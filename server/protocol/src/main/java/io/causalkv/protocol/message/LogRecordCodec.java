@@ -22,6 +22,7 @@ import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.wire.ClusterMapCodec;
 import io.causalkv.core.wire.Fields;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 
 /** The self-delimiting encoding of a {@link LogRecord}: a type byte and the fields. The log's header versions it. */
 public final class LogRecordCodec {
@@ -49,6 +50,7 @@ public final class LogRecordCodec {
 
     private static final int GAPS_ADVANCED = 70;
     private static final int GAP_CLOSED = 71;
+    private static final int FENCE_ADVANCED = 72;
 
     private LogRecordCodec() {}
 
@@ -64,8 +66,11 @@ public final class LogRecordCodec {
                 output.writeByte(SITE_PASTS_MARKED).writeBoolean(marked.lost());
             case LogRecord.SitePastAdvanced advanced ->
                 writeContext(output.writeByte(SITE_PAST_ADVANCED).writeInt(advanced.siteId()), advanced.past());
+            case LogRecord.FenceAdvanced advanced ->
+                ReplicaFields.writeFence(
+                        output.writeByte(FENCE_ADVANCED).writeInt(advanced.shardId()), advanced.change());
             case LogRecord.GapsAdvanced advanced ->
-                GapFields.writeTable(output.writeByte(GAPS_ADVANCED), advanced.table());
+                GapFields.writeTable(output.writeByte(GAPS_ADVANCED), advanced.changes());
             case LogRecord.GapClosed closed ->
                 output.writeByte(GAP_CLOSED)
                         .writeInt(closed.shardId())
@@ -138,6 +143,7 @@ public final class LogRecordCodec {
             case FRONTIER_ADVANCED -> new LogRecord.FrontierAdvanced(readContext(input), readContext(input));
             case SITE_PASTS_MARKED -> new LogRecord.SitePastsMarked(input.readBoolean());
             case SITE_PAST_ADVANCED -> new LogRecord.SitePastAdvanced(input.readInt(), readContext(input));
+            case FENCE_ADVANCED -> new LogRecord.FenceAdvanced(input.readInt(), ReplicaFields.readFence(input));
             case GAPS_ADVANCED -> new LogRecord.GapsAdvanced(GapFields.readTable(input));
             case GAP_CLOSED -> new LogRecord.GapClosed(input.readInt(), input.readUnsignedShort(), input.readLong());
             case ROWS_RECEIVED ->
@@ -169,7 +175,8 @@ public final class LogRecordCodec {
             case HORIZON_ADVANCED -> new LogRecord.HorizonAdvanced(input.readInt(), input.readLong());
             case HOLD_CHANGED -> new LogRecord.HoldChanged(PurgeHold.readHold(input));
             case REPLICA_RESTORED ->
-                new LogRecord.ReplicaRestored(readReplicaStatus(input), readList(input, ReplicaFields::readBound));
+                new LogRecord.ReplicaRestored(
+                        readReplicaStatus(input, List.of()), readList(input, ReplicaFields::readBound));
             default -> throw createMalformed("unknown log record type " + type);
         };
     }

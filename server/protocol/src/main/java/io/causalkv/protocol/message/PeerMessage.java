@@ -34,11 +34,12 @@ public sealed interface PeerMessage {
     /**
      * A message that {@link #carriesFrontier carries a frontier}, from a node whose gap table is not empty.
      *
-     * @param table null if an earlier envelope with the same {@code tableId} had it
+     * @param baseVersion the {@code version} of the sender's previous envelope, or 0 if {@code changes} is the whole table
      */
-    record GapEnvelope(long tableId, @Nullable GapTable table, PeerMessage content) implements Envelope {}
+    record GapEnvelope(long baseVersion, long version, List<GapTable.OriginGaps> changes, PeerMessage content)
+            implements Envelope {}
 
-    /** States that the sender has dropped a {@link GapEnvelope} whose table it lacks. */
+    /** States that the sender has dropped a {@link GapEnvelope} whose base version it lacks. */
     record GapTableRequest() implements PeerMessage {}
 
     /**

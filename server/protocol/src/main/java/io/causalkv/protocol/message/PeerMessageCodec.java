@@ -59,7 +59,7 @@ public final class PeerMessageCodec {
                         .writeLong(status.incarnation())
                         .writeLong(status.echoedIncarnation())
                         .writeLong(status.frontierLimit());
-                writeList(output, status.replicas(), ReplicaFields::writeReplicaStatus);
+                writeList(output, status.replicas(), ReplicaFields::writeStatusWithFences);
                 writeList(output, status.holds(), PurgeHold::writeHold);
             }
             case PeerMessage.TransferRequest request -> {
@@ -71,7 +71,7 @@ public final class PeerMessageCodec {
                 writeList(output, request.watermarks(), ReplicaFields::writeWatermarks);
             }
             case PeerMessage.RangeRequest request -> {
-                ReplicaFields.writeReplicaStatus(output.writeByte(RANGE_REQUEST), request.status());
+                ReplicaFields.writeStatusWithFences(output.writeByte(RANGE_REQUEST), request.status());
                 MissingRows.writeMissingRows(
                         output.writeLong(request.transferId()).writeInt(request.epoch()), request.missing());
                 output.writeBoolean(request.includesLacked());
@@ -115,10 +115,11 @@ public final class PeerMessageCodec {
                 SiteSessionMessage.writeMessage(output, session.body());
             }
             case PeerMessage.GapEnvelope envelope -> {
-                writeNullable(
-                        output.writeByte(GAP_ENVELOPE).writeLong(envelope.tableId()),
-                        envelope.table(),
-                        GapFields::writeTable);
+                GapFields.writeTable(
+                        output.writeByte(GAP_ENVELOPE)
+                                .writeLong(envelope.baseVersion())
+                                .writeLong(envelope.version()),
+                        envelope.changes());
                 writeMessage(output, envelope.content());
             }
             case PeerMessage.GapTableRequest _ -> output.writeByte(GAP_TABLE_REQUEST);
@@ -161,7 +162,7 @@ public final class PeerMessageCodec {
                         input.readLong(),
                         input.readLong(),
                         input.readLong(),
-                        readList(input, ReplicaFields::readReplicaStatus),
+                        readList(input, ReplicaFields::readStatusWithFences),
                         readList(input, PurgeHold::readHold));
             case TRANSFER_REQUEST ->
                 new PeerMessage.TransferRequest(
@@ -174,7 +175,7 @@ public final class PeerMessageCodec {
                         readList(input, ReplicaFields::readWatermarks));
             case RANGE_REQUEST ->
                 new PeerMessage.RangeRequest(
-                        ReplicaFields.readReplicaStatus(input),
+                        ReplicaFields.readStatusWithFences(input),
                         input.readLong(),
                         input.readInt(),
                         MissingRows.readMissingRows(input),
@@ -210,7 +211,8 @@ public final class PeerMessageCodec {
             case GAP_ENVELOPE ->
                 new PeerMessage.GapEnvelope(
                         input.readLong(),
-                        readNullable(input, GapFields::readTable),
+                        input.readLong(),
+                        GapFields.readTable(input),
                         readNestedMessage(input, depth + 1));
             case GAP_TABLE_REQUEST -> new PeerMessage.GapTableRequest();
             case MAP_REQUEST -> new PeerMessage.MapRequest();

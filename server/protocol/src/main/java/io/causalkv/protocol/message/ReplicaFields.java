@@ -114,7 +114,26 @@ final class ReplicaFields {
         output.writeLong(status.purgeHorizon());
     }
 
-    static ReplicaStatus readReplicaStatus(ByteBuf input) {
+    static void writeStatusWithFences(ByteBuf output, ReplicaStatus status) {
+        writeList(output, status.fences(), ReplicaFields::writeFence);
+        writeReplicaStatus(output, status);
+    }
+
+    static ReplicaStatus readStatusWithFences(ByteBuf input) {
+        return readReplicaStatus(input, readList(input, ReplicaFields::readFence));
+    }
+
+    static void writeFence(ByteBuf output, Fence fence) {
+        output.writeShort(fence.origin()).writeLong(fence.acknowledged()).writeLong(fence.withheld());
+        output.writeLong(fence.promised()).writeLong(fence.end());
+    }
+
+    static Fence readFence(ByteBuf input) {
+        return new Fence(
+                input.readUnsignedShort(), input.readLong(), input.readLong(), input.readLong(), input.readLong());
+    }
+
+    static ReplicaStatus readReplicaStatus(ByteBuf input, List<Fence> fences) {
         int shardId = input.readInt();
         int rangeEpoch = input.readInt();
         ReplicaStateFields.CopyState copy = ReplicaStateFields.readCopyState(input);
@@ -126,7 +145,8 @@ final class ReplicaFields {
                 copy.hasAllRows(),
                 input.readLong(),
                 readList(input, ReplicaFields::readWatermarks),
-                input.readLong());
+                input.readLong(),
+                fences);
     }
 
     static <T> void writeNullable(ByteBuf output, @Nullable T value, BiConsumer<ByteBuf, T> writer) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasAllRows false while the replica has {@link MissingRows}
  * @param checkpointedPosition every committed entry at or below it is settled and durable in the version store
  * @param purgeHorizon no replica of the shard purges a tombstone above it
+ * @param fences those that still have an effect; a checkpoint logs them as records of their own
  */
 public record ReplicaStatus(
         int shardId,
@@ -18,7 +19,23 @@ public record ReplicaStatus(
         boolean hasAllRows,
         long checkpointedPosition,
         List<Watermarks> streams,
-        long purgeHorizon) {
+        long purgeHorizon,
+        List<Fence> fences) {
+    public Fence getFence(int origin) {
+        for (Fence fence : fences) {
+            if (fence.origin() == origin) {
+                return fence;
+            }
+        }
+        return Fence.createEmpty(origin);
+    }
+
+    /** Returns the position up to which the replica is a second copy of the stream of {@code origin}. */
+    public long getAcknowledgedPosition(int origin) {
+        Watermarks stream = findStream(origin);
+        return stream == null ? 0 : getFence(origin).computeAcknowledgedPosition(stream.received(), stream.complete());
+    }
+
     /** See {@link ReplicaPhase#isInitialized()}. */
     public boolean initialized() {
         return phase.isInitialized();

@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * The positions {@code (start, end)} that an origin skipped when it resumed its stream without an answer from every
  * member. If its disk was an old copy, a member that did not answer may hold acknowledged writes there. The watermarks
- * therefore make no claim about these positions until all members have merged what they hold. Undecided writes stay hidden until then, and then commit, because the origin may have acknowledged them.
+ * therefore make no claim about these positions until all members have merged what they hold. An undecided write is never aborted, because the origin may have acknowledged it. It stays hidden until a requirement names it or the gap closes.
  *
  * @param start the origin's {@code complete} watermark at its restart
  * @param held this replica has every committed entry up to this position, which is in {@code [start, end)}
@@ -39,13 +39,11 @@ public record StreamGap(long start, long held, long end, NodeSet unansweredIds, 
         if (watermarks.received() <= held && watermarks.complete() <= start) {
             return this;
         }
-        // A member that knows later decisions may have dropped entries that the other sources hold.
-        NodeSet mergedIds = watermarks.complete() > start ? NodeSet.EMPTY : sourceIds;
-        return new StreamGap(
-                start,
-                Math.clamp(watermarks.received(), held, end - 1),
-                end,
-                unansweredIds,
-                mergedIds.uniteWith(NodeSet.of(nodeId)));
+        if (watermarks.complete() > start) {
+            // A member that knows later decisions may have dropped a write that the others commit.
+            return new StreamGap(start, start, end, unansweredIds, NodeSet.of(nodeId));
+        }
+        return uniteWith(
+                new StreamGap(start, Math.min(watermarks.received(), end - 1), end, unansweredIds, NodeSet.of(nodeId)));
     }
 }

@@ -12,30 +12,33 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * Spreads the {@link GapTable} with the frontier: a node accepts limits from another only once it has that node's
- * table. No frontier therefore passes a gap at a node that does not know the gap. A table is sent only when it has
- * changed; other messages carry its id.
+ * Spreads the {@link GapTable} with the frontier: a node accepts limits from another only once it has that node's table.
+ * No frontier therefore passes a gap at a node that does not know the gap. A periodic message carries only the changes
+ * since the previous one.
  */
 public final class GapExchange {
+    private static final long NO_VERSION = 0;
+
     private final DurableState state;
     private final CommitQueue commits;
-    private final Host host;
-    private final Map<Integer, Long> sentIdByNodeId = new HashMap<>();
-    private final Map<Integer, Long> receivedIdByNodeId = new HashMap<>();
+    private final Map<Integer, Long> sentVersionByNodeId = new HashMap<>();
+    private final Map<Integer, Long> receivedVersionByNodeId = new HashMap<>();
+    /** The version that last changed each origin's gaps in this process. */
+    private final Map<Integer, Long> versionByOrigin = new HashMap<>();
     /** The durable table and all staged additions. */
     private GapTable table = GapTable.EMPTY;
-    /** A random number that identifies {@link #table}. */
-    private long tableId;
+    /** Starts at a random positive number, so that no two processes use the same versions. */
+    private long version;
 
     GapExchange(DurableState state, CommitQueue commits, Host host) {
         this.state = state;
         this.commits = commits;
-        this.host = host;
+        version = host.random().nextLong(1, Long.MAX_VALUE / 2);
     }
 
     /** Adopts the table of the replayed log. */
     public void start() {
-        setTable(state.getGaps());
+        table = state.getGaps();
     }
 
     public GapTable getTable() {
@@ -43,45 +46,60 @@ public final class GapExchange {
     }
 
     /** Merges {@code additions}. They are logged before any frontier that is staged later. */
-    @SuppressWarnings("ReferenceEquality")
     public void addGaps(List<GapTable.OriginGaps> additions) {
-        GapTable united = table.uniteWith(additions);
-        if (united != table) {
-            setTable(united);
-            commits.stageRecord(new LogRecord.GapsAdvanced(united));
+        List<GapTable.OriginGaps> changes = additions.isEmpty()
+                ? additions
+                : additions.stream().filter(gaps -> !table.includesGaps(gaps)).toList();
+        if (!changes.isEmpty()) {
+            table = table.uniteWith(changes);
+            version++;
+            changes.forEach(gaps -> versionByOrigin.put(gaps.origin(), version));
+            commits.stageRecord(new LogRecord.GapsAdvanced(changes));
         }
     }
 
-    /** Merges the envelope's table, and returns false if the sender's table is missing. */
-    public boolean acceptEnvelope(int senderId, PeerMessage.GapEnvelope envelope) {
-        GapTable received = envelope.table();
-        if (received == null) {
-            return Objects.equals(receivedIdByNodeId.get(senderId), envelope.tableId());
+    public void addRange(int origin, GapTable.Range range) {
+        if (!table.getOpenRanges(origin).contains(range)) {
+            addGaps(List.of(new GapTable.OriginGaps(origin, 0, List.of(range))));
         }
-        addGaps(received.listOriginGaps());
+    }
+
+    /** Merges the envelope's changes, and returns false if earlier ones are missing. */
+    public boolean acceptEnvelope(int senderId, PeerMessage.GapEnvelope envelope) {
+        if (envelope.baseVersion() != NO_VERSION
+                && envelope.baseVersion() != receivedVersionByNodeId.getOrDefault(senderId, NO_VERSION)) {
+            return false;
+        }
+        addGaps(envelope.changes());
         if (envelope.content() instanceof PeerMessage.FrontierMessage) {
-            receivedIdByNodeId.put(senderId, envelope.tableId());
+            receivedVersionByNodeId.put(senderId, envelope.version());
         }
         return true;
     }
 
-    /** Makes the next message to {@code senderId} carry the table. */
+    /** Makes the next message to {@code senderId} carry the whole table. */
     public void handleTableRequest(int senderId) {
-        sentIdByNodeId.remove(senderId);
+        sentVersionByNodeId.remove(senderId);
     }
 
     PeerMessage wrapMessage(int nodeId, PeerMessage message) {
         if (table.isEmpty() || !message.carriesFrontier()) {
             return message;
         }
-        // Only frontier messages are periodic, so only they may be dropped for a missing table.
-        boolean wasSent = message instanceof PeerMessage.FrontierMessage
-                && Objects.equals(sentIdByNodeId.put(nodeId, tableId), tableId);
-        return new PeerMessage.GapEnvelope(tableId, wasSent ? null : table, message);
+        // Only frontier messages are periodic, so only they may be dropped for a missing change.
+        long baseVersion = message instanceof PeerMessage.FrontierMessage
+                ? Objects.requireNonNullElse(sentVersionByNodeId.put(nodeId, version), NO_VERSION)
+                : NO_VERSION;
+        return new PeerMessage.GapEnvelope(baseVersion, version, listChangesSince(baseVersion), message);
     }
 
-    private void setTable(GapTable newTable) {
-        table = newTable;
-        tableId = newTable.isEmpty() ? 0 : host.random().nextLong();
+    private List<GapTable.OriginGaps> listChangesSince(long baseVersion) {
+        if (baseVersion == version) {
+            return List.of();
+        }
+        return table.listOriginGaps().stream()
+                .filter(gaps -> baseVersion == NO_VERSION
+                        || versionByOrigin.getOrDefault(gaps.origin(), NO_VERSION) > baseVersion)
+                .toList();
     }
 }

@@ -32,6 +32,12 @@ public final class PeerRouter {
     /** The state of both directions between this node and one peer. */
     private static final class Route {
         private long directHeardAtMicros;
+        /** When any status or probe last arrived, even one that was dropped. */
+        private long heardAtMicros = NEVER;
+        /** Since when this node has been searching for an outbound path. */
+        private long searchingSinceMicros;
+
+        private long searchedAtMicros = NEVER;
         private int outboundRelayId = DIRECT;
         /** When a probe last named {@link #outboundRelayId}. */
         private long probedAtMicros = NEVER;
@@ -120,17 +126,18 @@ public final class PeerRouter {
 
     /** Returns whether a message that came directly from {@code senderId} is from its newest known start. */
     public boolean acceptDirectMessage(int senderId, PeerMessage message) {
-        if (unconfirmedPeerIds.get(senderId)) {
-            return message.unwrapContent() instanceof PeerMessage.FrontierMessage;
-        }
+        boolean isConfirmed = !unconfirmedPeerIds.get(senderId);
         if (message instanceof PeerMessage.Status status && routesByPeerId.containsKey(senderId)) {
             Route route = routesByPeerId.get(senderId);
-            setIncarnation(route, status.incarnation());
-            if (status.echoedIncarnation() == incarnation) {
-                route.directHeardAtMicros = getNowMicros();
+            route.heardAtMicros = getNowMicros();
+            if (isConfirmed) {
+                setIncarnation(route, status.incarnation());
+            }
+            if (isConfirmed && status.echoedIncarnation() == incarnation) {
+                route.directHeardAtMicros = route.heardAtMicros;
             }
         }
-        return true;
+        return isConfirmed || message.unwrapContent() instanceof PeerMessage.FrontierMessage;
     }
 
     /** Forwards or opens an envelope. Returns true if this node must handle its content. */
@@ -165,6 +172,7 @@ public final class PeerRouter {
                 route.probeSequence = probe.sequence();
                 route.peerNonce = probe.nonce();
                 route.probedAtMicros = getNowMicros();
+                route.heardAtMicros = route.probedAtMicros;
                 setOutboundRelay(peerId, route, probe.inboundRelayId());
             }
             return false;
@@ -182,7 +190,7 @@ public final class PeerRouter {
                     && getNowMicros() - route.probedAtMicros > config.failureTimeoutMicros()) {
                 setOutboundRelay(peerId, route, DIRECT);
             }
-            boolean isUp = reportingNodes.contains(peerId) || isRecent(route.probedAtMicros);
+            boolean isUp = reportingNodes.contains(peerId) || isRecent(route.heardAtMicros);
             if (route.outboundRelayId != DIRECT
                     || isRecent(route.inboundHeardAtMicros)
                     || (isUp && !isRecent(route.directHeardAtMicros))) {
@@ -201,9 +209,10 @@ public final class PeerRouter {
                 ? route.outboundRelayId == NO_PATH
                 : !isRecent(route.directHeardAtMicros);
         if (isPathUnknown) {
+            route.searchingSinceMicros = isRecent(route.searchedAtMicros) ? route.searchingSinceMicros : getNowMicros();
+            route.searchedAtMicros = getNowMicros();
             // A peer that is down has left reportingNodes by this time, so no connection is opened for it.
-            boolean mayConnect = isRecent(route.probedAtMicros)
-                    || getNowMicros() - route.directHeardAtMicros > config.failureTimeoutMicros() * 3 / 2;
+            boolean mayConnect = getNowMicros() - route.searchingSinceMicros > config.failureTimeoutMicros();
             List<Integer> candidateIds = RelayCandidates.listRelayIds(map, nodeId, peerId, reportingNodes, mayConnect);
             for (int count = 0; count < Math.min(RELAYS_PER_PROBE, candidateIds.size()); count++) {
                 route.nextCandidateIndex %= candidateIds.size();

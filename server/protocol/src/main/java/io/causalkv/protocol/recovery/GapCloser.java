@@ -1,5 +1,7 @@
 package io.causalkv.protocol.recovery;
 
+import io.causalkv.core.context.Dot;
+import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
 import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.GapTable;
@@ -11,9 +13,11 @@ import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.PeerMonitor;
 import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
+import io.causalkv.protocol.state.UnsettledWrite;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes the {@link StreamGap gaps} of this node's replicas, and closes them once all members of the shard hold the
@@ -22,10 +26,15 @@ import java.util.function.BiPredicate;
 public final class GapCloser {
     private final LocalNode node;
     private final PeerMonitor peers;
+    private final Consumer<List<Dot>> requirementWriter;
+    private ClusterMap knownMap;
 
-    public GapCloser(LocalNode node, PeerMonitor peers) {
+    /** {@code requirementWriter} appends a requirement for each dot to this node's stream. */
+    public GapCloser(LocalNode node, PeerMonitor peers, Consumer<List<Dot>> requirementWriter) {
         this.node = node;
         this.peers = peers;
+        knownMap = node.getMap();
+        this.requirementWriter = requirementWriter;
     }
 
     /**
@@ -52,13 +61,7 @@ public final class GapCloser {
             for (int index = 0; replica.hasGap() && index < replica.getStreams().size(); index++) {
                 OriginStream stream = replica.getStreams().get(index);
                 for (StreamGap gap : stream.getGaps()) {
-                    var range = new GapTable.Range(gap.start(), gap.end());
-                    if (!node.gaps()
-                            .getTable()
-                            .getOpenRanges(stream.getOrigin())
-                            .contains(range)) {
-                        node.gaps().addGaps(List.of(new GapTable.OriginGaps(stream.getOrigin(), 0, List.of(range))));
-                    }
+                    node.gaps().addRange(stream.getOrigin(), new GapTable.Range(gap.start(), gap.end()));
                 }
             }
         }
@@ -70,9 +73,12 @@ public final class GapCloser {
                 for (OriginStream stream : replica.getStreams()) {
                     stream.getGaps().forEach(gap -> closeGap(replica, stream.getOrigin(), gap));
                 }
+            } else if (replica.hasGap()) {
+                replica.getStreams().forEach(stream -> commitCopiedWrites(replica, stream));
             }
         }
         closeOwnRanges();
+        closeRangesOfRemovedNodes();
     }
 
     private void closeGap(Replica replica, int origin, StreamGap gap) {
@@ -83,14 +89,27 @@ public final class GapCloser {
         }
     }
 
+    /** Commits the undecided writes of a gap that stays open, once a member in another failure group has them too. */
+    private void commitCopiedWrites(Replica replica, OriginStream stream) {
+        List<Dot> dots = stream.getUndecidedGapWrites().stream()
+                .map(UnsettledWrite::toDot)
+                .toList();
+        if (!dots.isEmpty()
+                && replica.listPeers().stream()
+                        .anyMatch(peer -> peer.isSecondCopyFor(node.id(), node.getMap())
+                                && hasMerged(replica, peers.findStatus(peer.nodeId(), replica)))) {
+            requirementWriter.accept(dots);
+        }
+    }
+
     private boolean haveAllMerged(Replica replica) {
-        Map<Integer, ReplicaStatus> statuses = peers.findAllStatuses(replica);
-        return statuses != null
-                && statuses.values().stream()
-                        .allMatch(status -> testGaps(
-                                replica,
-                                status,
-                                (own, theirs) -> own.sourceIds().equals(theirs.sourceIds())));
+        return replica.listPeers().stream()
+                .allMatch(peer -> hasMerged(replica, peers.findStatus(peer.nodeId(), replica)));
+    }
+
+    private static boolean hasMerged(Replica replica, @Nullable ReplicaStatus status) {
+        return status != null
+                && testGaps(replica, status, (own, theirs) -> own.sourceIds().equals(theirs.sourceIds()));
     }
 
     /** Removes this node's gaps from the gap table once every replica has closed them. Only the origin knows the gaps of all its shards. */
@@ -113,6 +132,20 @@ public final class GapCloser {
         }
         if (closedThrough >= ranges.getFirst().end() && !isDeadMember()) {
             node.gaps().addGaps(List.of(new GapTable.OriginGaps(node.id(), closedThrough, List.of())));
+        }
+    }
+
+    /** A map drops a member only after all replicas have closed its gaps. */
+    private void closeRangesOfRemovedNodes() {
+        ClusterMap previousMap = knownMap;
+        knownMap = node.getMap();
+        if (previousMap.getEpoch() < knownMap.getEpoch()) {
+            node.gaps()
+                    .addGaps(node.gaps().getTable().listOriginGaps().stream()
+                            .filter(gaps -> previousMap.findNode(gaps.origin()) != null
+                                    && knownMap.findNode(gaps.origin()) == null)
+                            .map(gaps -> new GapTable.OriginGaps(gaps.origin(), Watermarks.SEALED, List.of()))
+                            .toList());
         }
     }
 

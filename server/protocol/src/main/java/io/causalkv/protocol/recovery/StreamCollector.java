@@ -75,8 +75,11 @@ public final class StreamCollector {
 
     private void collectOwnStream(Replica replica) {
         long positionBound = computeOwnPositionBound(node);
-        // A member that was activated after this process started has no earlier stream, so it needs no peer's answer.
-        boolean isUnused = replica.getSelf().startPosition() > positionBound
+        // A stream opens only after its start position. If every earlier process had ended by then, even by a fast
+        // clock, the stream is unused and needs no peer's answer.
+        boolean isUnused = replica.getSelf().startPosition()
+                        > node.clock().getEstablishedTimeMicros()
+                                + node.config().maxClockAheadMicros() / 2
                 && !replica.getPhase().mayLackAcknowledgedWrites();
         if (isUnused
                 ? node.clock().getTimeMicros() <= replica.getSelf().startPosition()
@@ -158,6 +161,21 @@ public final class StreamCollector {
         return statuses.values().stream().allMatch(status -> status.loss().recordedThrough() >= positionBound);
     }
 
+    /** Returns the undecided writes inside a {@link Fence} that no member has acknowledged. They must never commit. */
+    private List<Long> listFencedPositions(Replica replica, OriginStream stream) {
+        int origin = stream.getOrigin();
+        long acknowledged = origin == node.id() ? 0 : stream.getAcknowledgedPosition();
+        long end = stream.getFence().end();
+        for (Member peer : replica.listPeers()) {
+            ReplicaStatus status = peers.findStatus(peer.nodeId(), replica);
+            if (status != null) {
+                acknowledged = Math.max(acknowledged, status.getAcknowledgedPosition(origin));
+                end = Math.max(end, status.getFence(origin).end());
+            }
+        }
+        return stream.listUndecidedPositions(acknowledged, end);
+    }
+
     private void continueStream(Replica replica, OriginStream stream, long position) {
         Shard shard = replica.getShard();
         var append = new PeerMessage.Append(
@@ -166,7 +184,7 @@ public final class StreamCollector {
                 stream.getWatermarks(),
                 new Watermarks(stream.getOrigin(), position, position),
                 List.of(),
-                List.of());
+                listFencedPositions(replica, stream));
         node.commits().stageRecord(append);
         node.commits()
                 .runAfterCommit(() -> replica.listPeers().forEach(peer -> node.sendMessage(peer.nodeId(), append)));

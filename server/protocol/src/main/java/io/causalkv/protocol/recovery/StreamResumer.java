@@ -19,7 +19,7 @@ import java.util.Objects;
 
 /**
  * Resumes this node's streams after a start. The disk may be an old copy, and only the other members of a shard can
- * prove that it is not. If one of them has not answered, the stream resumes with a {@link StreamGap}.
+ * prove that it is not. If one of them has not answered, the stream resumes with a {@link StreamGap}. So does a stream with undecided writes: their clients may have been told that they committed, and the gap commits them once they have a second copy.
  */
 public final class StreamResumer {
     /** Bounds the size of a status when a node restarts repeatedly while a peer is down. */
@@ -50,10 +50,15 @@ public final class StreamResumer {
 
     private void resumeStream(Replica replica, OriginStream stream) {
         var unansweredIds = new BitSet();
+        // The frontier may pass the disk's watermark as far as a fence.
+        long maxLimit = stream.getComplete();
 
         for (Member peer : replica.listPeers()) {
             ReplicaStatus status = peers.findStatus(peer.nodeId(), replica);
             Watermarks theirs = status == null ? null : status.findStream(node.id());
+            maxLimit = status == null
+                    ? maxLimit
+                    : Math.max(maxLimit, status.getFence(node.id()).end());
             if (theirs == null) {
                 unansweredIds.set(peer.nodeId());
             } else if (!stream.getWatermarks().includes(theirs)) {
@@ -63,14 +68,15 @@ public final class StreamResumer {
                 return;
             }
         }
-        if (unansweredIds.isEmpty() || stream.getComplete() == Watermarks.SEALED) {
+        if ((unansweredIds.isEmpty() && stream.findNextWrite(stream.getComplete()) == null)
+                || stream.getComplete() == Watermarks.SEALED) {
             replica.setSuspended(false);
-        } else if (canOpenGap(replica, stream)) {
+        } else if (unansweredIds.isEmpty() || canSkipUnanswered(replica, stream, maxLimit)) {
             openGap(replica, stream, NodeSet.copyOf(unansweredIds));
         }
     }
 
-    private boolean canOpenGap(Replica replica, OriginStream stream) {
+    private boolean canSkipUnanswered(Replica replica, OriginStream stream, long maxLimit) {
         // A leaving member may already have sealed its stream, and no gap could contain that position.
         return replica.getSelf().isActive()
                 && stream.getGaps().size() < MAX_GAP_COUNT
@@ -81,7 +87,7 @@ public final class StreamResumer {
                 && Math.max(
                                 peers.getHighestOwnLimit(),
                                 node.state().getFrontier().getLimit(node.id()))
-                        <= stream.getComplete();
+                        <= maxLimit;
     }
 
     private void openGap(Replica replica, OriginStream stream, NodeSet unansweredIds) {

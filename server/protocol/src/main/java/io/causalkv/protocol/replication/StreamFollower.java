@@ -72,7 +72,9 @@ public final class StreamFollower {
             node.sendMessage(
                     getOrigin(),
                     new PeerMessage.Acknowledge(
-                            replica.getShard().id(), replica.getShard().rangeEpoch(), stream.getReceived()));
+                            replica.getShard().id(),
+                            replica.getShard().rangeEpoch(),
+                            stream.getAcknowledgedPosition()));
         }
         while (!backlog.isEmpty() && tryAccept(backlog.getFirst())) {
             backlogBytes -= countBytes(backlog.removeFirst());

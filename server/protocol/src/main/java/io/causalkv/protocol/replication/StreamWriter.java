@@ -20,11 +20,10 @@ import java.util.Map;
  * This node's own stream of one shard.
  *
  * <p>An entry is logged, then sent to every peer. The first acknowledgment from another failure group commits it, and a
- * timeout aborts it. The decision travels in the next {@link PeerMessage.Append}, which is logged before anyone, the
- * client included, hears of it.
+ * timeout aborts it. The client hears of a commit at once, because a restart never aborts a logged write. Peers hear of any decision, and the client of an abort, only after the next {@link PeerMessage.Append} has logged it.
  */
 public final class StreamWriter {
-    /** Receives the decision of an entry once it is durable. */
+    /** Receives the decision of an entry once no restart can change it. */
     public interface DecisionListener {
         void handleDecision(boolean committed);
     }
@@ -89,7 +88,7 @@ public final class StreamWriter {
     }
 
     boolean isIdle() {
-        return waiters.isEmpty();
+        return waiters.isEmpty() && !hasUnloggedCommit();
     }
 
     void requestAppend() {
@@ -101,9 +100,9 @@ public final class StreamWriter {
         nearestFollower.recordAcknowledgment(peerId, received);
         if (received > acknowledgedPosition && independentPeers.contains(peerId)) {
             acknowledgedPosition = received;
-            UnsettledWrite undecided = stream.findNextWrite(stream.getComplete());
-            if (undecided != null && undecided.getPosition() <= received) {
+            if (hasUnloggedCommit()) {
                 requestAppend();
+                reportCommits();
             }
         }
     }
@@ -194,6 +193,23 @@ public final class StreamWriter {
             }
         }
         stagedAppends.clear();
+    }
+
+    private boolean hasUnloggedCommit() {
+        UnsettledWrite undecided = stream.findNextWrite(stream.getComplete());
+        return undecided != null && undecided.getPosition() <= acknowledgedPosition;
+    }
+
+    /** Reports the entries that are logged and acknowledged, unless the batch in flight may have aborted them. */
+    private void reportCommits() {
+        if (!stagedAppends.isEmpty()
+                && !stagedAppends.getFirst().abortedPositions().isEmpty()) {
+            return;
+        }
+        long committedPosition = Math.min(acknowledgedPosition, stream.getReceived());
+        while (!waiters.isEmpty() && waiters.getFirst().entry.position() <= committedPosition) {
+            waiters.removeFirst().listener.handleDecision(true);
+        }
     }
 
     /** Decides a prefix of the logged writes, and returns the position of the first that remains, or SEALED. */

@@ -2,7 +2,6 @@ package io.causalkv.protocol.replication;
 
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.ReplicaStatus;
-import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
@@ -89,12 +88,11 @@ public final class Streams {
     public void handleStatus(int senderId, PeerMessage.Status status) {
         for (ReplicaStatus replicaStatus : status.replicas()) {
             Replica replica = node.state().findReplica(replicaStatus.shardId(), replicaStatus.rangeEpoch());
-            Watermarks watermarks = replicaStatus.findStream(node.id());
+
             if (replica != null
-                    && watermarks != null
                     && replicaStatus.initialized()
                     && status.epoch() >= replica.getSelf().joinEpoch()) {
-                handleAcknowledgment(replica, senderId, watermarks.received());
+                handleAcknowledgment(replica, senderId, replicaStatus.getAcknowledgedPosition(node.id()));
             }
         }
     }

@@ -55,22 +55,18 @@ final class Gate {
         return stream == null ? null : stream.findWrite(dot.position());
     }
 
-    /**
-     * Returns a position up to which the replica neither has nor will get a version of the key newer than
-     * {@code selected}.
-     */
-    long findValidUntil(Key key, @Nullable UnsettledWrite selected) {
-        long validUntil = replica.getMinComplete();
+    /** Returns a position up to which the replica has no version of the key that is newer than {@code selected}. */
+    long findNewestUntil(Key key, @Nullable UnsettledWrite selected) {
         VersionList versions = replica.getTable().findVersions(key.getLocator());
         int index = versions == null || selected == null ? 0 : versions.findFirstAbove(selected.getTimestamp() - 1);
         for (; versions != null && index < versions.size(); index++) {
             UnsettledWrite write = versions.get(index);
             if ((selected == null || write.isNewerThan(selected)) && versions.hasKey(index, key)) {
                 // The positions of this version and of all newer ones are above its timestamp.
-                return Math.min(validUntil, write.getTimestamp());
+                return write.getTimestamp();
             }
         }
-        return validUntil;
+        return Long.MAX_VALUE;
     }
 
     private @Nullable UnsettledWrite findNewestVisible(VersionList versions, Key key, boolean showsOptional) {

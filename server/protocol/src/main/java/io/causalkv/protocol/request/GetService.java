@@ -1,7 +1,6 @@
 package io.causalkv.protocol.request;
 
 import io.causalkv.core.Key;
-import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.ReadValidity;
 import io.causalkv.core.wire.Reply;
@@ -65,7 +64,7 @@ public final class GetService {
         private MissingRows missingRows = MissingRows.NONE;
 
         private @Nullable UnsettledWrite selected;
-        private long validUntil;
+        private ValidityBounds bounds = ValidityBounds.NONE;
 
         Attempt(Request.Get request, Consumer<Reply> onReply, long deadlineMicros) {
             this.request = request;
@@ -117,7 +116,8 @@ public final class GetService {
                             && context.getDotCount() < node.config().shortContextDots());
             if (request.mode() != Request.ReadMode.LATEST) {
                 admission.recordSnapshotRead();
-                validUntil = gate.findValidUntil(request.key(), selected);
+                bounds = ValidityBounds.computeBounds(
+                        node.state(), replica, gate.findNewestUntil(request.key(), selected));
             }
         }
 
@@ -168,15 +168,12 @@ public final class GetService {
 
         /** A client takes the result as correct under the reply's context, so the read repeats until it is. */
         private void finishSnapshotRead(ReadResult result) {
-            Version version = result.getVersion();
-            if (version != null) {
-                validUntil = Math.max(validUntil, version.timestamp());
-            }
+            bounds = bounds.extendToVersion(result.getVersion());
             Context united = isRepeat()
                     ? compactor.removeRedundantDots(
                             result.toRepeatedContext(context, node.state().getFrontier()))
                     : result.toContext(compactor);
-            var validity = new ReadValidity(selected == null ? context : context.addDot(selected.toDot()), validUntil);
+            ReadValidity validity = bounds.toValidity(selected == null ? context : context.addDot(selected.toDot()));
             if (validity.holdsUnder(united, locator -> locator == request.key().getLocator())) {
                 sendReply(result, united);
             } else if (++round < ReadAdmission.MAX_SNAPSHOT_ROUNDS) {
@@ -206,8 +203,9 @@ public final class GetService {
                     replyContext,
                     result.getVersion(),
                     result.getValue(),
-                    validUntil,
-                    result.toInherited(compactor)));
+                    bounds.validUntil(),
+                    result.toInherited(compactor),
+                    bounds.capped()));
         }
 
         private void refuseRead(Refusal refusal) {

@@ -9,6 +9,8 @@ import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
+import io.causalkv.protocol.state.UnsettledWrite;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a replica holds everything that a session may have seen of the keys that it reads. */
@@ -24,12 +26,13 @@ final class Guard {
         if (behind == null) {
             return null;
         }
-        long lagMicros = context.getLimit(behind.getOrigin()) - behind.getComplete();
+        long readablePosition = replica.getReadablePosition(behind);
+        long lagMicros = context.getLimit(behind.getOrigin()) - readablePosition;
         return new Refusal(
                 ErrorCode.REPLICA_BEHIND,
                 "node " + node.id() + " is " + lagMicros / 1000 + " ms behind the session in the stream of node "
                         + behind.getOrigin(),
-                node.clock().getTimeMicros() - behind.getComplete() < node.getTimeoutMicros());
+                node.clock().getTimeMicros() - readablePosition < node.getTimeoutMicros());
     }
 
     /**
@@ -46,6 +49,10 @@ final class Guard {
             if (matches && !replica.holdsDot(dot)) {
                 position = Math.max(position, dot.position());
             }
+        }
+        for (int index = 0; index < replica.getStreams().size(); index++) {
+            position = Math.max(
+                    position, findHiddenPosition(replica.getStreams().get(index), context, locator, locatorMask));
         }
         if (replica.getUnmetRequirements().isEmpty()) {
             return position;
@@ -80,5 +87,20 @@ final class Guard {
                 "node " + node.id() + " has not received a write at position " + missingPosition
                         + " that the session depends on",
                 node.clock().getTimeMicros() - missingPosition < node.getTimeoutMicros());
+    }
+
+    /** The gate hides an undecided write inside a gap, although the limits of its own session may cover it. */
+    private static long findHiddenPosition(OriginStream stream, Context context, long locator, long locatorMask) {
+        long position = NONE_MISSING;
+        List<UnsettledWrite> writes = stream.getUndecidedGapWrites();
+        for (int index = 0; index < writes.size(); index++) {
+            Dot dot = writes.get(index).toDot();
+            if (((dot.locator() ^ locator) & locatorMask) == 0
+                    && context.coversByLimit(dot)
+                    && !context.listsDot(dot)) {
+                position = Math.max(position, dot.position());
+            }
+        }
+        return position;
     }
 }

@@ -77,7 +77,7 @@ public final class ScanService {
         private final TreeMap<Key, UnsettledWrite> selected = new TreeMap<>();
         private Context context;
         private long damageCount;
-        private long validUntil;
+        private long newestUntil;
         private int round;
         private long reservedBytes;
         private long storedItemBytes;
@@ -184,12 +184,12 @@ public final class ScanService {
         private void selectWrites(Replica replica) {
             var gate = new Gate(replica, context, node.state().getFrontier());
             selected.clear();
-            validUntil = replica.getMinComplete();
+            newestUntil = Long.MAX_VALUE;
             int optionalCount =
                     round == 0 && !request.stable() ? node.config().shortContextDots() - context.getDotCount() : 0;
             for (Key key : listUnsettledKeys(replica, gate)) {
                 UnsettledWrite write = gate.selectWrite(key, optionalCount > 0);
-                validUntil = Math.min(validUntil, gate.findValidUntil(key, write));
+                newestUntil = Math.min(newestUntil, gate.findNewestUntil(key, write));
                 if (write != null) {
                     selected.put(key, write);
                     optionalCount -=
@@ -230,7 +230,8 @@ public final class ScanService {
             var shownDots = new ArrayList<Dot>();
             Key nextKey = mergePage(replica, stored, result, items, shownDots);
             Context united = result.toContext(compactor);
-            var validity = new ReadValidity(context.addDots(shownDots.toArray(Dot[]::new)), validUntil);
+            ReadValidity validity = ValidityBounds.computeBounds(node.state(), replica, newestUntil)
+                    .toValidity(context.addDots(shownDots.toArray(Dot[]::new)));
             if (validity.holdsUnder(united, locator -> Locator.toPartition(locator) == partition)) {
                 var page = new Reply.Page(
                         request.id(),

@@ -233,8 +233,13 @@ public final class DurableState {
             case LogRecord.FrontierAdvanced advanced -> raiseFrontiers(advanced.frontier(), advanced.settleFrontier());
             case LogRecord.SitePastsMarked marked -> sitePastsLost = marked.lost();
             case LogRecord.SitePastAdvanced advanced -> pastsBySiteId.put(advanced.siteId(), advanced.past());
-            case LogRecord.GapsAdvanced advanced ->
-                gaps = gaps.uniteWith(advanced.table().listOriginGaps());
+            case LogRecord.GapsAdvanced advanced -> gaps = gaps.uniteWith(advanced.changes());
+            case LogRecord.FenceAdvanced advanced -> {
+                Replica replica = findReplica(advanced.shardId());
+                if (replica != null) {
+                    replica.raiseFence(advanced.change());
+                }
+            }
             case LogRecord.GapClosed closed -> {
                 Replica replica = findReplica(closed.shardId());
                 if (replica != null) {
@@ -300,7 +305,7 @@ public final class DurableState {
         var records = new ArrayList<LogRecord>();
         records.add(new PeerMessage.MapUpdate(map));
         if (!gaps.isEmpty()) {
-            records.add(new LogRecord.GapsAdvanced(gaps));
+            records.add(new LogRecord.GapsAdvanced(gaps.listOriginGaps()));
         }
         records.add(new LogRecord.FrontierAdvanced(frontier, settleFrontier));
         if (sitePastsLost) {
@@ -321,8 +326,10 @@ public final class DurableState {
                     replica.hasAllRows(),
                     replica.getSettledThrough(),
                     replica.listWatermarks(),
-                    replica.getPurgeHorizon());
+                    replica.getPurgeHorizon(),
+                    List.of());
             records.add(new LogRecord.ReplicaRestored(status, replica.listSettledBounds()));
+            replica.listFences().forEach(fence -> records.add(new LogRecord.FenceAdvanced(status.shardId(), fence)));
             if (!replica.hasAllRows() || !replica.listRetainedWrites().isEmpty()) {
                 replica.listRetainedWrites()
                         .forEach(held ->

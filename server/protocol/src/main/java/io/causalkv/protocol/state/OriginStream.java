@@ -4,13 +4,16 @@ import static io.causalkv.core.Invariants.checkInvariant;
 
 import io.causalkv.core.context.Dot;
 import io.causalkv.protocol.message.Entry;
+import io.causalkv.protocol.message.Fence;
 import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.message.StreamGap;
 import io.causalkv.protocol.message.Watermarks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,19 +28,22 @@ public final class OriginStream {
     private final UnsettledTable table;
     /** In position order. Those at or below {@code complete} are committed. */
     private final SlidingList<UnsettledWrite> writes = new SlidingList<>();
-    /** Writes that the frontier's timestamp has passed but that could not settle yet, and undecided ones inside gaps. */
+    /** Writes that the frontier's timestamp has passed but that could not settle yet. Only those inside gaps can be undecided. */
     private final List<UnsettledWrite> blockedWrites = new ArrayList<>();
 
     private final SettledKeys settledKeys = new SettledKeys();
     private final StreamGaps gaps = new StreamGaps();
+    private final List<UnsettledWrite> undecidedGapWrites = new ArrayList<>();
 
     private long received;
     private long complete;
     private long settledBound;
+    private Fence fence;
 
     OriginStream(int origin, UnsettledTable table) {
         this.origin = origin;
         this.table = table;
+        fence = Fence.createEmpty(origin);
     }
 
     public int getOrigin() {
@@ -54,6 +60,35 @@ public final class OriginStream {
 
     public Watermarks getWatermarks() {
         return new Watermarks(origin, received, complete, gaps.getGaps());
+    }
+
+    public Fence getFence() {
+        return fence;
+    }
+
+    /** Returns the position up to which this replica may be counted as a second copy. */
+    public long getAcknowledgedPosition() {
+        return fence.computeAcknowledgedPosition(received, complete);
+    }
+
+    void raiseFence(Fence change) {
+        checkInvariant(
+                change.promised() <= change.withheld(),
+                "origin=%d has promised=%d above withheld=%d",
+                origin,
+                change.promised(),
+                change.withheld());
+        fence = new Fence(
+                origin,
+                Math.min(change.acknowledged(), getAcknowledgedPosition()),
+                Math.max(fence.withheld(), change.withheld()),
+                Math.max(fence.promised(), change.promised()),
+                Math.max(fence.end(), change.end()));
+    }
+
+    /** Withdraws what the fence has proven, because the replica may have lost writes. It keeps withholding. */
+    void resetFence() {
+        fence = new Fence(origin, fence.acknowledged(), fence.withheld(), 0, 0);
     }
 
     public List<StreamGap> getGaps() {
@@ -95,9 +130,17 @@ public final class OriginStream {
         }
     }
 
+    /** Returns the writes that {@code complete} has passed without a decision. */
+    public List<UnsettledWrite> getUndecidedGapWrites() {
+        if (!undecidedGapWrites.isEmpty()) {
+            undecidedGapWrites.removeIf(UnsettledWrite::isCommitted);
+        }
+        return undecidedGapWrites;
+    }
+
     void closeGap(long end) {
         gaps.removeGap(end);
-        blockedWrites.stream()
+        undecidedGapWrites.stream()
                 .filter(write -> !gaps.containsPosition(write.getPosition()))
                 .forEach(table::commitWrite);
     }
@@ -131,6 +174,13 @@ public final class OriginStream {
         return index < writes.size() ? writes.get(index) : null;
     }
 
+    /** Returns the positions of the writes above {@code complete} that lie in {@code (afterPosition, lastPosition]}. */
+    public List<Long> listUndecidedPositions(long afterPosition, long lastPosition) {
+        return IntStream.range(findFirstAbove(Math.max(complete, afterPosition)), findFirstAbove(lastPosition))
+                .mapToObj(writes::getSortKey)
+                .toList();
+    }
+
     /** Returns the position up to which every committed write is settled. */
     long getSettledThrough() {
         long position = writes.size() == 0 ? complete : Math.min(complete, writes.getSortKey(0) - 1);
@@ -140,15 +190,18 @@ public final class OriginStream {
         return StreamGap.lowerToGapStart(position, gaps.getGaps());
     }
 
-    /** Adds the unsettled writes above {@code position} to {@code output}. */
+    /** Adds the unsettled writes above {@code position} to {@code output}, and those inside gaps, which may have committed since. */
     void listWrites(long position, List<HeldEntry> output) {
-        for (UnsettledWrite write : blockedWrites) {
-            if (write.getPosition() > position) {
+        Consumer<UnsettledWrite> collector = write -> {
+            if (write.getPosition() > position || gaps.containsPosition(write.getPosition())) {
                 output.add(write.toHeldEntry());
             }
-        }
-        for (int index = findFirstAbove(position); index < writes.size(); index++) {
-            output.add(writes.get(index).toHeldEntry());
+        };
+        blockedWrites.forEach(collector);
+        for (int index = findFirstAbove(StreamGap.lowerToGapStart(position, gaps.getGaps()));
+                index < writes.size();
+                index++) {
+            collector.accept(writes.get(index));
         }
     }
 
@@ -197,8 +250,8 @@ public final class OriginStream {
         while (index < writes.size() && writes.getSortKey(index) <= complete) {
             UnsettledWrite write = writes.get(index);
             if (!write.isCommitted() && gaps.containsPosition(write.getPosition())) {
-                writes.remove(index);
-                blockedWrites.add(write);
+                undecidedGapWrites.add(write);
+                index++;
             } else if (!write.isCommitted() && isDropped.test(write.getPosition())) {
                 writes.remove(index);
                 table.removeWrite(write);
@@ -238,14 +291,15 @@ public final class OriginStream {
     }
 
     void settleBlockedWrites(Predicate<UnsettledWrite> settler) {
-        blockedWrites.removeIf(write -> write.isCommitted() && trySettle(write, settler));
+        blockedWrites.removeIf(write -> trySettle(write, settler));
     }
 
     private void addGapWrite(Entry.Write entry, boolean committed) {
         UnsettledWrite write = findWrite(entry.position());
         if (write == null) {
             write = new UnsettledWrite(origin, entry);
-            blockedWrites.add(write);
+            writes.insert(findFirstAbove(entry.position()), entry.position(), write);
+            undecidedGapWrites.add(write);
             table.addUndecided(write);
         }
         if (committed) {
@@ -255,12 +309,13 @@ public final class OriginStream {
 
     private boolean trySettle(UnsettledWrite write, Predicate<UnsettledWrite> settler) {
         checkInvariant(
-                write.isCommitted(),
+                write.isCommitted() || gaps.containsPosition(write.getPosition()),
                 "origin=%d has an undecided write at position=%d, below complete=%d",
                 origin,
                 write.getPosition(),
                 complete);
-        if (!settler.test(write)) {
+        // A write inside a gap stays, so that a transfer can tell a peer that it is committed.
+        if (gaps.containsPosition(write.getPosition()) || !settler.test(write)) {
             return false;
         }
         table.removeWrite(write);

@@ -12,6 +12,7 @@ import io.causalkv.core.map.LocatorSet;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.message.Entry;
+import io.causalkv.protocol.message.Fence;
 import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.MissingRows;
@@ -202,12 +203,48 @@ public final class Replica {
         return position;
     }
 
-    /** Returns a stream whose {@code complete} watermark is below its limit in {@code context}, or null. */
+    /**
+     * Returns the highest limit of the stream's origin that the replica can serve: {@code complete}, or the end of the {@link Fence}. A fence may hide a requirement, which needs no acknowledgment. So it counts only as far as the other streams are complete, which meets any such requirement.
+     */
+    public long getReadablePosition(OriginStream stream) {
+        long position = stream.getFence().end();
+        for (int index = 0; position > stream.getComplete() && index < streams.size(); index++) {
+            if (streams.get(index).getOrigin() != stream.getOrigin()) {
+                position = Math.min(position, streams.get(index).getComplete());
+            }
+        }
+        return Math.max(position, stream.getComplete());
+    }
+
+    /** Returns the fences that still have an effect. */
+    List<Fence> listFences() {
+        List<Fence> fences = List.of();
+        for (int index = 0; index < streams.size(); index++) {
+            Fence fence = streams.get(index).getFence();
+            if (Math.max(fence.withheld(), fence.end()) > streams.get(index).getComplete()) {
+                fences = fences.isEmpty() ? new ArrayList<>() : fences;
+                fences.add(fence);
+            }
+        }
+        return fences;
+    }
+
+    void raiseFence(Fence change) {
+        OriginStream stream = findStream(change.origin());
+        if (stream != null) {
+            stream.raiseFence(change);
+            if (!isInitialized()) {
+                stream.resetFence();
+            }
+        }
+    }
+
+    /** Returns a stream whose {@link #getReadablePosition readable position} is below its limit in {@code context}, or null. */
     public @Nullable OriginStream findStreamBehind(Context context) {
         for (int index = 0; index < streams.size(); index++) {
             OriginStream stream = streams.get(index);
             if (stream.getComplete() < context.getTimestamp()
-                    && stream.getComplete() < context.getLimit(stream.getOrigin())) {
+                    && getReadablePosition(stream) < context.getLimit(stream.getOrigin())) {
                 return stream;
             }
         }
@@ -251,7 +288,8 @@ public final class Replica {
                 hasAllRows(),
                 checkpointedPosition,
                 listWatermarks(),
-                purgeHorizon);
+                purgeHorizon,
+                listFences());
     }
 
     /** Applies the next section of a stream. */
@@ -374,6 +412,7 @@ public final class Replica {
         phase = restored;
         suspended &= !isCollecting();
         if (!isInitialized()) {
+            streams.forEach(OriginStream::resetFence);
             checkpointedPosition = 0;
             return;
         }
@@ -459,6 +498,15 @@ public final class Replica {
         restorePhase(old.phase);
         loss = old.loss;
         suspended = old.suspended;
+        old.listFences().stream()
+                .filter(fence -> hasSameStream.test(fence.origin()))
+                .forEach(this::raiseFence);
+        if (self.hasStream() && !old.self.hasStream()) {
+            // A fence from before this member joined did not need its promise.
+            for (OriginStream stream : streams) {
+                stream.raiseFence(new Fence(stream.getOrigin(), stream.getComplete(), self.startPosition(), 0, 0));
+            }
+        }
         predecessorShard = old.shard;
         missingRows = old.missingRows;
         retainWrites(old.retainedWrites.stream()

@@ -48,8 +48,10 @@ public final class Settler {
         int remainingCount = maxCount;
         for (int visitedCount = 0; visitedCount < replicas.size() && remainingCount > 0; visitedCount++) {
             nextReplicaIndex = (nextReplicaIndex + 1) % replicas.size();
-            for (OriginStream stream : replicas.get(nextReplicaIndex).getStreams()) {
-                stream.getSettledKeys().setRecording(hasCap);
+            Replica replica = replicas.get(nextReplicaIndex);
+            boolean hasAbsentPeer = hasCap || !replica.listFences().isEmpty();
+            for (OriginStream stream : replica.getStreams()) {
+                stream.getSettledKeys().setRecording(hasAbsentPeer);
                 remainingCount -= stream.settleWrites(timestamp, remainingCount, trySettle);
             }
         }
@@ -122,7 +124,8 @@ public final class Settler {
     private static boolean isSuperseded(UnsettledWrite write, Context frontier) {
         UnsettledWrite successor = Objects.requireNonNull(write.getVersions()).findSuccessor(write);
         return successor != null
-                && successor.getPosition() <= frontier.getTimestamp()
+                && frontier.coversByLimit(write.toDot())
+                && frontier.coversByLimit(successor.toDot())
                 && successor.hasDependenciesWithin(frontier);
     }
 }

@@ -60,11 +60,11 @@ public final class UnsettledWrite {
         return dependencyPosition;
     }
 
-    /** Returns true if {@code frontier} has no cap and covers all of the write's dependencies. */
+    /** Returns whether the limits of {@code frontier} cover all of the write's dependencies. */
     public boolean hasDependenciesWithin(Context frontier) {
-        return frontier.getCapCount() == 0
-                && dependencyPosition <= frontier.getTimestamp()
-                && dependencyEpoch <= frontier.getEpoch();
+        return dependencyPosition <= frontier.getTimestamp()
+                && dependencyEpoch <= frontier.getEpoch()
+                && (frontier.getCapCount() == 0 || frontier.coversByLimits(entry.dependencies()));
     }
 
     public boolean isCommitted() {

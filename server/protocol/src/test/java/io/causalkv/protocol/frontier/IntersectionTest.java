@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causalkv.core.context.Cap;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Node;
 import io.causalkv.protocol.message.Holdings;
 import io.causalkv.protocol.message.NodeStates;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class IntersectionTest {
@@ -37,6 +40,17 @@ class IntersectionTest {
         Context earlier = Intersection.mergeCaps(120, List.of(createCap(100, 1)), 50);
         Context later = Intersection.mergeCaps(1000, List.of(createCap(100, 1), createCap(120, 2)), 50);
         assertThat(later.containsLimits(earlier)).isTrue();
+    }
+
+    @Test
+    void givesUnusedIdsTheHigherLimitOfTheirNeighbors() {
+        List<Node> nodes = IntStream.of(1, 4, 7, 9, 11)
+                .mapToObj(id -> new Node(id, 0, id, "host", 0, 0, 0, 0))
+                .toList();
+        var map = new ClusterMap(1, 0, List.of(), nodes, List.of(), List.of(), List.of());
+        Context limits = Context.of(0, 1000, List.of(createCap(100, 1, 4, 11), createCap(500, 7)));
+        assertThat(Intersection.capUnusedIds(limits, map))
+                .isEqualTo(Context.of(0, 1000, List.of(createCap(100, 1, 2, 3, 4, 11), createCap(500, 5, 6, 7))));
     }
 
     private static Holdings createHoldings(Context limits) {

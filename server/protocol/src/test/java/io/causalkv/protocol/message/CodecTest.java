@@ -49,7 +49,7 @@ class CodecTest {
     private static final MissingRows MISSING =
             new MissingRows(LocatorRanges.between(64, 900), List.of(new SettledBound(1, 2)));
     private static final ReplicaStatus STATUS =
-            new ReplicaStatus(1, 2, ReplicaPhase.RECOVERING, LOSS, false, 400, List.of(FROM), 3);
+            new ReplicaStatus(1, 2, ReplicaPhase.RECOVERING, LOSS, false, 400, List.of(FROM), 3, List.of());
     private static final PurgeHold HOLD = PurgeHold.createActive("catalog", "alice", 100, 200, 3)
             .withFinishedPart(1)
             .withEnd(300);
@@ -58,18 +58,30 @@ class CodecTest {
             FRONTIER,
             List.of(new ReplicaLag(1, 2, true, NodeSet.of(3))),
             Context.of(0, 4));
+    private static final Fence FENCE = new Fence(1, 500, 900, 800, 700);
     private static final StreamGap GAP = new StreamGap(100, 150, 200, NodeSet.of(2), NodeSet.of(1, 3));
-    private static final GapTable GAPS =
-            GapTable.EMPTY.uniteWith(List.of(new GapTable.OriginGaps(1, 50, List.of(new GapTable.Range(100, 200)))));
+    private static final List<GapTable.OriginGaps> GAPS =
+            List.of(new GapTable.OriginGaps(1, 50, List.of(new GapTable.Range(100, 200))));
     private static final PeerMessage.Append APPEND = new PeerMessage.Append(1, 2, FROM, TO, ENTRIES, List.of(810L));
 
     static List<PeerMessage> listMessages() {
         return List.of(
                 APPEND,
                 new PeerMessage.Acknowledge(1, 2, 3),
-                new PeerMessage.GapEnvelope(-5, GAPS, new PeerMessage.MapRequest()),
+                new PeerMessage.GapEnvelope(0, 5, GAPS, new PeerMessage.MapRequest()),
                 new PeerMessage.GapTableRequest(),
-                new PeerMessage.Status(1, 6, 2, -3, 4, 5, List.of(STATUS), List.of(HOLD)),
+                new PeerMessage.Status(
+                        1,
+                        6,
+                        2,
+                        -3,
+                        4,
+                        5,
+                        List.of(
+                                STATUS,
+                                new ReplicaStatus(
+                                        1, 2, ReplicaPhase.OPEN, LOSS, true, 3, List.of(FROM), 4, List.of(FENCE))),
+                        List.of(HOLD)),
                 new PeerMessage.TransferRequest(1, 2, -3, 4, true, false, List.of(FROM)),
                 new PeerMessage.TransferChunk(
                         1,
@@ -94,7 +106,7 @@ class CodecTest {
                 new PeerMessage.SiteReport(
                         1, FRONTIER, List.of(new SiteSummary(2, -3, 4, 5, NodeSet.of(6), NodeSet.of(7), HOLDINGS))),
                 new PeerMessage.RouteEnvelope(
-                        1, 2, -3, 4, new PeerMessage.GapEnvelope(5, null, new PeerMessage.MapRequest())),
+                        1, 2, -3, 4, new PeerMessage.GapEnvelope(5, 5, List.of(), new PeerMessage.MapRequest())),
                 new PeerMessage.RouteProbe(1, PeerMessage.RouteProbe.NO_PATH, -2),
                 new PeerMessage.FrontierView(1, FRONTIER, HOLDINGS.nodes(), true, false, NodeSet.of(3)));
     }
@@ -115,6 +127,7 @@ class CodecTest {
                 new LogRecord.ReplicaMarked(1, true, false),
                 new LogRecord.GapsAdvanced(GAPS),
                 new LogRecord.GapClosed(1, 2, 3),
+                new LogRecord.FenceAdvanced(1, FENCE),
                 new PeerMessage.Append(1, 2, FROM, TO.withGaps(List.of(GAP)), List.of(), List.of()),
                 new LogRecord.FirstStarted(),
                 new LogRecord.PhaseChanged(1, ReplicaPhase.NEW, ReplicaPhase.COLLECTING),

@@ -19,6 +19,31 @@ public interface MessageFilter {
         return senderId;
     }
 
+    /** Applies {@link #filterPeerMessage} to the message inside any envelopes. */
+    default @Nullable PeerMessage filterContent(int senderId, int receiverId, PeerMessage message) {
+        return switch (message) {
+            case PeerMessage.GapEnvelope envelope -> {
+                PeerMessage content = filterContent(senderId, receiverId, envelope.content());
+                yield content == null
+                        ? null
+                        : new PeerMessage.GapEnvelope(
+                                envelope.baseVersion(), envelope.version(), envelope.changes(), content);
+            }
+            case PeerMessage.RouteEnvelope envelope -> {
+                PeerMessage content = filterContent(envelope.sourceId(), envelope.destinationId(), envelope.content());
+                yield content == null
+                        ? null
+                        : new PeerMessage.RouteEnvelope(
+                                envelope.sourceId(),
+                                envelope.destinationId(),
+                                envelope.incarnation(),
+                                envelope.echoedNonce(),
+                                content);
+            }
+            default -> filterPeerMessage(senderId, receiverId, message);
+        };
+    }
+
     default @Nullable Request filterRequest(int nodeId, Request request) {
         return request;
     }

@@ -284,7 +284,7 @@ public final class SimulatedNode {
 
     void sendMessage(int peerId, PeerMessage original, long deferralMicros) {
         SimulatedNode peer = cluster.getNode(peerId);
-        PeerMessage filtered = cluster.getFilter().filterPeerMessage(getId(), peerId, original);
+        PeerMessage filtered = cluster.getFilter().filterContent(getId(), peerId, original);
         if (filtered == null) {
             return;
         }

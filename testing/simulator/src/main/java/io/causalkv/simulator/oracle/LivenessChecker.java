@@ -42,6 +42,8 @@ public final class LivenessChecker implements OperationListener {
     private final TokenCodec tokenCodec;
     private long quorumCheckedAtMicros;
     private boolean hasQuorum;
+    /** Whether more than 5% of the nodes have ever been down at once. */
+    private boolean hadMajorOutage;
 
     public LivenessChecker(SimulatedCluster cluster, WriteLedger ledger, FaultHistory faults) {
         this.cluster = cluster;
@@ -63,6 +65,9 @@ public final class LivenessChecker implements OperationListener {
     public void handleTokenChanged(SessionState session) {
         int byteCount = tokenCodec.encodeBytes(session).length;
         environment.counters().recordSample("outage.token_bytes", byteCount);
+        if (!hadMajorOutage) {
+            environment.counters().recordSample("minor_faults.token_bytes", byteCount);
+        }
         if (byteCount > MAX_TOKEN_BYTES) {
             throw new Violation(
                     Violation.Kind.UNBOUNDED_STATE,
@@ -114,6 +119,9 @@ public final class LivenessChecker implements OperationListener {
     private long getSteadyStartMicros() {
         if (quorumCheckedAtMicros <= faults.getLastChangeMicros()) {
             quorumCheckedAtMicros = environment.getNowMicros();
+            hadMajorOutage |=
+                    cluster.getNodes().stream().filter(faults::isHealthy).count()
+                            < 0.95 * cluster.getNodes().size();
             hasQuorum = new GroupQuorum(
                             cluster.getMap(), cluster.getNodes().stream().mapToInt(SimulatedNode::getId))
                     .isMetBy(cluster.getNodes().stream()
@@ -168,6 +176,13 @@ public final class LivenessChecker implements OperationListener {
         }
         if (reply instanceof Reply.Value value && showsWrite(value, write, replica)) {
             environment.counters().recordSample("outage.visibility_delay_ms", delayMicros / MILLISECOND);
+            if (!hadMajorOutage) {
+                environment
+                        .counters()
+                        .recordSample(
+                                "minor_faults.visibility_delay_ms",
+                                (environment.getNowMicros() - acknowledgedMicros) / MILLISECOND);
+            }
         } else if (delayMicros < TRANSITION_MICROS) {
             scheduleProbe(write, replica, acknowledgedMicros);
         } else if (mustBeVisible(write, replica)) {
@@ -207,7 +222,9 @@ public final class LivenessChecker implements OperationListener {
         ReplicaStatus status =
                 node.getProtocol().explainKey(write.key(), Context.EMPTY).replica();
         Watermarks watermarks = status == null ? null : status.findStream(origin);
-        return watermarks != null && write.position() <= watermarks.complete();
+        return watermarks != null
+                && write.position() <= watermarks.complete()
+                && watermarks.gaps().stream().noneMatch(gap -> gap.containsPosition(write.position()));
     }
 
     /** The table is bounded for an outage of any length if only the last, undecided writes of failed origins stay. */
@@ -223,7 +240,6 @@ public final class LivenessChecker implements OperationListener {
                 if (held.entry() instanceof Entry.Write write
                         && held.entry().position() - SimulatedClock.EPOCH_MICROS < oldestMicros
                         && getSteadyStartMicros() < oldestMicros
-                        && held.committed()
                         && isDecided(node, held.origin(), write)) {
                     throw new Violation(Violation.Kind.UNBOUNDED_STATE, node + " does not settle " + held);
                 }

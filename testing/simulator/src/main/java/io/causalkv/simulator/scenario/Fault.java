@@ -6,8 +6,15 @@ package io.causalkv.simulator.scenario;
  * @param startMicros relative to the start of the workload
  */
 public record Fault(Action action, Scope target, long startMicros, long durationMicros) {
+    private static final long MAX_BRIEF_PAUSE_MICROS = 300_000;
+
     public long getEndMicros() {
         return startMicros + durationMicros;
+    }
+
+    /** Returns whether the fault is a pause that no promise allows for, because nobody would call its target down. */
+    public boolean isBriefPause() {
+        return action == NodeAction.PAUSE && durationMicros <= MAX_BRIEF_PAUSE_MICROS;
     }
 
     /** Returns false for a fault of only some of the target's links, which leaves the target up. */

@@ -202,7 +202,7 @@ public final class FaultInjector implements FaultHistory {
     }
 
     private void recordChange(String change, Fault fault) {
-        lastChangeMicros = environment.getNowMicros();
+        lastChangeMicros = fault.isBriefPause() ? lastChangeMicros : environment.getNowMicros();
         environment.traceOperation(() -> change + " " + fault.action() + " on " + fault.target());
     }
 }

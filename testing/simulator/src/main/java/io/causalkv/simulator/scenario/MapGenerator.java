@@ -14,6 +14,8 @@ import io.causalkv.simulator.host.SimulatedClient;
 import io.causalkv.simulator.runtime.SeededRandom;
 import io.causalkv.topology.Topology;
 import io.causalkv.topology.TopologyRules;
+import io.causalkv.topology.change.ChangePlanner;
+import io.causalkv.topology.change.Target;
 import io.causalkv.topology.placement.Placement;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -69,6 +71,31 @@ public final class MapGenerator {
 
     static ClusterMap createProductionMap(Topology topology, int nodesPerSite) {
         return Placement.createMap(topology, nodesPerSite, CLUSTER_ID, SimulatedClient.ADDRESSES);
+    }
+
+    /** Returns a first map whose node ids are those that {@code replacementCount} random replacements leave. */
+    ClusterMap replaceNodes(ClusterMap map, int replacementCount) {
+        Target target = ChangePlanner.recoverTarget(map);
+        for (int count = 0; count < replacementCount; count++) {
+            int nodeId = random.drawElement(target.placement().getNodes()).id();
+            target = new ChangePlanner(target.placement(), target)
+                    .replaceNode(nodeId, SimulatedClient.ADDRESSES)
+                    .createTarget();
+        }
+        ClusterMap aged = target.placement();
+        Member founder = map.getShards().getFirst().members().getFirst();
+        List<Shard> shards = aged.getShards().stream()
+                .map(shard -> new Shard(
+                        shard.id(),
+                        shard.parentId(),
+                        0,
+                        shard.members().stream()
+                                .map(member -> new Member(member.nodeId(), founder.role(), 0, founder.startPosition()))
+                                .toList()))
+                .toList();
+        return new ClusterMap(
+                        CLUSTER_ID, 0, aged.getSites(), aged.getNodes(), aged.getKeyspaces(), shards, aged.getRings())
+                .withProperties(map.getProperties());
     }
 
     /** Returns a map with few shards on random replica sets, which makes faults and operations meet more often. */

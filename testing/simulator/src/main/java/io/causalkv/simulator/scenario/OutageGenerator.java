@@ -83,6 +83,47 @@ final class OutageGenerator {
         return faults;
     }
 
+    /** 2% of the nodes die at different times. Others restart and pause throughout, except in the two large outages. */
+    List<Fault> drawAgedClusterFaults() {
+        long outageStartMicros = firstStartMicros + 60 * SECOND;
+        long restartMicros = outageStartMicros + 15 * SECOND;
+        long endMicros = restartMicros + 12 * SECOND;
+        List<Node> nodes = random.drawSample(map.getNodes(), map.getNodes().size());
+        List<Node> survivors = nodes.subList(Math.max(1, nodes.size() / 50), nodes.size());
+        List<Fault> faults = new ArrayList<>();
+        for (Node dead : nodes.subList(0, nodes.size() - survivors.size())) {
+            long startMicros = firstStartMicros + random.nextLong(15 * SECOND);
+            faults.add(
+                    new Fault(NodeAction.POWER_LOSS, Scope.ofNodes(dead.id()), startMicros, endMicros - startMicros));
+        }
+        for (int second = 0; firstStartMicros + second * SECOND < outageStartMicros; second++) {
+            long startMicros = firstStartMicros + second * SECOND;
+            faults.add(new Fault(
+                    NodeAction.PAUSE,
+                    Scope.ofNodes(random.drawElement(survivors).id()),
+                    startMicros,
+                    300 * MILLISECOND));
+            if (second % 10 == 0) {
+                faults.add(new Fault(
+                        NodeAction.SHUTDOWN,
+                        Scope.ofNodes(random.drawElement(survivors).id()),
+                        startMicros,
+                        3 * SECOND));
+            }
+        }
+        groups.stream()
+                .filter(group -> group.size() > 1)
+                .forEach(group -> faults.add(drawOutage(group, outageStartMicros, 8 * SECOND)));
+        for (Node survivor : survivors) {
+            faults.add(new Fault(
+                    NodeAction.POWER_LOSS,
+                    Scope.ofNodes(survivor.id()),
+                    restartMicros,
+                    random.drawBetween(SECOND, 5 * SECOND)));
+        }
+        return faults;
+    }
+
     /** One group returns, and two others fail up to 2 s later. */
     List<Fault> drawOverlappingOutage() {
         List<List<Site>> failed = random.drawSample(groups, 3);

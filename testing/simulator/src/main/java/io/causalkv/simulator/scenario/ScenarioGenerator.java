@@ -33,12 +33,17 @@ public final class ScenarioGenerator {
         random = new SeededRandom(~seed);
     }
 
-    /** Returns a {@link ScenarioKind#LARGE_CLUSTER} scenario with at least {@code nodeCount} nodes. */
-    public static Scenario drawLargeScenario(long seed, int nodeCount) {
+    /** Returns a scenario of a {@link ScenarioKind#isLarge large kind} with at least {@code nodeCount} nodes. */
+    public static Scenario drawLargeScenario(long seed, ScenarioKind kind, int nodeCount) {
         Topology topology = Topology.fromMap(TWELVE_SITE_MAP);
         ClusterMap map = MapGenerator.createProductionMap(
                 topology, Math.ceilDiv(nodeCount, topology.sites().size()));
-        return new ScenarioGenerator(seed).drawScenario(ScenarioKind.LARGE_CLUSTER, map);
+        return new ScenarioGenerator(seed)
+                .drawScenario(
+                        kind,
+                        kind == ScenarioKind.AGED_CLUSTER
+                                ? new MapGenerator(new SeededRandom(seed)).replaceNodes(map, nodeCount)
+                                : map);
     }
 
     /** Returns the scenario of {@code seed}. Naming the kind that the seed would draw does not change it. */
@@ -80,7 +85,7 @@ public final class ScenarioGenerator {
             return MapGenerator.createProductionMap(
                     maps.drawTopology(random.nextInt(3, 6), random.nextInt(2), 1), random.drawOne(1, 1, 2));
         }
-        if (kind == ScenarioKind.LARGE_CLUSTER || random.drawChance(kind.isOutage() ? 0.05 : 0.005)) {
+        if (kind.isLarge() || random.drawChance(kind.isOutage() ? 0.05 : 0.005)) {
             return TWELVE_SITE_MAP;
         }
         if (kind.isOutage()) {
@@ -118,7 +123,7 @@ public final class ScenarioGenerator {
 
     private HostProfile drawHostProfile(ScenarioKind kind) {
         return new HostProfile(
-                random.drawChance(0.15),
+                random.drawChance(0.15) && kind != ScenarioKind.AGED_CLUSTER,
                 !kind.isOutage() && random.drawChance(0.6),
                 random.drawOne(0, 2, kind.isOutage() ? 5 : 40) * MILLISECOND,
                 random.drawOne(1, 5, kind.isOutage() ? 5 : 40) * MILLISECOND,
@@ -129,7 +134,7 @@ public final class ScenarioGenerator {
     }
 
     private WorkloadProfile drawWorkload(ScenarioKind kind, ClusterMap map) {
-        if (kind == ScenarioKind.LARGE_CLUSTER) {
+        if (kind.isLarge()) {
             int nodeCount = map.getNodes().size();
             return new WorkloadProfile(
                     drawKeys(map, 2 * nodeCount), nodeCount, 50, SECOND, 0.15, 0.1, 0.03, 2500 * MILLISECOND, true);

@@ -27,7 +27,9 @@ public enum ScenarioKind {
     /** Links between nodes fail, in one direction or both. */
     PARTIAL_PARTITION(5),
     /** The reference deployment with many nodes per site: some are down throughout, and both large groups fail. */
-    LARGE_CLUSTER(0);
+    LARGE_CLUSTER(0),
+    /** The same deployment after many replacements, with dead nodes, restarts and pauses; then an outage of both large groups, and a restart of all nodes. */
+    AGED_CLUSTER(0);
 
     private final int weight;
 
@@ -38,6 +40,10 @@ public enum ScenarioKind {
     /** Returns the relative frequency among seeds. */
     int getWeight() {
         return weight;
+    }
+
+    public boolean isLarge() {
+        return this == LARGE_CLUSTER || this == AGED_CLUSTER;
     }
 
     /** Returns whether availability and visibility are checked during the faults. */
@@ -51,7 +57,8 @@ public enum ScenarioKind {
                     OVERLAPPING_OUTAGE,
                     INTERRUPTED_SURVIVORS,
                     PARTIAL_PARTITION,
-                    LARGE_CLUSTER -> true;
+                    LARGE_CLUSTER,
+                    AGED_CLUSTER -> true;
         };
     }
 }

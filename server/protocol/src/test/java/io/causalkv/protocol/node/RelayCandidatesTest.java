@@ -1,0 +1,61 @@
+package io.causalkv.protocol.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Keyspace;
+import io.causalkv.core.map.Member;
+import io.causalkv.core.map.Node;
+import io.causalkv.core.map.Shard;
+import io.causalkv.core.map.Site;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RelayCandidatesTest {
+    private static final List<String> REGIONS = List.of("eu", "eu", "eu", "na");
+
+    @Test
+    void keepsMessagesInsideRegionsOfRestrictedKeyspace() {
+        ClusterMap map = createMap(1, List.of("eu"));
+        assertThat(RelayCandidates.listRelayIds(map, 0, 1, listAllNodes(map), true))
+                .containsExactly(2);
+        assertThat(RelayCandidates.listRelayIds(map, 0, 3, listAllNodes(map), true))
+                .containsExactly(1, 2);
+    }
+
+    @Test
+    void boundsNewConnectionsInLargeCluster() {
+        ClusterMap map = createMap(50, List.of());
+        assertThat(RelayCandidates.listRelayIds(map, 0, 1, listAllNodes(map), false))
+                .containsExactly(2);
+        assertThat(RelayCandidates.listRelayIds(map, 0, 1, listAllNodes(map), true))
+                .contains(2)
+                .hasSizeBetween(REGIONS.size(), REGIONS.size() + 1);
+    }
+
+    private static ClusterMap createMap(int nodesPerSite, List<String> allowedRegions) {
+        int siteCount = REGIONS.size();
+        List<Site> sites = IntStream.range(0, siteCount)
+                .mapToObj(
+                        id -> new Site(id, "site" + id, REGIONS.get(id), List.of(), Collections.nCopies(siteCount, id)))
+                .toList();
+        List<Node> nodes = IntStream.range(0, siteCount * nodesPerSite)
+                .mapToObj(id -> new Node(id, id % siteCount, id / siteCount, "host", 0, 0, 0, 0))
+                .toList();
+        var shard = new Shard(
+                0,
+                Shard.NO_PARENT,
+                0,
+                Stream.of(0, 1, 2).map(Member::createFounder).toList());
+        return new ClusterMap(
+                1, 0, sites, nodes, List.of(new Keyspace("orders", 3, allowedRegions)), List.of(shard), List.of());
+    }
+
+    private static NodeSet listAllNodes(ClusterMap map) {
+        return NodeSet.of(map.getNodes().stream().mapToInt(Node::id).toArray());
+    }
+}
