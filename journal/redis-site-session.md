@@ -46,8 +46,16 @@ second. The guess was that caps only matter for stranded dependencies, which are
 stale data: the only node of a site lost its disk, and the frontier that it then learned had a lower cap, for its own stream,
 than the one it had served under. A durable mark now keeps such a registrar from counting as intact.
 
-An old image that no reachable peer can expose remains. Treating every restart with an unanswered peer as a loss would close
-it, but would refuse a site's commands after any power cycle while some node of the cluster is down.
+An old image that no reachable peer can expose was first left as a limit. The simulator then hit it in 3 of 3,600 seeds.
+
+| option | result |
+| --- | --- |
+| treat every restart with an unanswered peer as a loss | It would refuse a site's commands after any power cycle while some node of the cluster is down |
+| confirm each round at another site too | A WAN round trip for each write, and with three sites a restart would still need both others |
+| **mirror the past in a file outside the data volume** | One more sync for each round, in parallel with the log's. Only an image of the whole machine defeats it |
+
+Applying a peer's change also assumed that its messages arrive in order, which routes around a failed link do not keep. A late
+report then looked like a compaction of all newer dots. Reports and grants now carry their order.
 
 ## MULTI
 

@@ -53,7 +53,11 @@ final class FirstStartMarker {
         syncDirectory(directory.resolve(".."));
     }
 
-    private static void syncDirectory(Path path) throws IOException {
+    Path getFile() {
+        return file;
+    }
+
+    static void syncDirectory(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
             channel.force(true);
         }

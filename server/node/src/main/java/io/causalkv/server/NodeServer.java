@@ -271,7 +271,11 @@ public final class NodeServer implements NodeContext, AutoCloseable {
         var marker = new FirstStartMarker(config, getMap().getClusterId());
         boolean firstStart = marker.isFirstStart();
         var logged = new CompletableFuture<Boolean>();
+        int siteCount =
+                loop.callAndWait(() -> runtime.getProtocol().getMap().getSites().size());
+        var mirror = new SitePastFiles(marker.getFile(), siteCount, BLOCKING_EXECUTOR, loop.createGuardedExecutor());
         loop.callAndWait(() -> {
+            runtime.getProtocol().getSiteSession().setMirror(mirror);
             if (firstStart) {
                 runtime.getProtocol().declareFirstStart(() -> logged.complete(true));
             }

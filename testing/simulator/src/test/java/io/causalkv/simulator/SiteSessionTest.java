@@ -234,6 +234,21 @@ class SiteSessionTest {
     }
 
     @Test
+    void refusesAStrandedDependencyAfterARollbackThatNoPeerExposes() {
+        startSite(1);
+        cluster.getNode(FIRST_NODE).takeBackup();
+        readListingWithStrandedDependency();
+
+        cluster.getNode(FIRST_NODE).killNode();
+        cluster.getNode(FIRST_NODE).restoreBackup();
+        cluster.getNode(FIRST_NODE).startNode();
+        cluster.runFor(5 * SECOND);
+
+        assertThat(getValue(FIRST_NODE, MESSAGE)).isEmpty();
+        assertThat(getVersion(FIRST_NODE, LISTING)).isPresent();
+    }
+
+    @Test
     void recoversAStrandedDependencyFromTheOnlyIntactMemberOfItsMajority() {
         startSite(9);
         int[] uninformedIds = {10, 11, 12, 13};

@@ -1,7 +1,6 @@
 package io.causalkv.protocol.site;
 
 import io.causalkv.core.context.Context;
-import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.SiteSessionMessage;
 import io.causalkv.protocol.node.LocalNode;
 import java.util.Map;
@@ -175,7 +174,7 @@ final class Registrar {
             lease.roundSequence = lease.reportedSequence;
             lease.grantOutdated = true;
         }
-        environment.logRecord(new LogRecord.SitePastAdvanced(registrars.siteId(), roundPast), () -> {
+        environment.savePast(registrars.siteId(), roundPast, () -> {
             roundState = RoundState.AWAITING_HOLDERS;
             advanceRounds();
         });

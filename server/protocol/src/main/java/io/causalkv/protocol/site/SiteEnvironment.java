@@ -2,6 +2,7 @@ package io.causalkv.protocol.site;
 
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
+import io.causalkv.protocol.host.SitePastMirror;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.SiteSessionMessage;
@@ -10,6 +11,7 @@ import io.causalkv.protocol.outage.ContextCompactor;
 import io.causalkv.protocol.recovery.DiskVerifier;
 import io.causalkv.protocol.state.Replica;
 import java.util.Queue;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -22,6 +24,7 @@ record SiteEnvironment(
         LocalNode node,
         ContextCompactor compactor,
         DiskVerifier verifier,
+        Supplier<SitePastMirror> mirror,
         Queue<PeerMessage.SiteSession> localMessages,
         Runnable localDelivery) {
     /** Returns whether the logged pasts and the frontier cover everything that this node has ever confirmed. */
@@ -86,10 +89,18 @@ record SiteEnvironment(
         return changed.equals(past) ? past : compactor.compactContext(changed, 0);
     }
 
-    void logRecord(LogRecord record, Runnable onDurable) {
-        node.commits().stageRecord(record);
-        node.commits().runAfterCommit(onDurable);
-        node.commits().runAfterCommit(localDelivery);
+    /** Logs {@code past} and, in parallel, mirrors it. */
+    void savePast(int siteId, Context past, Runnable onDurable) {
+        int[] pendingCount = {2};
+        Runnable onCopySaved = () -> {
+            if (--pendingCount[0] == 0) {
+                onDurable.run();
+                localDelivery.run();
+            }
+        };
+        node.commits().stageRecord(new LogRecord.SitePastAdvanced(siteId, past));
+        node.commits().runAfterCommit(onCopySaved);
+        mirror.get().savePast(siteId, past, onCopySaved);
     }
 
     void sendMessage(int nodeId, Registrars registrars, SiteSessionMessage body) {

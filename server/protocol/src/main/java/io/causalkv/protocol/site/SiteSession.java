@@ -5,6 +5,7 @@ import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Site;
+import io.causalkv.protocol.host.SitePastMirror;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.SiteSessionMessage;
@@ -13,6 +14,7 @@ import io.causalkv.protocol.outage.ContextCompactor;
 import io.causalkv.protocol.recovery.DiskVerifier;
 import io.causalkv.protocol.request.Refusal;
 import io.causalkv.protocol.state.DotCoverage;
+import io.causalkv.protocol.state.Replica;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +53,10 @@ public final class SiteSession {
     /** Null while the map does not have this node. */
     private @Nullable SiteCommands commands;
 
+    /** Whether the node has started with an empty log, and its replicas have yet to show whether it is new. */
+    private boolean startedEmpty;
+
+    private SitePastMirror mirror = SitePastMirror.NONE;
     private @Nullable ClusterMap knownMap;
     /** When this start of the node learned that its log lacks records, or NEVER. */
     private long lossFoundAtMicros = NEVER;
@@ -58,7 +64,13 @@ public final class SiteSession {
     public SiteSession(LocalNode node, ContextCompactor compactor, DotCoverage coverage, DiskVerifier verifier) {
         this.node = node;
         this.coverage = coverage;
-        environment = new SiteEnvironment(node, compactor, verifier, new ArrayDeque<>(), this::deliverLocalMessages);
+        environment = new SiteEnvironment(
+                node, compactor, verifier, () -> mirror, new ArrayDeque<>(), this::deliverLocalMessages);
+    }
+
+    /** Call before the node starts. */
+    public void setMirror(SitePastMirror mirror) {
+        this.mirror = mirror;
     }
 
     /**
@@ -98,6 +110,9 @@ public final class SiteSession {
     }
 
     public void handleTick() {
+        if (startedEmpty) {
+            detectRebuiltHost();
+        }
         followLoss();
         registrarsBySiteId.values().forEach(Registrar::handleTick);
         if (commands != null) {
@@ -114,6 +129,7 @@ public final class SiteSession {
                 && knownMap.getSites().equals(map.getSites())) {
             return;
         }
+        startedEmpty |= !node.state().isMapLogged();
         knownMap = map;
         Node self = map.findNode(node.id());
         if (self == null && commands != null) {
@@ -130,6 +146,19 @@ public final class SiteSession {
                     commands.replaceRegistrars(registrars);
                 }
             }
+        }
+    }
+
+    /** A host that has lost the record of its first start, too, looks new until a replica turns out to have had a copy. */
+    private void detectRebuiltHost() {
+        List<Replica> replicas = node.state().getReplicas();
+        if (replicas.stream()
+                .anyMatch(replica ->
+                        replica.getSelf().hasStream() && replica.getPhase().mayLackAcknowledgedWrites())) {
+            node.commits().stageRecord(new LogRecord.SitePastsMarked(true));
+            startedEmpty = false;
+        } else if (node.state().isMapLogged() && replicas.stream().noneMatch(Replica::isCollecting)) {
+            startedEmpty = false;
         }
     }
 
@@ -208,7 +237,7 @@ public final class SiteSession {
     }
 
     private Context getKnownPast(int siteId) {
-        Context logged = node.state().getSitePast(siteId);
+        Context logged = environment.unitePasts(node.state().getSitePast(siteId), mirror.getPast(siteId));
         return commands != null && commands.getSiteId() == siteId
                 ? environment.unitePasts(logged, commands.getKnownPast())
                 : logged;

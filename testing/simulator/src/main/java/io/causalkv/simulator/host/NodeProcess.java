@@ -1,13 +1,16 @@
 package io.causalkv.simulator.host;
 
+import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.host.Host;
 import io.causalkv.protocol.host.PeerNetwork;
+import io.causalkv.protocol.host.SitePastMirror;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.simulator.runtime.Environment;
 import io.causalkv.simulator.runtime.EventQueue;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** One start of a node: the production {@link ProtocolNode} on a simulated event loop, log and store. */
@@ -36,6 +39,7 @@ final class NodeProcess {
                 environment.random().splitSource(),
                 node::reportEvent);
         protocol = new ProtocolNode(node.getId(), initialMap, cluster.getConfig(), host);
+        protocol.getSiteSession().setMirror(createMirror(node.getMirroredPasts(), profile));
         List.copyOf(disk.snapshot()).forEach(protocol::replayRecord);
         List.copyOf(disk.logRecords()).forEach(protocol::replayRecord);
 
@@ -85,6 +89,24 @@ final class NodeProcess {
                         nodeId,
                         message,
                         flushSpacingMicros == 0 ? 0 : environment.random().nextLong(MAX_DEFERRAL_MICROS));
+            }
+        };
+    }
+
+    private SitePastMirror createMirror(Map<Integer, Context> pastsBySiteId, HostProfile profile) {
+        Map<Integer, Context> initialPasts = Map.copyOf(pastsBySiteId);
+        return new SitePastMirror() {
+            @Override
+            public Context getPast(int siteId) {
+                return initialPasts.getOrDefault(siteId, Context.EMPTY);
+            }
+
+            @Override
+            public void savePast(int siteId, Context past, Runnable onSaved) {
+                loop.scheduleAfter(profile.diskLatencyMicros() / 2, () -> {
+                    pastsBySiteId.put(siteId, past);
+                    onSaved.run();
+                });
             }
         };
     }

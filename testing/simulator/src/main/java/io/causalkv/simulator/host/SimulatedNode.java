@@ -1,6 +1,7 @@
 package io.causalkv.simulator.host;
 
 import io.causalkv.core.Key;
+import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.Member;
@@ -37,6 +38,7 @@ public final class SimulatedNode {
     /** By peer, the latest of its starts from which a message has arrived. */
     private final Map<Integer, Integer> heardStartByPeerId = new HashMap<>();
 
+    private final Map<Integer, Context> mirroredPasts = new HashMap<>();
     private final List<Runnable> resetListeners = new ArrayList<>();
 
     private Disk disk = Disk.createEmpty();
@@ -164,6 +166,8 @@ public final class SimulatedNode {
 
     /** Replaces the disk of the stopped node with an empty one. */
     public void wipeDisk() {
+        // The protocol must not rely on the mirror, whose writes may have failed.
+        mirroredPasts.clear();
         replaceDisk(Disk.createEmpty());
     }
 
@@ -271,6 +275,10 @@ public final class SimulatedNode {
     @Nullable
     NodeProcess findProcess() {
         return process;
+    }
+
+    Map<Integer, Context> getMirroredPasts() {
+        return mirroredPasts;
     }
 
     boolean isPoweredOff() {

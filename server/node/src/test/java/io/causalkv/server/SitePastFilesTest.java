@@ -1,0 +1,59 @@
+package io.causalkv.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.core.context.Context;
+import io.causalkv.core.context.Dot;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SitePastFilesTest {
+    private static final Context PAST = Context.of(1, 100).addDot(new Dot(3, 200, 7));
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void returnsTheLastPastOfEachSiteAfterARestart() {
+        SitePastFiles files = openFiles(directory);
+        files.savePast(0, PAST, () -> {});
+        files.savePast(1, PAST, () -> {});
+        files.savePast(1, Context.of(1, 300), () -> {});
+
+        SitePastFiles reopened = openFiles(directory);
+        assertThat(reopened.getPast(0)).isEqualTo(PAST);
+        assertThat(reopened.getPast(1)).isEqualTo(Context.of(1, 300));
+        assertThat(reopened.getPast(2)).isEqualTo(Context.EMPTY);
+    }
+
+    @Test
+    void ignoresADamagedOrTruncatedFile() throws IOException {
+        openFiles(directory).savePast(0, PAST, () -> {});
+        Path file = directory.resolve("marker-site-0");
+        byte[] intact = Files.readAllBytes(file);
+        for (int index = 0; index < intact.length; index++) {
+            byte[] damaged = intact.clone();
+            damaged[index] ^= 1;
+            Files.write(file, damaged);
+            assertThat(openFiles(directory).getPast(0)).isEqualTo(Context.EMPTY);
+            Files.write(file, Arrays.copyOf(intact, index));
+            assertThat(openFiles(directory).getPast(0)).isEqualTo(Context.EMPTY);
+        }
+    }
+
+    @Test
+    void continuesIfTheFileCannotBeWritten() {
+        var continued = new AtomicBoolean();
+        openFiles(directory.resolve("absent")).savePast(0, PAST, () -> continued.set(true));
+        assertThat(continued).isTrue();
+    }
+
+    private static SitePastFiles openFiles(Path markerDirectory) {
+        return new SitePastFiles(markerDirectory.resolve("marker"), 2, Runnable::run, Runnable::run);
+    }
+}
