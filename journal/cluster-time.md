@@ -1,0 +1,42 @@
+# Cluster time never steps back
+
+## The problem
+
+In 305a098 a node followed a majority of its peers' wall clocks, in both directions. Two groups that were an hour ahead
+for 20 s were such a majority for some nodes. Their positions stayed an hour ahead after the correction, so they refused
+writes as `VERSION_EXPIRED`. With a majority of the cluster ahead, every token became `TOKEN_FROM_FUTURE`.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Follow the median over all failure groups | Not built. It needs the clocks in the site summaries, and still moves with a wrong majority |
+| Step forward to the time of a quorum of neighbors | Not built. A node that is ahead cannot step back, so a minority that is ahead would never agree again |
+| **Step forward to any neighbor's cluster time; wall clocks only slew** | Chosen |
+
+With the third, the reference for slewing hardly matters: a wrong one moves the cluster by 1.8 s an hour, and all nodes
+follow. The median of a node's own peers is therefore enough. A sample is not corrected by half the round trip, because an
+overestimate would let two nodes push each other forward without end. Nodes thus agree within the delay between them, and
+closer while their wall clocks are right.
+
+Peers alone do not connect a large cluster, in which nodes with the same index share their shards. Each node therefore also
+compares its time with its aggregator, and each aggregator with one other, once per failure timeout.
+
+The event loop caches the monotonic clock. A message that is read after a pause would have stepped the time by the length
+of that pause, so a step reads the clock again.
+
+## A start with no running node
+
+The first version continued from the highest position in the node's own log. Simulator seed 69 then read stale data: all
+nodes lost power with their clocks behind, one returned with an old disk, and its gap ended below positions that it had used.
+The floor now includes the logs of all peers that are heard, and a gap opens only `max_clock_ahead_micros` after the time is
+established. If the wall clocks are far behind the floor, the time starts a minute above it.
+
+That minute is a margin, not a proof. An old disk is still unprotected if all nodes restart with clocks that are behind,
+and every peer that it hears had stopped over a minute before it did.
+
+## Result
+
+On 12 local nodes, with five sites and then seven sites an hour ahead, no probe was refused during the error, after the
+correction, after a restart of all nodes, or in the two-group outage that followed (one run each). A quarter of the
+simulator's seeds now have wrong clocks in any number of groups, and its availability oracle counts those nodes as healthy.
