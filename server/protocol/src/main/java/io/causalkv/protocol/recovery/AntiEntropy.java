@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 public final class AntiEntropy {
     private static final int ROUND_INTERVAL_TIMEOUTS = 2;
     private static final int ROUND_BYTES = 1 << 20;
+    /** The rounds of one pass over a shard take at least this long, unless they read almost nothing. */
+    private static final int MIN_PASS_TIMEOUTS = 600;
+    private static final int UNPACED_BYTES_PER_TIMEOUT = 64 << 10;
+
     private static final int MAX_CONCURRENT_RESPONSES = 4;
 
     /** The progress of one shard through the partition hashes. */
@@ -43,6 +47,7 @@ public final class AntiEntropy {
     private int responseCount;
     private boolean readInFlight;
     private long roundStartMicros;
+private long intervalTimeouts = ROUND_INTERVAL_TIMEOUTS;
 
     public AntiEntropy(LocalNode node) {
         this.node = node;
@@ -57,7 +62,7 @@ public final class AntiEntropy {
         List<Replica> replicas = node.state().getReplicas();
         if (readInFlight
                 || replicas.isEmpty()
-                || node.getMonotonicMicros() - roundStartMicros < ROUND_INTERVAL_TIMEOUTS * node.getTimeoutMicros()) {
+                || node.getMonotonicMicros() - roundStartMicros < intervalTimeouts * node.getTimeoutMicros()) {
             return;
         }
         roundStartMicros = node.getMonotonicMicros();
@@ -75,7 +80,7 @@ public final class AntiEntropy {
         readInFlight = true;
         RowSample.readSample(node, replica, range, _ -> {}, sample -> {
             readInFlight = false;
-            advanceSweep(sweep, range, sample);
+            advanceSweep(sweep, range, sample); intervalTimeouts = computeInterval(range, sample);
             node.sendMessage(
                     peerId,
                     new PeerMessage.DigestRequest(
@@ -158,6 +163,10 @@ public final class AntiEntropy {
         sweep.startHash = node.host().random().nextInt(Locator.PARTITION_HASH_COUNT);
         return sweep;
     }
+
+/** Returns the failure timeouts until the next round. A small shard would otherwise be read every few minutes. */
+private static long computeInterval(PeerMessage.DigestRange range, RowSample sample) { long passShare = (long) MIN_PASS_TIMEOUTS * (range.endHash() - range.startHash()) / Locator.PARTITION_HASH_COUNT;
+return Math.max(ROUND_INTERVAL_TIMEOUTS, Math.min(passShare, sample.getByteCount() / UNPACED_BYTES_PER_TIMEOUT)); }
 
     private static void advanceSweep(Sweep sweep, PeerMessage.DigestRange range, RowSample sample) {
         sweep.startHash = range.endHash() % Locator.PARTITION_HASH_COUNT;
