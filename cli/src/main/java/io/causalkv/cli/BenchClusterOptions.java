@@ -100,10 +100,8 @@ final class BenchClusterOptions {
                 "starting %d nodes at %d sites",
                 topology.sites().size() * nodesPerSite,
                 topology.sites().size()));
-        LocalCluster local = LocalCluster.startTemporary(processOptions
-                .createClusterOptions(topology, nodesPerSite)
-                .setBasePort(basePort)
-                .setPreTouchesHeap(true));
+        LocalCluster local = LocalCluster.startTemporary(
+                processOptions.createClusterOptions(topology, nodesPerSite).setBasePort(basePort));
         try {
             return new OpenCluster(TargetCluster.connect(ClusterAccess.ofLocal(local, connection.getTimeout())), local);
         } catch (IOException | RuntimeException e) {

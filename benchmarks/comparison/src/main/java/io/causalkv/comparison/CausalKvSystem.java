@@ -90,7 +90,6 @@ final class CausalKvSystem implements MeasuredSystem {
                 .setSecure(options.secure())
                 .setConfigCustomizer(config ->
                         config.withStorage(config.storage().withLeveledCompaction(options.leveledCompaction())))
-                .setPreTouchesHeap(true)
                 .setJvmOptions(options.jvmOptions())
                 .setCpuLists(nodeId -> settings.siteCpuLists().get(nodeId / nodesPerSite));
     }

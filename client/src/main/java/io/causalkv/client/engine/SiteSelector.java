@@ -50,13 +50,13 @@ final class SiteSelector {
         return current;
     }
 
-    /** Returns the binding for a new operation. During a return, a growing share goes to the preferred site. */
+    /** Returns the binding for a new operation. During a return, a growing share goes to the preferred site. It starts slowly, because a restarted node has neither compiled code nor cached rows. */
     Binding selectBinding(long nowMicros) {
         if (nowMicros < returnStartMicros) {
             return current;
         }
-        long threshold = dispatcher.host.getRandom().nextLong(dispatcher.config.returnPeriodMicros() + 1);
-        return nowMicros - returnStartMicros >= threshold ? preferred : current;
+        double progress = (double) (nowMicros - returnStartMicros + 1) / (dispatcher.config.returnPeriodMicros() + 1);
+        return dispatcher.host.getRandom().nextDouble() < progress * progress * progress ? preferred : current;
     }
 
     void handleMapChange() {

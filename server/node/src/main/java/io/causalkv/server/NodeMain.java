@@ -33,6 +33,9 @@ public final class NodeMain {
     public static int runNode(Path configFile) {
         var exitStatus = new CompletableFuture<Integer>();
         try {
+            // Logging is initialized first, because it reports calls from other threads during its initialization.
+            LoggerFactory.getILoggerFactory();
+            ProcessWarmUp.startTasks();
             NodeConfig config = NodeConfigFile.readConfig(configFile);
             prepareProcess();
             var supervisor = new NodeSupervisor(config, NodeMain::loadServices);

@@ -146,6 +146,11 @@ public final class NodeStorage implements AutoCloseable {
         log.replayLog(consumer);
     }
 
+    /** Does the part of {@link #open} that needs no directory, so that a caller can run it early on another thread. */
+    public static void loadEngineLibrary() {
+        Engine.loadLibrary();
+    }
+
     public SegmentedLog getLog() {
         return log;
     }

@@ -16,7 +16,6 @@ public final class ClusterOptions {
     boolean secure;
     long heapBytes;
     long storageMemoryBytes;
-    boolean preTouchesHeap;
     IntFunction<List<String>> jvmOptions = nodeId -> List.of();
     IntFunction<String> cpuLists = nodeId -> "";
     UnaryOperator<NodeConfig> configCustomizer = UnaryOperator.identity();
@@ -84,16 +83,6 @@ public final class ClusterOptions {
     /** Changes each node's configuration before it is written. */
     public ClusterOptions setConfigCustomizer(UnaryOperator<NodeConfig> value) {
         configCustomizer = value;
-        return this;
-    }
-
-    /**
-     * Makes each node touch its whole heap at start, as a production node does. That removes page faults from measured
-     * latencies. It is off by default, since it adds 1 to 3 s to a start and commits memory that a lightly loaded
-     * cluster never uses; see journal/node-speed.md.
-     */
-    public ClusterOptions setPreTouchesHeap(boolean value) {
-        preTouchesHeap = value;
         return this;
     }
 }

@@ -68,7 +68,7 @@ final class NodeProvisioner {
 
     private void createNode(ClusterMap map, Node node, ClusterOptions options) throws IOException {
         NodeSizing sizing = NodeSizing.computeForThisMachine(map.getNodes().size(), options);
-        List<String> jvmOptions = sizing.createJvmOptions(options.preTouchesHeap, options.jvmOptions.apply(node.id()));
+        List<String> jvmOptions = sizing.createJvmOptions(options.jvmOptions.apply(node.id()));
         var local = describeNode(map, node, jvmOptions, options.cpuLists.apply(node.id()));
         writeFiles(
                 map,

@@ -39,12 +39,10 @@ record NodeSizing(long heapBytes, long storageMemoryBytes, int tickMultiplier) {
     }
 
     /** Returns the JVM options that depend on the machine, followed by {@code overrides}. */
-    List<String> createJvmOptions(boolean preTouchesHeap, List<String> overrides) {
+    List<String> createJvmOptions(List<String> overrides) {
         List<String> options = new ArrayList<>();
         options.add(String.format(Locale.ROOT, "-Xmx%dm", heapBytes / MIB));
-        if (!preTouchesHeap) {
-            options.add("-XX:-AlwaysPreTouch");
-        }
+
         if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
             // The threads of a parallel or concurrent collector would take the cores of other nodes.
             options.add("-XX:+UseSerialGC");

@@ -23,7 +23,7 @@ class NodeSizingTest {
     @Test
     void replacesTheCollectorAndPutsOverridesLast() {
         List<String> options =
-                NodeSizing.computeSizing(12, 32, MEMORY_BYTES).createJvmOptions(true, List.of("-XX:+UseZGC", "-Xmx3g"));
+                NodeSizing.computeSizing(12, 32, MEMORY_BYTES).createJvmOptions(List.of("-XX:+UseZGC", "-Xmx3g"));
 
         assertThat(options).doesNotContain("-XX:+UseSerialGC").endsWith("-XX:+UseZGC", "-Xmx3g");
     }

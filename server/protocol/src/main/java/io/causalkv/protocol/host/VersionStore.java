@@ -54,8 +54,10 @@ public interface VersionStore {
      */
     RowCursor openCursor(LocatorSet locators, long sincePosition);
 
-/** Opens a cursor over all of {@code locators} for a task that can wait, so that it does not hurry a flush. */
-default RowCursor openBackgroundCursor(LocatorSet locators) { return openCursor(locators, -1); }
+    /** Opens a cursor over all of {@code locators} for a task that can wait, so that it does not hurry a flush. */
+    default RowCursor openBackgroundCursor(LocatorSet locators) {
+        return openCursor(locators, -1);
+    }
 
     /** Opens a cursor that yields every row of {@code locators}, or a newer one of its key, once and in key order. */
     RowCursor openSortedCursor(LocatorSet locators);

@@ -30,6 +30,7 @@ public final class AntiEntropy {
     private static final int ROUND_BYTES = 1 << 20;
     /** The rounds of one pass over a shard take at least this long, unless they read almost nothing. */
     private static final int MIN_PASS_TIMEOUTS = 600;
+
     private static final int UNPACED_BYTES_PER_TIMEOUT = 64 << 10;
 
     private static final int MAX_CONCURRENT_RESPONSES = 4;
@@ -47,7 +48,7 @@ public final class AntiEntropy {
     private int responseCount;
     private boolean readInFlight;
     private long roundStartMicros;
-private long intervalTimeouts = ROUND_INTERVAL_TIMEOUTS;
+    private long intervalTimeouts = ROUND_INTERVAL_TIMEOUTS;
 
     public AntiEntropy(LocalNode node) {
         this.node = node;
@@ -80,7 +81,8 @@ private long intervalTimeouts = ROUND_INTERVAL_TIMEOUTS;
         readInFlight = true;
         RowSample.readSample(node, replica, range, _ -> {}, sample -> {
             readInFlight = false;
-            advanceSweep(sweep, range, sample); intervalTimeouts = computeInterval(range, sample);
+            advanceSweep(sweep, range, sample);
+            intervalTimeouts = computeInterval(range, sample);
             node.sendMessage(
                     peerId,
                     new PeerMessage.DigestRequest(
@@ -164,9 +166,13 @@ private long intervalTimeouts = ROUND_INTERVAL_TIMEOUTS;
         return sweep;
     }
 
-/** Returns the failure timeouts until the next round. A small shard would otherwise be read every few minutes. */
-private static long computeInterval(PeerMessage.DigestRange range, RowSample sample) { long passShare = (long) MIN_PASS_TIMEOUTS * (range.endHash() - range.startHash()) / Locator.PARTITION_HASH_COUNT;
-return Math.max(ROUND_INTERVAL_TIMEOUTS, Math.min(passShare, sample.getByteCount() / UNPACED_BYTES_PER_TIMEOUT)); }
+    /** Returns the failure timeouts until the next round. A small shard would otherwise be read every few minutes. */
+    private static long computeInterval(PeerMessage.DigestRange range, RowSample sample) {
+        long passShare =
+                (long) MIN_PASS_TIMEOUTS * (range.endHash() - range.startHash()) / Locator.PARTITION_HASH_COUNT;
+        return Math.max(
+                ROUND_INTERVAL_TIMEOUTS, Math.min(passShare, sample.getByteCount() / UNPACED_BYTES_PER_TIMEOUT));
+    }
 
     private static void advanceSweep(Sweep sweep, PeerMessage.DigestRange range, RowSample sample) {
         sweep.startHash = range.endHash() % Locator.PARTITION_HASH_COUNT;

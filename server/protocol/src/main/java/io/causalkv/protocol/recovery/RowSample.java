@@ -39,7 +39,8 @@ final class RowSample {
             }
             return hash < range.endHash() ? shardLocators.findCeiling(locator) : LocatorSet.findNextRing(locator);
         };
-        new RowSample().readRows(node.host().store().openBackgroundCursor(locators), range.maxTimestamp(), visitor, callback);
+        new RowSample()
+                .readRows(node.host().store().openBackgroundCursor(locators), range.maxTimestamp(), visitor, callback);
     }
 
     static int getBucket(Row row) {

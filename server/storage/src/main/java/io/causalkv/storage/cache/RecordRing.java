@@ -27,9 +27,11 @@ final class RecordRing {
     /** Per byte appended, the bytes in which records get a second chance. This bounds the time of one call. */
     private static final int RECLAIM_RATIO = 8;
 
-    private static final long COMMIT_STEP_BYTES = 16 << 20;
-    /** A cache that stays nearly empty commits little memory, and a busy one commits all of it early. */
+    private static final long COMMIT_STEP_BYTES = 2 << 20;
+    /** A cache that stays nearly empty commits little memory. */
     private static final int COMMIT_AHEAD_RATIO = 8;
+
+    private static final long MAX_COMMIT_AHEAD_BYTES = 128 << 20;
 
     /** Invalidates the records of {@code locators} below {@code address}, without a pass over the cache. */
     private record Clearing(LocatorSet locators, long address) {}
@@ -215,7 +217,8 @@ final class RecordRing {
             int paddingSize = (int) (capacity - tailOffset);
             records.writePadding(allocateRecord(paddingSize), paddingSize);
         }
-        if (committedBytes < capacity && tail * COMMIT_AHEAD_RATIO >= committedBytes) {
+        if (committedBytes < capacity
+                && Math.min(tail * COMMIT_AHEAD_RATIO, tail + MAX_COMMIT_AHEAD_BYTES) >= committedBytes) {
             commitNextPages();
         }
         long offset = tailOffset;

@@ -319,4 +319,7 @@ final class Database implements AutoCloseable {
             throw new UncheckedIOException("cannot extract the RocksDB library to java.io.tmpdir", e);
         }
     }
+
+    /** Runs the static initializer, unless it has run. */
+    static void ensureInitialized() {}
 }

@@ -248,4 +248,9 @@ public final class Engine implements AutoCloseable {
             return intervals;
         });
     }
+
+    /** Loads the native library, unless it is loaded. Thread-safe. */
+    public static void loadLibrary() {
+        Database.ensureInitialized();
+    }
 }

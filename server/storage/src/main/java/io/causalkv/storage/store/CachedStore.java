@@ -97,7 +97,11 @@ public final class CachedStore implements VersionStore, AutoCloseable {
         return openCursor(locators, sincePosition, buffer.copyMutableRows(locators));
     }
 
-@Override public RowCursor openBackgroundCursor(LocatorSet locators) { List<EncodedRow> overlay = buffer.copyMutableRows(locators); return overlay == null ? openSnapshotCursor(locators) : submitCursor(locators, -1, overlay); }
+    @Override
+    public RowCursor openBackgroundCursor(LocatorSet locators) {
+        List<EncodedRow> overlay = buffer.copyMutableRows(locators);
+        return overlay == null ? openSnapshotCursor(locators) : submitCursor(locators, -1, overlay);
+    }
 
     /** {@code overlay} has the unflushed rows of {@code locators}, or is null if they must be flushed first. */
     private RowCursor openCursor(LocatorSet locators, long sincePosition, @Nullable List<EncodedRow> overlay) {
