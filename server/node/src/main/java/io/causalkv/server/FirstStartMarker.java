@@ -1,5 +1,7 @@
 package io.causalkv.server;
 
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Member;
 import io.causalkv.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -19,15 +21,21 @@ final class FirstStartMarker {
 
     private final Path directory;
     private final Path file;
+    /** Any other node never creates a shard, and so needs no marker. */
+    private final boolean founder;
 
-    FirstStartMarker(NodeConfig config, int clusterId) {
+    FirstStartMarker(NodeConfig config, ClusterMap initialMap) {
+        founder = initialMap.getEpoch() == 0
+                && initialMap.getShards().stream()
+                        .anyMatch(shard -> shard.members().contains(Member.createFounder(config.nodeId())));
         directory = config.clusterMapFile().toAbsolutePath().resolveSibling(NodeConfig.MARKER_DIRECTORY_NAME);
-        file = directory.resolve(String.format(Locale.ROOT, "cluster-%08x-node-%s", clusterId, config.nodeId()));
+        file = directory.resolve(
+                String.format(Locale.ROOT, "cluster-%08x-node-%s", initialMap.getClusterId(), config.nodeId()));
     }
 
     /** Returns false also if the marker cannot be written, since every start would then look like the first. */
     boolean isFirstStart() {
-        if (!Files.notExists(file)) {
+        if (!founder || !Files.notExists(file)) {
             return false;
         }
         try {

@@ -268,7 +268,7 @@ public final class NodeServer implements NodeContext, AutoCloseable {
 
     /** Must precede the opening of the port, so that no shard is created before the marker is durable. */
     private void startProtocol() throws IOException {
-        var marker = new FirstStartMarker(config, getMap().getClusterId());
+        var marker = new FirstStartMarker(config, readInitialMap(config));
         boolean firstStart = marker.isFirstStart();
         var logged = new CompletableFuture<Boolean>();
         int siteCount =
