@@ -70,7 +70,7 @@ record NodeCondition(NodeDiagnostics diagnostics) {
 
     /** A replica that is joining or rebuilding lacks rows too, but has not opened its stream yet. */
     private static boolean isDamaged(ReplicaDiagnostics replica) {
-        return !replica.status().hasAllRows() && !replica.status().collecting();
+        return replica.missingRangeCount() > 0 && !replica.status().collecting();
     }
 
     private boolean isBehind(ReplicaDiagnostics replica) {

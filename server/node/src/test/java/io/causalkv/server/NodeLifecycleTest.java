@@ -84,6 +84,25 @@ class NodeLifecycleTest {
     }
 
     @Test
+    void recoversFromADamagedLogFrame() throws Exception {
+        try (var cluster = TestCluster.startCluster(directory, UnaryOperator.identity())) {
+            writeKeys(cluster);
+            cluster.stopNode(2);
+            Path segment = cluster.createConfig(2).getStorageDirectory().resolve("log/0000000000000000.log");
+            byte[] contents = Files.readAllBytes(segment);
+            for (int offset = 4096; offset < contents.length; offset += 5 * 4096) {
+                contents[offset] ^= 1;
+            }
+            Files.write(segment, contents);
+
+            cluster.startNode(2);
+
+            cluster.waitUntilAvailable();
+            cluster.waitUntilConverged(KEY_COUNT);
+        }
+    }
+
+    @Test
     void recoversFromADamagedManifest() throws Exception {
         try (var cluster = TestCluster.startCluster(directory, UnaryOperator.identity())) {
             writeKeys(cluster);
