@@ -9,6 +9,7 @@ import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.message.PeerMessage;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -111,6 +113,24 @@ final class KeysFirstTest {
         assertThat(cluster.getNode(1).findRow(CHANGED_KEY)).isNull();
         assertThat(cluster.sendGet(1, CHANGED_KEY, Context.EMPTY, Request.ReadMode.LATEST))
                 .isInstanceOf(Reply.Failure.class);
+    }
+
+    @Test
+    void suppliesTheOldRowsOfADeferredRangeDespiteDamageInAnother() {
+        long oldPosition = versions.get(UNCHANGED_KEY).timestamp() + MILLISECOND;
+        cluster.getNode(0)
+                .damageBlocks(LocatorRanges.between(CHANGED_KEY.getLocator(), CHANGED_KEY.getLocator()), oldPosition);
+        cluster.getNode(2)
+                .damageBlocks(
+                        LocatorRanges.between(UNCHANGED_KEY.getLocator(), UNCHANGED_KEY.getLocator()), oldPosition);
+        IntStream.of(0, 2).forEach(nodeId -> cluster.getNode(nodeId).discoverDamage());
+        cluster.injectFault(NodeAction.KILL, SECOND, 1);
+        cluster.getNode(1).wipeDisk();
+        holdsRows = false;
+        cluster.runFor(20 * SECOND);
+
+        assertThat(cluster.getCount("event.ranges_lost")).isZero();
+        assertThat(readKey(1, CHANGED_KEY)).isEqualTo(versions.get(CHANGED_KEY));
     }
 
     @Test

@@ -26,6 +26,10 @@ public record MissingRows(LocatorRanges ranges, List<SettledBound> bounds, List<
         return ranges.isEmpty();
     }
 
+    public boolean hasSamePositions(MissingRows other) {
+        return bounds.equals(other.bounds) && floors.equals(other.floors);
+    }
+
     public long getBound(int origin) {
         return findPosition(bounds, origin);
     }

@@ -52,15 +52,14 @@ final class IncomingRanges extends IncomingTransfer {
     private boolean readInFlight;
     private boolean closed;
 
-    IncomingRanges(LocalNode node, Replica replica, int sourceId, LocatorRanges ranges, boolean includesLacked) {
+    /** Whether the last chunk is staged, after which the requested part may disappear. */
+    private boolean isPartRestored;
+
+    IncomingRanges(LocalNode node, Replica replica, int sourceId, MissingRows missing, boolean includesLacked) {
         super(node, replica, sourceId);
         damageCount = node.state().getDamageCount();
         request = new PeerMessage.RangeRequest(
-                replica.getStatus(),
-                transferId,
-                node.getMap().getEpoch(),
-                replica.getMissingRows().withRanges(ranges),
-                includesLacked);
+                replica.getStatus(), transferId, node.getMap().getEpoch(), missing, includesLacked);
         node.sendMessage(sourceId, request);
     }
 
@@ -83,11 +82,8 @@ final class IncomingRanges extends IncomingTransfer {
         return closed
                 || super.isObsolete()
                 || node.state().getDamageCount() != damageCount
-                || !(getReplica().hasAllRows()
-                        || getReplica()
-                                .getMissingRows()
-                                .bounds()
-                                .equals(request.missing().bounds()));
+                || !(isPartRestored
+                        || getReplica().getMissingParts().stream().anyMatch(request.missing()::hasSamePositions));
     }
 
     void close() {
@@ -214,6 +210,7 @@ final class IncomingRanges extends IncomingTransfer {
             newerRows.clear();
         }
         if (chunk.end() != null) {
+            isPartRestored = true;
             stageRestoredRanges(suppliedRanges);
         } else if (!chunk.getRows().isEmpty()
                 && offer.sincePosition() == 0
@@ -232,7 +229,10 @@ final class IncomingRanges extends IncomingTransfer {
                     .stageRecord(new LogRecord.RangesRestored(
                             shard.id(),
                             shard.rangeEpoch(),
-                            new MissingRows(restored, request.missing().bounds()),
+                            new MissingRows(
+                                    restored,
+                                    request.missing().bounds(),
+                                    request.missing().floors()),
                             offer.purgeHorizon(),
                             List.copyOf(deletedKeys)));
         }

@@ -105,7 +105,9 @@ final class OutgoingRanges extends OutgoingTransfer {
         }
         LocatorRanges lacked = lacksGapEntries(replica, peerId, request)
                 ? requested.ranges()
-                : replica.getMissingRows().findCommonRanges(requested);
+                : replica.getMissingParts().stream()
+                        .map(part -> part.findCommonRanges(requested))
+                        .reduce(LocatorRanges.EMPTY, LocatorRanges::uniteWith);
         LocatorRanges ranges = request.includesLacked()
                 ? requested.ranges()
                 : requested.ranges().subtractRanges(lacked);

@@ -41,6 +41,7 @@ final class ShardRepair {
     /** What the transfers from one peer have shown. */
     private static final class Source {
         private LocatorRanges lackedRanges = LocatorRanges.EMPTY;
+        private LocatorRanges lackedDeferredRanges = LocatorRanges.EMPTY;
         private LocatorRanges mergedRanges = LocatorRanges.EMPTY;
         private long retryAtMicros = Long.MIN_VALUE;
     }
@@ -145,14 +146,22 @@ final class ShardRepair {
             source.mergedRanges = source.mergedRanges.uniteWith(ended.getSuppliedRanges());
         } else if (ended.isFinished()) {
             copiedRanges = copiedRanges.uniteWith(ended.getOffer().ranges());
-            source.lackedRanges = ended.getOffer().lackedRanges();
+            if (ended.getRequest().missing().floors().isEmpty()) {
+                source.lackedRanges = ended.getOffer().lackedRanges();
+            } else {
+                source.lackedDeferredRanges = ended.getOffer().lackedRanges();
+            }
             updateLostRanges();
         }
     }
 
     private void updateLostRanges() {
         LocatorRanges previous = lostRanges;
-        lostRanges = intersectSources(replica.getMissingRows().ranges(), source -> source.lackedRanges);
+        lostRanges = replica.getMissingParts().stream()
+                .map(part -> intersectSources(
+                        part.ranges(),
+                        source -> part.floors().isEmpty() ? source.lackedRanges : source.lackedDeferredRanges))
+                .reduce(LocatorRanges.EMPTY, LocatorRanges::uniteWith);
         if (!lostRanges.subtractRanges(previous).isEmpty()) {
             minAcceptanceMicros = minAcceptanceMicros == 0
                     ? 0
@@ -176,16 +185,22 @@ final class ShardRepair {
         }
         if (!complete.isEmpty()) {
             Shard shard = replica.getShard();
-            node.commits()
-                    .stageRecord(new LogRecord.RangesRestored(
-                            shard.id(), shard.rangeEpoch(), missing.withRanges(complete), 0, List.of()));
+            for (MissingRows part : replica.getMissingParts()) {
+                node.commits()
+                        .stageRecord(new LogRecord.RangesRestored(
+                                shard.id(), shard.rangeEpoch(), part.withRanges(complete), 0, List.of()));
+            }
         } else if (accepted.isEmpty()) {
+            // At random, since taking turns could pair each part with the same peer every time.
+            List<MissingRows> parts = replica.getMissingParts();
+            MissingRows part =
+                    parts.get(parts.size() == 1 ? 0 : node.host().random().nextInt(parts.size()));
             selectSource(_ -> true)
-                    .ifPresent(sourceId ->
-                            transfer = new IncomingRanges(node, replica, sourceId, missing.ranges(), false));
+                    .ifPresent(sourceId -> transfer = new IncomingRanges(node, replica, sourceId, part, false));
         } else {
             selectSource(source -> !accepted.subtractRanges(source.mergedRanges).isEmpty())
-                    .ifPresent(sourceId -> transfer = new IncomingRanges(node, replica, sourceId, accepted, true));
+                    .ifPresent(sourceId ->
+                            transfer = new IncomingRanges(node, replica, sourceId, missing.withRanges(accepted), true));
         }
     }
 

@@ -259,7 +259,7 @@ public final class DurableState {
             case LogRecord.RowsOmitted rows -> {
                 Replica replica = findReplica(rows.shardId(), rows.rangeEpoch());
                 if (replica != null) {
-                    replica.setMissingRows(replica.getMissingRows().uniteWith(rows.omitted()));
+                    replica.addMissingRows(rows.omitted());
                     replica.retainWrites(takeEntries(SNAPSHOT_TRANSFER_ID));
                 }
             }
@@ -334,7 +334,9 @@ public final class DurableState {
                 replica.listRetainedWrites()
                         .forEach(held ->
                                 records.add(new LogRecord.EntriesReceived(SNAPSHOT_TRANSFER_ID, List.of(held))));
-                records.add(new LogRecord.RowsOmitted(status.shardId(), status.rangeEpoch(), replica.getMissingRows()));
+                for (MissingRows part : replica.hasAllRows() ? List.of(MissingRows.NONE) : replica.getMissingParts()) {
+                    records.add(new LogRecord.RowsOmitted(status.shardId(), status.rangeEpoch(), part));
+                }
             }
         }
         return records;
@@ -381,12 +383,8 @@ public final class DurableState {
         if (!ranges.deletedKeys().isEmpty()) {
             store.removeRows(ranges.deletedKeys(), ranges.purgeHorizon());
         }
-        MissingRows missing = replica.getMissingRows();
-        if (missing.bounds().equals(ranges.restored().bounds())) {
-            replica.setMissingRows(missing.withRanges(
-                    missing.ranges().subtractRanges(ranges.restored().ranges())));
-            unloggedDamage.forEach(this::applyDamage);
-        }
+        replica.removeMissingRows(ranges.restored());
+        unloggedDamage.forEach(this::applyDamage);
     }
 
     private void finishTransfer(LogRecord.TransferFinished finished) {

@@ -31,7 +31,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +60,12 @@ public final class Replica {
     private ReplicaPhase phase = ReplicaPhase.EMPTY;
     private boolean suspended;
     private ShardLoss loss = ShardLoss.NONE;
+    /** At most one part with floors and one without, because their union would have none. */
+    private List<MissingRows> missingParts = List.of();
+
+    /** The union of {@link #missingParts}. */
     private MissingRows missingRows = MissingRows.NONE;
+
     private long missingRowChangeCount;
     private long purgeHorizon;
     private long commonSettledPosition;
@@ -170,6 +177,10 @@ public final class Replica {
 
     public MissingRows getMissingRows() {
         return missingRows;
+    }
+
+    public List<MissingRows> getMissingParts() {
+        return missingParts;
     }
 
     /** Returns a number that changes with {@link #getMissingRows}. */
@@ -439,9 +450,26 @@ public final class Replica {
         loss = changed.uniteWith(loss);
     }
 
-    void setMissingRows(MissingRows missing) {
-        if (!missing.equals(missingRows)) {
-            missingRows = missing;
+    void addMissingRows(MissingRows added) {
+        Predicate<MissingRows> isSameKind =
+                part -> part.floors().isEmpty() == added.floors().isEmpty();
+        MissingRows united = missingParts.stream().filter(isSameKind).reduce(added, MissingRows::uniteWith);
+        setMissingParts(Stream.concat(missingParts.stream().filter(isSameKind.negate()), Stream.of(united)));
+    }
+
+    /** Has no effect on a part whose positions have changed since {@code restored} was requested. */
+    void removeMissingRows(MissingRows restored) {
+        setMissingParts(missingParts.stream()
+                .map(part -> part.hasSamePositions(restored)
+                        ? part.withRanges(part.ranges().subtractRanges(restored.ranges()))
+                        : part));
+    }
+
+    private void setMissingParts(Stream<MissingRows> candidates) {
+        List<MissingRows> parts = candidates.filter(part -> !part.isEmpty()).toList();
+        if (!parts.equals(missingParts)) {
+            missingParts = parts;
+            missingRows = parts.stream().reduce(MissingRows.NONE, MissingRows::uniteWith);
             missingRowChangeCount++;
             releaseReplacedWrites();
             // Restored rows are only in the log, and a replay must not merge them after their tombstones are purged.
@@ -455,7 +483,7 @@ public final class Replica {
                 .map(stream -> new SettledBound(
                         stream.getOrigin(), Math.min(stream.getComplete(), Math.max(maxPosition, purgeHorizon))))
                 .toList();
-        setMissingRows(missingRows.uniteWith(new MissingRows(ranges, bounds)));
+        addMissingRows(new MissingRows(ranges, bounds));
     }
 
     void raisePurgeHorizon(long position) {
@@ -508,6 +536,7 @@ public final class Replica {
             }
         }
         predecessorShard = old.shard;
+        missingParts = old.missingParts;
         missingRows = old.missingRows;
         retainWrites(old.retainedWrites.stream()
                 .filter(held -> locators.contains(held.entry().getLocator()))
