@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class Reporter {
     private final LocalNode node;
     private boolean live;
+    /** The cluster time of the first report since the node started or last withdrew its report. */
+    private long reportingSinceMicros;
     /** The lags of the previous report by shard id, or null if the node did not report. */
     private @Nullable Map<Integer, ReplicaLag> lagsByShardId;
 
@@ -59,8 +61,14 @@ final class Reporter {
             }
         }
 
+        if (lagsByShardId == null) {
+            reportingSinceMicros = draft.nowMicros;
+        }
         lagsByShardId = draft.lags;
-        updateLiveness(draft.nowMicros - ownComplete, frontier.hasCap(node.id()));
+        // A frontier from before reportingSinceMicros lacks any cap that this node got while it did not report.
+        if (frontier.getTimestamp() >= reportingSinceMicros) {
+            updateLiveness(draft.nowMicros - ownComplete, frontier.hasCap(node.id()));
+        }
         NodeSet self = NodeSet.of(node.id());
         Context hiddenLimits = node.state().getHiddenWrites().limits();
         return new Holdings(
