@@ -117,6 +117,7 @@ final class DamageTest {
         assertThat(KEYS.subList(0, 20)).anyMatch(key -> cluster.getNode(0).findRow(key) != null);
 
         cluster.awaitConvergence();
+        assertThat(cluster.getCount("store.deleted_rows_removed")).isPositive();
         assertEveryReplicaServes(KEYS);
     }
 

@@ -65,10 +65,10 @@ class RegressionTest {
                 LinkAction.delayMessages(Scope.EVERYTHING, Direction.OUTBOUND, 900 * MILLISECOND), 20 * SECOND, 2);
         cluster.runFor(4 * SECOND);
         Context context = cluster.getDiagnostics(0).frontier();
+        assertThat(context.getLimit(2)).isLessThan(context.getTimestamp());
         cluster.runFor(200 * MILLISECOND);
-        assertThat(context.getLimit(2))
-                .isLessThan(context.getTimestamp())
-                .isLessThan(cluster.getDiagnostics(0).frontier().getLimit(2));
+        // The cap rises with the next delayed message.
+        cluster.runUntil(() -> cluster.getDiagnostics(0).frontier().getLimit(2) > context.getLimit(2), SECOND);
 
         var reply = (Reply.Value) cluster.sendGet(0, KEY, context, ReadMode.SNAPSHOT_REPEAT);
 

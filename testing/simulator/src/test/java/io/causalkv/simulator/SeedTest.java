@@ -31,7 +31,6 @@ class SeedTest {
                         "event.rollback_detected",
                         "event.ranges_damaged",
                         "event.rows_deferred",
-                        "store.deleted_rows_removed",
                         "outage.necessary_refusals",
                         "protocol.aborted_entries",
                         "protocol.requirements_logged",

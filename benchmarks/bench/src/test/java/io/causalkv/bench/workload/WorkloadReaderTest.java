@@ -9,6 +9,10 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.causalkv.cluster.Fault;
 import io.causalkv.cluster.FaultAction;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.topology.AddressAllocator;
+import io.causalkv.topology.TopologyReader;
+import io.causalkv.topology.placement.Placement;
 import io.causalkv.topology.yaml.YamlParser;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,8 +34,7 @@ final class WorkloadReaderTest {
         }
         assertThat(files)
                 .hasSizeGreaterThan(3)
-                .allSatisfy(file -> assertThat(
-                                readFile(file, WorkloadOverrides.NONE).name() + ".yaml")
+                .allSatisfy(file -> assertThat(readBundledFile(file).name() + ".yaml")
                         .isEqualTo(file.getFileName().toString()));
     }
 
@@ -100,6 +103,13 @@ final class WorkloadReaderTest {
                 .isThrownBy(() -> parseWorkload(MAP, MINIMAL_WORKLOAD + tenthLine))
                 .withMessageStartingWith("test.yaml:10")
                 .withMessageContaining(expectedCause);
+    }
+
+    private static Workload readBundledFile(Path file) {
+        ClusterMap map = file.endsWith("large-cluster.yaml")
+                ? Placement.createMap(TopologyReader.readDefault(), 84, 1, AddressAllocator.NONE)
+                : MAP;
+        return new WorkloadReader(map, WorkloadOverrides.NONE).readWorkload(YamlParser.readFile(file));
     }
 
     private static Workload readFile(Path file, WorkloadOverrides overrides) {

@@ -52,6 +52,7 @@ final class ModelCluster {
         assertThat(map.getSites()).isEqualTo(target.placement().getSites());
         assertThat(map.getRings()).isEqualTo(target.placement().getRings());
         assertThat(map.getNodes()).isEqualTo(target.placement().getNodes());
+        assertThat(Availability.computeAvailability(map, _ -> true).writable()).isEqualTo(1);
     }
 
     Step runStep() {
