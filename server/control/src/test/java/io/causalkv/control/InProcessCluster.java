@@ -16,6 +16,7 @@ import io.causalkv.server.admin.LostShards;
 import io.causalkv.server.admin.ShardDigest;
 import io.causalkv.server.config.NodeConfig;
 import io.causalkv.server.config.SecurityConfig;
+import io.causalkv.server.emulation.FreePorts;
 import io.causalkv.server.security.ClientCredentials;
 import io.causalkv.server.security.SecurityStore;
 import io.causalkv.storage.StorageConfig;
@@ -24,21 +25,16 @@ import io.causalkv.topology.TopologyReader;
 import io.causalkv.topology.change.ChangePlanner;
 import io.causalkv.topology.placement.Placement;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +51,6 @@ final class InProcessCluster implements AutoCloseable {
     private final ClientCredentials credentials;
     private final Map<Integer, NodeServer> servers = new ConcurrentHashMap<>();
     private final Map<Integer, NodeConfig> configs = new HashMap<>();
-    private final Set<Integer> usedPorts = new HashSet<>();
     private final ClusterMap initialMap;
     final ControlClient control;
 
@@ -189,7 +184,7 @@ final class InProcessCluster implements AutoCloseable {
     }
 
     NodeAddress allocateAddress(int nodeId, Site site, int index) {
-        return new NodeAddress(HOST, findFreePort(), 0, 0, findFreePort());
+        return new NodeAddress(HOST, FreePorts.reservePort(), 0, 0, FreePorts.reservePort());
     }
 
     @Override
@@ -214,21 +209,5 @@ final class InProcessCluster implements AutoCloseable {
                 startNode(node.id());
             }
         }
-    }
-
-    /** Returns a port below the ephemeral range, where no outgoing connection takes it while its node is down. */
-    private int findFreePort() {
-        IOException lastFailure = new IOException("every attempted port belongs to another node");
-        for (int attempt = 0; attempt < 100; attempt++) {
-            int port = ThreadLocalRandom.current().nextInt(20_000, 32_768);
-            try (var socket = new ServerSocket(port, 0, InetAddress.ofLiteral(HOST))) {
-                if (usedPorts.add(socket.getLocalPort())) {
-                    return port;
-                }
-            } catch (IOException exception) {
-                lastFailure = exception;
-            }
-        }
-        throw new UncheckedIOException(lastFailure);
     }
 }

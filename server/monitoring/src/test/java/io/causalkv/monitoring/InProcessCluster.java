@@ -9,16 +9,14 @@ import io.causalkv.core.wire.ClusterMapCodec;
 import io.causalkv.server.NodeServer;
 import io.causalkv.server.config.NodeConfig;
 import io.causalkv.server.config.SecurityConfig;
+import io.causalkv.server.emulation.FreePorts;
 import io.causalkv.storage.StorageConfig;
 import io.causalkv.topology.NodeAddress;
 import io.causalkv.topology.TopologyReader;
 import io.causalkv.topology.placement.Placement;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,19 +31,13 @@ final class InProcessCluster implements AutoCloseable {
     private final Map<Integer, NodeServer> servers = new HashMap<>();
 
     InProcessCluster(Path directory, int nodesPerSite, SecurityConfig security) throws Exception {
-        List<ServerSocket> reservations = new ArrayList<>();
-        for (int index = 0; index < 2 * 4 * nodesPerSite; index++) {
-            reservations.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-        }
-        map = Placement.createMap(TopologyReader.parseText("test", TOPOLOGY), nodesPerSite, 1, (nodeId, _, _) -> {
-            int port = reservations.get(2 * nodeId).getLocalPort();
-            return new NodeAddress(
-                    "127.0.0.1", port, 0, reservations.get(2 * nodeId + 1).getLocalPort(), 0);
-        });
+        map = Placement.createMap(
+                TopologyReader.parseText("test", TOPOLOGY),
+                nodesPerSite,
+                1,
+                (_, _, _) -> new NodeAddress("127.0.0.1", FreePorts.reservePort(), 0, FreePorts.reservePort(), 0));
         Path mapFile = Files.write(directory.resolve("map"), ClusterMapCodec.toBytes(map));
         for (Node node : map.getNodes()) {
-            reservations.get(2 * node.id()).close();
-            reservations.get(2 * node.id() + 1).close();
             NodeConfig config = NodeConfig.createDefault(node.id(), directory.resolve("node" + node.id()), mapFile)
                     .withStorage(StorageConfig.ofMemoryBytes(16L << 20))
                     .withSecurity(security);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causalkv.client.model.Address;
 import io.causalkv.client.transport.NodeConnection;
+import io.causalkv.server.emulation.FreePorts;
 import io.causalkv.server.security.ClientCredentials;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
@@ -15,7 +16,7 @@ class StartupResponderTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void tellsClientsThatTheNodeIsStarting(boolean usesTls) throws IOException {
-        var address = new Address("127.0.0.1", TestCluster.findFreePort());
+        var address = new Address("127.0.0.1", FreePorts.reservePort());
         var credentials =
                 new ClientCredentials(usesTls ? SslContextBuilder.forClient().build() : null, "", "");
 

@@ -11,14 +11,13 @@ import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.admin.ShardDigest;
 import io.causalkv.server.config.NodeConfig;
+import io.causalkv.server.emulation.FreePorts;
 import io.causalkv.server.peer.SafetyBounds;
 import io.causalkv.storage.StorageConfig;
 import io.causalkv.topology.NodeAddress;
 import io.causalkv.topology.TopologyReader;
 import io.causalkv.topology.placement.Placement;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,7 +27,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.UnaryOperator;
 
 /** Three nodes in this process, with real sockets and disks. Node n is at site{n+1}, and holds every key. */
@@ -57,7 +55,7 @@ final class TestCluster implements AutoCloseable {
                 TopologyReader.parseText("test", TOPOLOGY),
                 1,
                 CLUSTER_ID,
-                (_, _, _) -> new NodeAddress(NodeConfig.DEFAULT_LISTEN_ADDRESS, findFreePort(), 0, 0, 0));
+                (_, _, _) -> new NodeAddress(NodeConfig.DEFAULT_LISTEN_ADDRESS, FreePorts.reservePort(), 0, 0, 0));
         Files.write(directory.resolve("map.bin"), ClusterMapCodec.toBytes(map));
     }
 
@@ -75,18 +73,6 @@ final class TestCluster implements AutoCloseable {
         while (!condition.call()) {
             assertThat(System.nanoTime() - deadlineNanos).as(description).isNegative();
             Thread.sleep(20);
-        }
-    }
-
-    /** Returns a port below the ephemeral range, so that no outgoing connection takes it while its node is down. */
-    static int findFreePort() {
-        while (true) {
-            int port = ThreadLocalRandom.current().nextInt(20_000, 32_768);
-            try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-                return port;
-            } catch (IOException inUse) {
-                // Try another port.
-            }
         }
     }
 

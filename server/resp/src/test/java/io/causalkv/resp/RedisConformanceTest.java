@@ -36,7 +36,9 @@ class RedisConformanceTest {
 
     @AfterAll
     static void stopRedis() {
-        redis.close();
+        if (redis != null) {
+            redis.close();
+        }
     }
 
     static List<String> readExchanges() throws IOException {

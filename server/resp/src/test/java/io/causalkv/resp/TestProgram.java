@@ -1,11 +1,10 @@
 package io.causalkv.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.io.IOException;
+import io.causalkv.server.emulation.FreePorts;
 import java.net.ConnectException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,10 +13,17 @@ import java.util.stream.Stream;
 
 /** A server program, such as redis-server, that listens on a free port of the loopback address. */
 record TestProgram(Process process, int port) implements AutoCloseable {
-    /** Runs {@code command} with a configuration file as its last argument, and waits until it accepts connections. */
+    /**
+     * Runs {@code command} with a configuration file as its last argument, and waits until it accepts connections. Skips
+     * the test if the program is not installed.
+     */
     static TestProgram startProgram(Path directory, IntFunction<String> configurationByPort, String... command)
             throws Exception {
-        int port = findFreePort();
+        String searchPath = System.getenv("PATH") + ":/usr/sbin";
+        assumeTrue(
+                Stream.of(searchPath.split(":", -1)).anyMatch(entry -> Files.isExecutable(Path.of(entry, command[0]))),
+                command[0] + " is not installed");
+        int port = FreePorts.reservePort();
         Path configuration = Files.writeString(directory.resolve("config"), configurationByPort.apply(port));
         Path log = directory.resolve("log");
         var builder = new ProcessBuilder(Stream.of(
@@ -26,7 +32,7 @@ record TestProgram(Process process, int port) implements AutoCloseable {
                         Stream.of(configuration.toString()))
                 .flatMap(words -> words)
                 .toList());
-        builder.environment().merge("PATH", ":/usr/sbin", String::concat);
+        builder.environment().put("PATH", searchPath);
         Process process = builder.directory(directory.toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile())
@@ -47,11 +53,5 @@ record TestProgram(Process process, int port) implements AutoCloseable {
     @Override
     public void close() {
         process.destroyForcibly().onExit().join();
-    }
-
-    private static int findFreePort() throws IOException {
-        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        }
     }
 }

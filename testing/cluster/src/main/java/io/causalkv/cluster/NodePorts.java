@@ -1,27 +1,16 @@
 package io.causalkv.cluster;
 
-import io.causalkv.server.config.NodeConfig;
+import io.causalkv.server.emulation.FreePorts;
 import io.causalkv.topology.NodeAddress;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Locale;
 import java.util.OptionalInt;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** A node has four consecutive ports: native, RESP, HTTP and control. Finds unused ones on the loopback address. */
 public final class NodePorts {
     public static final int PORTS_PER_NODE = 4;
     public static final int DEFAULT_BASE_PORT = 7400;
-
-    private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
-    private static final int DEFAULT_END_PORT = 32_768;
-    private static final int MIN_END_PORT = 4096;
-    private static final int MAX_ATTEMPTS = 200;
 
     private NodePorts() {}
 
@@ -30,26 +19,9 @@ public final class NodePorts {
         return findUsedPort(basePort, nodeCount).isEmpty();
     }
 
-    /** Returns the first port of an unused range. It is random, so that concurrent callers rarely collide. */
+    /** Returns the first port of an unused range, which stays reserved until this process exits. */
     public static int findFreeRange(int nodeCount) throws IOException {
-        int endPort = Files.isReadable(EPHEMERAL_RANGE_FILE)
-                ? computeEndPort(Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst())
-                : DEFAULT_END_PORT;
-        int firstPort = endPort * 5 / 8;
-        int endBasePort = endPort - nodeCount * PORTS_PER_NODE;
-        for (int attempt = 0; attempt < MAX_ATTEMPTS && endBasePort > firstPort; attempt++) {
-            int basePort = ThreadLocalRandom.current().nextInt(firstPort, endBasePort);
-            if (isRangeFree(basePort, nodeCount)) {
-                return basePort;
-            }
-        }
-        throw new IOException(String.format(Locale.ROOT, "found no free range of ports for %d nodes", nodeCount));
-    }
-
-    /** Stays below the ephemeral range, in which an outgoing connection could take the port of a node that is down. */
-    static int computeEndPort(String ephemeralRange) {
-        int firstEphemeralPort = Integer.parseInt(ephemeralRange.split("\\s", 2)[0]);
-        return firstEphemeralPort < MIN_END_PORT ? DEFAULT_END_PORT : Math.min(firstEphemeralPort, DEFAULT_END_PORT);
+        return FreePorts.reserveRange(nodeCount * PORTS_PER_NODE);
     }
 
     static void checkRangeIsValid(int basePort, int nodeCount) {
@@ -87,16 +59,7 @@ public final class NodePorts {
 
     private static OptionalInt findUsedPort(int basePort, int nodeCount) {
         return IntStream.range(basePort, basePort + nodeCount * PORTS_PER_NODE)
-                .filter(port -> !canBind(port))
+                .filter(port -> !FreePorts.canBind(port))
                 .findFirst();
-    }
-
-    private static boolean canBind(int port) {
-        try (var socket = new ServerSocket()) {
-            socket.bind(new InetSocketAddress(InetAddress.ofLiteral(NodeConfig.DEFAULT_LISTEN_ADDRESS), port));
-            return true;
-        } catch (IOException | IllegalArgumentException e) {
-            return false;
-        }
     }
 }
