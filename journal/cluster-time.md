@@ -35,6 +35,13 @@ established. If the wall clocks are far behind the floor, the time starts a minu
 That minute is a margin, not a proof. An old disk is still unprotected if all nodes restart with clocks that are behind,
 and every peer that it hears had stopped over a minute before it did.
 
+Nor can any node continue above a time that only destroyed disks had logged, if all others restart with wrong clocks. A key
+that is rewritten then can get a lower version than its lost write. The simulator does not combine those two faults.
+
+Two more findings: a status that was sent before a node started left the cluster 3 s behind, so a start now needs a status
+that echoes it, or one that agrees with the wall clock. And a cluster that had not formed gave clients a time that its next
+start forgot, so clients get none before the node is live or has a frontier.
+
 ## Result
 
 On 12 local nodes, with five sites and then seven sites an hour ahead, no probe was refused during the error, after the

@@ -99,9 +99,8 @@ public final class Simulation {
         if (hasSiteUsers) {
             workload.addSiteUsers(testbed.faults());
         }
-        SeededRandom clockRandom = cluster.getEnvironment().random().splitSource();
-        if (clockRandom.drawChance(CLOCK_ERROR_PROBABILITY)) {
-            new WallClockErrors(cluster, clockRandom).scheduleErrors(scenario.getHealMicros());
+        if (scenario.kind() != ScenarioKind.DISK_LOSSES) {
+            scheduleClockErrors();
         }
         if (hasTinyChunks()) {
             events.scheduleAfter(scenario.getHealMicros() + TINY_CHUNK_LOAD_MICROS, workload::stopUsers);
@@ -134,6 +133,13 @@ public final class Simulation {
         }
     }
 
+    private void scheduleClockErrors() {
+        SeededRandom random = cluster.getEnvironment().random().splitSource();
+        if (random.drawChance(CLOCK_ERROR_PROBABILITY)) {
+            new WallClockErrors(cluster, random).scheduleErrors(scenario.getHealMicros());
+        }
+    }
+
     private void runFaults() {
         long durationMicros = scenario.getHealMicros();
         scenario.faults().forEach(testbed.faults()::scheduleFault);
@@ -160,6 +166,11 @@ public final class Simulation {
     private boolean runDiskLosses(Workload workload) {
         scenario.faults().forEach(testbed.faults()::scheduleFault);
         var losses = new DiskLosses(cluster, testbed.faults(), scenario.getHealMicros());
+        // With wrong clocks, and the only disks that logged the latest time destroyed, no node could continue above
+        // that time.
+        if (!losses.canLoseWrites()) {
+            scheduleClockErrors();
+        }
         events.runFor(Math.max(scenario.getHealMicros(), losses.getEndMicros() - events.getNowMicros()));
         // A damaged block can be the only other copy of a write that a node acknowledged without its volume.
         if (!losses.canLoseWrites() && counters.getSum("fault.damaged_blocks") == 0) {

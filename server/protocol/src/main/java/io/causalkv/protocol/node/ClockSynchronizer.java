@@ -23,6 +23,7 @@ import java.util.stream.LongStream;
 final class ClockSynchronizer {
     private static final long MAX_SLEW_PPM = 500;
     private static final long RESTART_MARGIN_MICROS = 60_000_000;
+    private static final long USUAL_DOWNTIME_MICROS = 600_000_000;
     private static final long NEVER = -1;
 
     /** Another node's wall clock minus the local monotonic clock. */
@@ -32,6 +33,7 @@ final class ClockSynchronizer {
     private final ClusterClock clock;
     private final Map<Integer, WallSample> wallSamples = new HashMap<>();
     private long quorumSinceMicros = NEVER;
+    private long awaitsTimeUntilMicros;
     private long appliedAtMicros;
     private long highestLoggedPosition;
     private boolean wallErrorReported;
@@ -41,8 +43,12 @@ final class ClockSynchronizer {
         clock = node.clock();
     }
 
-    /** Follows the cluster time at which another node sent a message, which is 0 if that node has none. */
-    void followClusterTime(long sentAtMicros) {
+    /**
+     * Follows the cluster time at which another node sent a message, which is 0 if that node has none.
+     *
+     * @param sentAfterStart whether the message proves that it is no older than this process
+     */
+    void followClusterTime(long sentAtMicros, boolean sentAfterStart) {
         if (sentAtMicros <= clock.getTimeMicros()) {
             return;
         }
@@ -53,7 +59,13 @@ final class ClockSynchronizer {
         // A wall clock that is a little later probably shows how long the message took.
         long wallMicros = node.host().clock().getWallClockMicros();
         boolean wallAgrees = wallMicros > sentAtMicros && wallMicros - sentAtMicros <= clock.getToleranceMicros();
-        establishTime(wallAgrees ? wallMicros : sentAtMicros);
+        if (wallAgrees || sentAfterStart) {
+            establishTime(wallAgrees ? wallMicros : sentAtMicros);
+        } else {
+            // The sender's next message will be recent, so the wall clocks must not decide before it arrives.
+            highestLoggedPosition = Math.max(highestLoggedPosition, sentAtMicros);
+            awaitsTimeUntilMicros = node.getMonotonicMicros() + node.getTimeoutMicros();
+        }
     }
 
     /** Keeps the time above {@code position}, which comes from the log of a node that has restarted. */
@@ -95,15 +107,24 @@ final class ClockSynchronizer {
         long targetMicros = estimateWallTime();
         // Failure groups that restart while they are cut off must wait, because the others may have a cluster time.
         if (wallSamples.isEmpty()
+                || node.getMonotonicMicros() < awaitsTimeUntilMicros
                 || !new GroupQuorum(node.getMap(), addSelf(sourceIds)).isMetBy(addSelf(wallSamples.keySet()))) {
             quorumSinceMicros = NEVER;
             return;
         }
         quorumSinceMicros = quorumSinceMicros == NEVER ? node.getMonotonicMicros() : quorumSinceMicros;
-        if (wallSamples.keySet().containsAll(sourceIds)
-                || node.getMonotonicMicros() - quorumSinceMicros > node.getTimeoutMicros() / 2) {
+        if (node.getMonotonicMicros() - quorumSinceMicros >= computeStartDelay(sourceIds, targetMicros)) {
             establishTime(targetMicros);
         }
+    }
+
+    /** Returns for how long to wait for more samples, or for the time of a running node that is no peer. */
+    private long computeStartDelay(Collection<Integer> sourceIds, long wallMicros) {
+        long loggedMicros = node.state().getFrontier().getTimestamp();
+        if (loggedMicros > 0 && (wallMicros < loggedMicros || wallMicros > loggedMicros + USUAL_DOWNTIME_MICROS)) {
+            return node.getTimeoutMicros();
+        }
+        return wallSamples.keySet().containsAll(sourceIds) ? 0 : node.getTimeoutMicros() / 2;
     }
 
     private void establishTime(long timeMicros) {

@@ -69,7 +69,7 @@ public final class PeerMonitor {
         if (replicasByPeer.isEmpty()) {
             addClockSample(senderId, status);
         } else {
-            synchronizer.followClusterTime(status.clusterTimeMicros());
+            followClusterTime(status);
         }
         if (status.replicas().isEmpty() && status.echoedIncarnation() == 0) {
             sendEmptyStatus(senderId, status.incarnation());
@@ -172,8 +172,12 @@ public final class PeerMonitor {
         return received == null ? List.of() : received.status.holds();
     }
 
+    private void followClusterTime(PeerMessage.Status status) {
+        synchronizer.followClusterTime(status.clusterTimeMicros(), status.echoedIncarnation() == incarnation);
+    }
+
     private void addClockSample(int senderId, PeerMessage.Status status) {
-        synchronizer.followClusterTime(status.clusterTimeMicros());
+        followClusterTime(status);
         if (status.clusterTimeMicros() == 0) {
             status.replicas().forEach(replica -> synchronizer.followLoggedPosition(replica.getMaxReceived()));
         }

@@ -81,7 +81,17 @@ class ClusterClockTest {
     void prefersTheTimeOfARunningNodeToAllWallClocks(long errorMicros) {
         host.errorMicros = errorMicros;
 
-        synchronizer.followClusterTime(host.getTrueMicros());
+        synchronizer.followClusterTime(host.getTrueMicros(), true);
+
+        assertThat(getErrorMicros()).isZero();
+    }
+
+    @Test
+    void takesNoStartTimeFromAMessageThatMayBeOlderThanTheProcess() {
+        synchronizer.followClusterTime(host.getTrueMicros() - 3 * SECOND, false);
+        assertThat(clock.isEstablished()).isFalse();
+
+        runWithPeerErrors(2 * SECOND, 0, 0);
 
         assertThat(getErrorMicros()).isZero();
     }
@@ -91,17 +101,17 @@ class ClusterClockTest {
         Context frontier = Context.of(0, START_MICROS + HOUR);
         node.state().applyRecord(new LogRecord.FrontierAdvanced(frontier, frontier));
 
-        runWithPeerErrors(STEP_MICROS, 0, 0);
+        runWithPeerErrors(SECOND + STEP_MICROS, 0, 0);
 
         assertThat(clock.getTimeMicros()).isEqualTo(START_MICROS + HOUR + 60 * SECOND);
     }
 
     @Test
     void leavesASlowStartTimeAndIgnoresQueuedMessages() {
-        synchronizer.followClusterTime(host.getTrueMicros() - 22 * SECOND);
+        synchronizer.followClusterTime(host.getTrueMicros() - 22 * SECOND, true);
 
-        synchronizer.followClusterTime(host.getTrueMicros());
-        synchronizer.followClusterTime(host.getTrueMicros() - 21 * SECOND);
+        synchronizer.followClusterTime(host.getTrueMicros(), true);
+        synchronizer.followClusterTime(host.getTrueMicros() - 21 * SECOND, true);
 
         assertThat(getErrorMicros()).isZero();
         assertThat(clock.getEstablishedTimeMicros()).isEqualTo(host.getTrueMicros());
@@ -114,7 +124,7 @@ class ClusterClockTest {
         host.monotonicMicros += 25 * SECOND;
         host.cacheAgeMicros = 25 * SECOND;
 
-        synchronizer.followClusterTime(host.getTrueMicros());
+        synchronizer.followClusterTime(host.getTrueMicros(), true);
 
         host.refreshMonotonicClock();
         assertThat(getErrorMicros()).isZero();

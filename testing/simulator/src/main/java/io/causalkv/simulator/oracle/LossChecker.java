@@ -18,7 +18,7 @@ public record LossChecker(SimulatedCluster cluster, WriteLedger ledger) {
     /** Sends the reads. A wrong reply throws when the simulation delivers it. */
     public void probeLostWrites() {
         for (WriteRecord write : listLostWrites()) {
-            if (write.wasAcknowledged()) {
+            if (write.wasAcknowledged() && !isPurged(write)) {
                 cluster.getEnvironment().counters().incrementSum("oracle.lost_writes_probed");
                 cluster.getReplicas(write.getKey()).forEach(replica -> probeReplica(replica, write));
             }
@@ -27,7 +27,11 @@ public record LossChecker(SimulatedCluster cluster, WriteLedger ledger) {
 
     /** Exempts the writes that are lost by now from the final check, because the operator accepts their loss. */
     public void excuseLostWrites() {
-        listLostWrites().forEach(write -> write.lossAccepted = true);
+        // A range that is damaged on every replica can bring back a value whose tombstone was purged.
+        boolean hasLostRanges = cluster.getEnvironment().counters().getSum("event.ranges_lost") > 0;
+        listLostWrites().stream()
+                .filter(write -> hasLostRanges || !isPurged(write))
+                .forEach(write -> write.lossAccepted = true);
     }
 
     private void probeReplica(SimulatedNode replica, WriteRecord write) {
@@ -50,7 +54,7 @@ public record LossChecker(SimulatedCluster cluster, WriteLedger ledger) {
         return ledger.getKeys().stream()
                 .flatMap(key -> ledger.getWrites(key).stream())
                 .filter(write -> write.wasAcknowledged() || write.wasRead)
-                .filter(write -> disks.stream().noneMatch(disk -> disk.holdsWrite(write)) && !isPurged(write))
+                .filter(write -> disks.stream().noneMatch(disk -> disk.holdsWrite(write)))
                 .toList();
     }
 
