@@ -11,17 +11,18 @@ Tokens had no bound at all. Each get of a multi-get saw a short context, and so 
 
 ## Who may force a handoff
 
-The options were compared on paper; only the last was built.
+The last two options were built; the others were compared on paper.
 
 | option | verdict |
 | --- | --- |
 | authenticate contexts | Clients unite contexts themselves, so each dot would need its own signature, which doubles its size. Released clients could not carry it |
-| never force; merge into shard dots | A shard dot refuses a whole shard, and spreads to everyone who reads the session's later writes. One hot key would turn 33 refused keys into refused shards for most sessions |
 | force where the user has the write right | The protocol would need the user's rights, and the Redis port reaches other nodes with the node's identity |
-| **force only in a write, and only in its keyspace** | Every port has checked that right already. Dots spread only through writes, so that is also the only place where forcing pays |
+| force only in a write, and only in its keyspace | Every port has checked that right already. But a session that reads a write inherits its invented dots, and forced them with its own rights at its next write (`InvalidContextTest`) |
+| **never force** | Only sessions that depend on a dot are refused, which is what P3 says. It also removes a flag from the peer protocol |
 
-The price: unreachable dots of a keyspace that the session does not write stay explicit. Past 192 in a write, or about 55
-in a token, the streams with the most dots become shard dots.
+The price: unreachable dots stay explicit. Past 192 in a write, or about 55 in a token, the streams with the most dots become
+shard dots, which refuse a whole shard and spread with the session's writes. That had first ruled this option out. But
+forcing began at 33 dots, about 430 bytes, and the token p99 in the main job's outage is under 90 bytes.
 
 Checking node ids against the map was dropped: a cap can outlive its node's entry in the map.
 
@@ -33,6 +34,12 @@ Checking node ids against the map was dropped: a cap can outlive its node's entr
 | raise the timestamp over the dots at once | If the frontier stops just then, the session exceeds a cap for the whole outage |
 | **wait at the export** | Costs only sessions that are too large, and only when they export |
 
-The export asks nodes to compact for up to 3 s, and then merges what remains into shard dots. Raising limits is the last
-resort, for a client that reaches no node, a frozen frontier, or more than about 80 caps. It is safe, but it can cost
-refusals, and a dot that it removes can no longer expose a rolled-back disk.
+The export asks nodes to compact for up to 3 s, and then merges what remains into shard dots. If the dots
+still do not fit, it fails. It removes caps only if they do not fit by themselves, from about 80.
+
+The first version never failed: as a last resort it replaced dots with higher limits. We thought that covering more writes
+is always safe. It is not: replicas pass the gap of a rolled-back disk, and only a dot inside the gap makes them refuse. In
+`GapTest.keepsLostDotInOversizedToken` such a token read the version before its own write. A shard dot keeps that proof.
+
+`SESSION RUN` returns the exact, longer token in place of that failure. Its session ends with the call, so after an error the
+application would go on with a token that lacks the call's writes.

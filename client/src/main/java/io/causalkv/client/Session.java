@@ -1,5 +1,7 @@
 package io.causalkv.client;
 
+import io.causalkv.client.engine.Callback;
+import io.causalkv.client.engine.ClientEngine;
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.client.engine.TokenBudget;
 import io.causalkv.client.model.CausalKvException;
@@ -180,19 +182,21 @@ public final class Session {
     /**
      * Returns the session's causal past as URL-safe text of under 1,024 characters, for a cookie, a header or a message.
      * If the past has more than about 50 writes that are not replicated everywhere yet, this waits for them: normally
-     * for under half a second, and in an outage for up to 3 seconds. It never fails.
+     * for under half a second, and in an outage for up to 3 seconds.
+     *
+     * @throws CausalKvException with the retryable code TOO_MANY_DEPENDENCIES if the writes still do not fit then, or with
+     *     CLOSED or OVERLOADED if the client cannot wait for them. The session remains usable.
      */
     public String exportToken() {
-        return exportTokenAsync().join();
+        String token = tryEncodeToken();
+        return token != null ? token : tokenCodec.encodeText(thread.runTask(this::compactState));
     }
 
     public CompletableFuture<String> exportTokenAsync() {
-        var snapshot = new SessionState(state.getContext(), state.getVersionFloor());
-        if (TokenBudget.fitsToken(snapshot.getContext())) {
-            return CompletableFuture.completedFuture(tokenCodec.encodeText(snapshot));
-        }
-        return thread.<SessionState>submitTask((engine, callback) -> engine.compactSession(state, callback))
-                .handle((compacted, closedOrFull) -> tokenCodec.encodeText(compacted == null ? snapshot : compacted));
+        String token = tryEncodeToken();
+        return token != null
+                ? CompletableFuture.completedFuture(token)
+                : thread.submitTask(this::compactState).thenApply(tokenCodec::encodeText);
     }
 
     /**
@@ -261,5 +265,15 @@ public final class Session {
 
     private static KeyRange toPartitionRange(Key key) {
         return new KeyRange(key.withSortKey(new byte[0]), null);
+    }
+
+    /** Returns null if the session does not fit a token without a compaction. */
+    private @Nullable String tryEncodeToken() {
+        var snapshot = new SessionState(state.getContext(), state.getVersionFloor());
+        return TokenBudget.fitsToken(snapshot.getContext()) ? tokenCodec.encodeText(snapshot) : null;
+    }
+
+    private void compactState(ClientEngine engine, Callback<SessionState> callback) {
+        engine.compactSession(state, callback);
     }
 }

@@ -200,7 +200,7 @@ public final class ClientEngine {
 
     /**
      * Reports the state to encode as the token of {@code session}: at once the session itself if it fits a token, and
-     * otherwise, within 3 seconds, a compacted copy. It never fails.
+     * otherwise, within 3 seconds, a compacted copy. Fails with TOO_MANY_DEPENDENCIES if no copy fits.
      */
     public void compactSession(SessionState session, Callback<SessionState> callback) {
         if (TokenBudget.fitsToken(session.getContext())) {

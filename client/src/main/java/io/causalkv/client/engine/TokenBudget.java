@@ -8,14 +8,15 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.wire.ContextCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
 
 /**
  * Fits a context into a token of under 1,024 characters by making it cover more writes. That never permits a stale
  * read, but a replica that lacks one of the added writes refuses the session, so each method adds as few as it can.
+ *
+ * <p>A dot is never replaced by a limit. Only a node knows whether the dot is inside a gap of a rolled-back disk, where a
+ * limit would not make a replica refuse the session.
  */
 public final class TokenBudget {
     /** 1,023 characters are 767 bytes, of which the header, the version floor and the signature take at most 27. */
@@ -33,28 +34,22 @@ public final class TokenBudget {
         return encoded.writerIndex() <= MAX_CONTEXT_BYTES;
     }
 
-    /** Returns {@code context} if it fits, and otherwise one with higher limits in place of dots and then of caps. */
-    public static Context raiseLimits(Context context) {
-        if (fitsToken(context)) {
-            return context;
+    /** Returns a context that covers {@code context}, and that fits a token unless too many dots cannot be merged. */
+    static Context shrinkContext(Context context, ClusterMap map) {
+        Context merged = mergeDots(context, map);
+        // Without a cap, a session is refused that origin's shards until the heal. So caps never make room for dots.
+        if (fitsToken(merged.removeDots())) {
+            return merged;
         }
-        // The frontier soon passes a raised timestamp, but passes a raised cap only after the outage.
-        List<Dot> dots = context.getDots().stream()
-                .sorted(Comparator.comparing(dot -> context.hasCap(dot.origin())))
-                .toList();
-        Context folded = findFirstFitting(dots.size(), foldedCount -> foldDots(context, dots, foldedCount));
-        if (fitsToken(folded)) {
-            return folded;
-        }
-        List<Cap> caps = folded.getCaps();
+        List<Cap> caps = merged.getCaps();
+        Dot[] dots = merged.getDots().toArray(Dot[]::new);
         return findFirstFitting(
                 caps.size(),
-                removedCount -> Context.of(
-                        folded.getEpoch(), folded.getTimestamp(), caps.subList(0, caps.size() - removedCount)));
+                removedCount -> Context.of(merged.getEpoch(), merged.getTimestamp(), caps.subList(0, caps.size() - removedCount)).addDots(dots));
     }
 
     /** Merges dots at or below the timestamp into shard dots until {@code context} fits, or none is left. */
-    static Context mergeDots(Context context, ClusterMap map) {
+    private static Context mergeDots(Context context, ClusterMap map) {
         List<Dot> dots = context.getDots();
         int passedCount = (int) dots.stream()
                 .filter(dot -> dot.position() <= context.getTimestamp())
@@ -71,21 +66,6 @@ public final class TokenBudget {
                 removedCount ->
                         rest.addDots(ShardDots.mergeDots(dots.subList(0, passedCount), map, passedCount - removedCount)
                                 .toArray(Dot[]::new)));
-    }
-
-    /** Replaces the first {@code foldedCount} of {@code dots} by raising the timestamp and their origins' caps. */
-    private static Context foldDots(Context context, List<Dot> dots, int foldedCount) {
-        long timestamp = context.getTimestamp();
-        var caps = new ArrayList<>(context.getCaps());
-        for (Dot dot : dots.subList(0, foldedCount)) {
-            timestamp = Math.max(timestamp, dot.position());
-            caps.replaceAll(
-                    cap -> cap.position() < dot.position() && cap.origins().contains(dot.origin())
-                            ? new Cap(dot.position(), cap.origins())
-                            : cap);
-        }
-        return Context.of(context.getEpoch(), timestamp, caps)
-                .addDots(dots.subList(foldedCount, dots.size()).toArray(Dot[]::new));
     }
 
     /** Searches contexts that shrink as the index grows, and returns that of {@code maxIndex} if no earlier one fits. */

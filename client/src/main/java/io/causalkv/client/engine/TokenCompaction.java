@@ -1,12 +1,15 @@
 package io.causalkv.client.engine;
 
+import io.causalkv.client.model.Failure;
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 
 /**
  * Shrinks a copy of a session that is too large for a token. It asks nodes to compact the copy until the frontier has
- * covered enough of its dots. What remains after that, in an outage, is merged into shard dots.
+ * covered enough of its dots. What remains after that, in an outage, is merged into shard dots. If even those
+ * do not fit, the compaction fails.
  */
 final class TokenCompaction implements PolledTask {
     /** By this age, the frontier has covered a dot or its handoff, unless all of the dot's copies are unreachable. */
@@ -82,7 +85,14 @@ final class TokenCompaction implements PolledTask {
         Context context = copy.getContext();
         session.applyReply(initialContext, context);
         ClusterMap map = dispatcher.findMap();
-        callback.handleSuccess(
-                new SessionState(map == null ? context : TokenBudget.mergeDots(context, map), copy.getVersionFloor()));
+        Context shrunk = map == null ? context : TokenBudget.shrinkContext(context, map);
+        if (TokenBudget.fitsToken(shrunk)) {
+            callback.handleSuccess(new SessionState(shrunk, copy.getVersionFloor()));
+        } else {
+            callback.handleFailure(new Failure(
+                    ErrorCode.TOO_MANY_DEPENDENCIES,
+                    "the session depends on " + context.getDotCount()
+                            + " writes that not all live replicas hold, which do not fit a token"));
+        }
     }
 }

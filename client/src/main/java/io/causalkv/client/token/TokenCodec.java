@@ -1,7 +1,6 @@
 package io.causalkv.client.token;
 
 import io.causalkv.client.engine.SessionState;
-import io.causalkv.client.engine.TokenBudget;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.context.Context;
@@ -68,15 +67,14 @@ public final class TokenCodec {
     }
 
     /**
-     * Returns fewer than 1,024 characters. To avoid the refusals that {@link TokenBudget#raiseLimits} can cause, pass
-     * the result of {@link io.causalkv.client.engine.ClientEngine#compactSession}.
+     * Encodes the session exactly. The result of {@link io.causalkv.client.engine.ClientEngine#compactSession} takes
+     * fewer than 1,024 characters.
      */
     public String encodeText(SessionState session) {
-        var bounded = new SessionState(TokenBudget.raiseLimits(session.getContext()), session.getVersionFloor());
-        return Base64.getUrlEncoder().withoutPadding().encodeToString(encodeBytes(bounded));
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(encodeBytes(session));
     }
 
-    /** Encodes the session exactly, whatever its size. */
+    /** As {@link #encodeText}, without the base64url encoding. */
     public byte[] encodeBytes(SessionState session) {
         List<TokenKey> keys = currentKeys.get();
         Context context = session.getContext();

@@ -8,6 +8,11 @@ import io.causalkv.core.context.Cap;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
+import io.causalkv.core.map.ClusterMap;
+import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -16,41 +21,61 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class TokenBudgetTest {
     private static final long NOW = FakeCluster.START_TIME_MICROS;
+    private static final ClusterMap MAP = FakeCluster.createMap(0, 0, 1, 2);
     private static final TokenCodec CODEC = new TokenCodec(1, List.of(new TokenKey(new byte[16])));
 
     private final SplittableRandom random = new SplittableRandom(1);
 
     @ParameterizedTest
     @CsvSource({"0,60", "0,400", "3,400", "40,60", "300,0", "300,20000"})
-    void tokenIsShortAndCoversTheSession(int capCount, int dotCount) {
-        Context context = createContext(capCount, dotCount);
+    void tokenIsShortAndKeepsADotForEachDot(int capCount, int dotCount) {
+        Context context = createContext(capCount, dotCount, 20);
 
-        String token = CODEC.encodeText(new SessionState(context, 2 * NOW));
+        String token = CODEC.encodeText(new SessionState(TokenBudget.shrinkContext(context, MAP), 2 * NOW));
 
         assertThat(token).hasSizeLessThan(1024);
         Context decoded = CODEC.decodeText(token, 0).getContext();
         assertThat(decoded.containsLimits(context)).isTrue();
-        assertThat(context.getDots()).allMatch(dot -> decoded.listsDot(dot) || decoded.coversByLimit(dot));
+        assertThat(context.getDots()).allMatch(dot -> decoded.listsDot(dot) || hasShardDot(decoded, dot));
     }
 
     @ParameterizedTest
     @CsvSource({"0,50", "10,40"})
     void tokenIsExactWhileItFits(int capCount, int dotCount) {
-        Context context = createContext(capCount, dotCount);
+        Context context = createContext(capCount, dotCount, 1000);
 
-        assertThat(CODEC.decodeText(CODEC.encodeText(new SessionState(context, 0)), 0)
-                        .getContext())
-                .isEqualTo(context);
+        assertThat(TokenBudget.shrinkContext(context, MAP)).isEqualTo(context);
     }
 
-    private Context createContext(int capCount, int dotCount) {
+    @Test
+    void failsIfUncoveredDotsAreInTooManyStreams() {
+        var cluster = new FakeCluster();
+        cluster.nodes.forEach(node -> node.mode = FakeCluster.Mode.SILENT);
+        var session = new SessionState(createContext(0, 400, 1000), 0);
+        var outcomes = new ArrayList<Object>();
+
+        ClientEngine engine = cluster.startEngine(EngineConfig.DEFAULT);
+        engine.compactSession(session, Callback.of(outcomes::add, failure -> outcomes.add(failure.code())));
+        cluster.runFor(4_000_000);
+
+        assertThat(outcomes).containsExactly(ErrorCode.TOO_MANY_DEPENDENCIES);
+        assertThat(session.getContext().getDotCount()).isEqualTo(400);
+    }
+
+    private static boolean hasShardDot(Context context, Dot dot) {
+        return dot.position() <= context.getTimestamp()
+                && context.getDots().stream()
+                        .anyMatch(other -> other.isShardDot() && other.origin() == dot.origin() && other.position() >= dot.position());
+    }
+
+    private Context createContext(int capCount, int dotCount, int originCount) {
         List<Cap> caps = Stream.generate(
                         () -> new Cap(NOW - random.nextLong(1L << 32), NodeSet.of(random.nextInt(1000))))
                 .limit(capCount)
                 .toList();
         return Context.of(0, NOW, caps)
                 .addDots(Stream.generate(() -> new Dot(
-                                random.nextInt(1000), NOW + random.nextInt(400_000), random.nextLong(Long.MAX_VALUE)))
+                                random.nextInt(originCount), NOW - random.nextInt(400_000), Key.of("items", "p" + random.nextInt()).getLocator()))
                         .limit(dotCount)
                         .toArray(Dot[]::new));
     }

@@ -14,7 +14,7 @@ import java.util.Locale;
  * @param maxUnsettledBytes the size of the unsettled table at which client writes are refused
  * @param maxPendingReads the bound on reads that wait for replication or for the disk
  * @param shortContextDots a context with fewer explicit dots is shown versions that the frontier does not cover
- * @param overflowContextDots the number of dots behind the frontier at which a context forces their handoff
+ * @param overflowContextDots the number of unreachable dots above which a context merges some into shard dots
  * @param transferChunkBytes the size of one chunk of a catch-up
  * @param transferWindowChunks the unconfirmed chunks of one catch-up
  */

@@ -96,14 +96,9 @@ final class RespServer implements ConnectionAcceptor.Port {
                 .decodeText(Arguments.toText(token), getEngine().getClusterTimeMicros());
     }
 
-    void encodeToken(SessionState session, Consumer<RespValue> onToken) {
-        getEngine()
-                .compactSession(
-                        session,
-                        Callback.of(
-                                compacted -> onToken.accept(
-                                        RespValue.ofText(createTokenCodec().encodeText(compacted))),
-                                failure -> onToken.accept(RespErrors.createError(failure))));
+    /** Encodes {@code session} exactly, whatever its size. */
+    RespValue encodeToken(SessionState session) {
+        return RespValue.ofText(createTokenCodec().encodeText(session));
     }
 
     @Override

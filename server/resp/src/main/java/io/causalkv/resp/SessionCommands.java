@@ -1,5 +1,6 @@
 package io.causalkv.resp;
 
+import io.causalkv.client.engine.Callback;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.server.admission.MemoryAccount;
 import java.util.List;
@@ -9,7 +10,10 @@ final class SessionCommands {
     private SessionCommands() {}
 
     static void runExport(Execution execution, List<byte[]> arguments) {
-        execution.getServer().encodeToken(execution.getSession(), execution::finishWith);
+        RespServer server = execution.getServer();
+        server.getEngine().compactSession(execution.getSession(), Callback.of(
+                compacted -> execution.finishWith(server.encodeToken(compacted)),
+                failure -> execution.finishWith(RespErrors.createError(failure))));
     }
 
     static RespValue runImport(ClientState client, List<byte[]> arguments) {

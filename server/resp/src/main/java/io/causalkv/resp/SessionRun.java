@@ -1,5 +1,6 @@
 package io.causalkv.resp;
 
+import io.causalkv.client.engine.Callback;
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.core.wire.Fields;
 import io.causalkv.server.security.Principal;
@@ -80,11 +81,15 @@ final class SessionRun {
         }
         advancing = false;
         if (replies.size() == startedCount) {
-            client.getServer()
-                    .encodeToken(
-                            session,
-                            token -> slot.completeSlot(RespValue.ofArray(List.of(token, RespValue.ofArray(replies)))));
+            // The token is the only record of the commands that have run, so it is returned even if it stays too long.
+            client.getServer().getEngine().compactSession(session,
+                    Callback.of(compacted -> finishRun(slot, compacted), _ -> finishRun(slot, session)));
         }
+    }
+
+    private void finishRun(ReplyQueue.Slot slot, SessionState finalState) {
+        RespValue token = client.getServer().encodeToken(finalState);
+        slot.completeSlot(RespValue.ofArray(List.of(token, RespValue.ofArray(replies))));
     }
 
     private boolean hasFailed() {

@@ -4,7 +4,9 @@ import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.client.engine.TokenBudget;
 import io.causalkv.core.ErrorCode;
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
@@ -55,6 +57,23 @@ class GapTest {
         loseLastWrite();
         ScriptedCluster.Session reader = openSessionPastGap();
         reader.checked.importToken(writer.checked);
+        assertRefusedAtSurvivors(reader);
+    }
+
+    @Test
+    void keepsLostDotInOversizedToken() {
+        loseLastWrite();
+        ScriptedCluster.Session reader = openSessionPastGap();
+        writer.putValue(OTHER_SHARD_KEY);
+        cluster.runFor(4 * SECOND);
+        writer.getValue(OTHER_SHARD_KEY);
+        var written = new AtomicBoolean();
+        writer.checked.putBatch(
+                ScriptedCluster.KEYS.stream().filter(key -> !key.equals(KEY)).toList(), () -> written.set(true));
+        cluster.runUntil(written::get, 10 * SECOND);
+        assertThat(TokenBudget.fitsToken(writer.checked.getState().getContext())).isFalse();
+        reader.checked.importToken(writer.checked);
+        cluster.runFor(SECOND);
         assertRefusedAtSurvivors(reader);
     }
 

@@ -47,17 +47,21 @@ class InvalidContextTest {
             cluster.runFor(SECOND);
         }
 
-        for (Key key : NAMED_KEYS) {
-            assertThat(cluster.sendGet(1, key, getFrontier(), Request.ReadMode.LATEST))
-                    .isInstanceOf(Reply.Value.class);
-        }
+        expectReadable(NAMED_KEYS);
     }
 
     @Test
-    void writerOfTheKeyspaceGetsItsUnreachableDotsHandedOff() {
-        Reply reply = repeatWrite(ScriptedCluster.getKeys(1).getFirst(), inventDots(ScriptedCluster.getKeys(0), 33));
+    void writerThatInheritsInventedDotsLeavesTheirKeysReadable() {
+        List<Key> keys = ScriptedCluster.getKeys(0).subList(0, 33);
+        Key carrier = ScriptedCluster.getKeys(1).getFirst();
+        repeatWrite(carrier, inventDots(keys, keys.size()));
+        var read = (Reply.Value) cluster.sendGet(1, carrier, getFrontier(), Request.ReadMode.LATEST);
 
-        assertThat(((Reply.Done) reply).context().getDots()).noneMatch(dot -> dot.origin() == 0);
+        assertThat(repeatWrite(ScriptedCluster.getKeys(1).getLast(), read.context())).isInstanceOf(Reply.Done.class);
+
+        expectReadable(keys);
+        assertThat(cluster.sendGet(1, keys.getFirst(), read.context(), Request.ReadMode.LATEST))
+                .isInstanceOf(Reply.Failure.class);
     }
 
     @Test
@@ -84,6 +88,13 @@ class InvalidContextTest {
     @Test
     void refusesMoreDotsThanAClientSends() {
         expectRefusals(inventDots(NAMED_KEYS, Limits.MAX_CONTEXT_DOTS + 1), ErrorCode.TOKEN_INVALID);
+    }
+
+    private void expectReadable(List<Key> keys) {
+        for (Key key : keys) {
+            assertThat(cluster.sendGet(1, key, getFrontier(), Request.ReadMode.LATEST))
+                    .isInstanceOf(Reply.Value.class);
+        }
     }
 
     private Context getFrontier() {

@@ -187,12 +187,8 @@ public sealed interface PeerMessage {
     record TransferAcknowledge(int shardId, int rangeEpoch, long transferId, int nextSequence, boolean resend)
             implements ShardMessage {}
 
-    /**
-     * Asks a replica to append a requirement for each of {@code dots}.
-     *
-     * @param forced whether to do so even for a dot that the replica does not hold
-     */
-    record HandoffRequest(List<Dot> dots, boolean forced) implements PeerMessage {}
+    /** Asks a replica to append a requirement for each of {@code dots} that it holds. */
+    record HandoffRequest(List<Dot> dots) implements PeerMessage {}
 
     /**
      * The answer to a handoff request for one dot.

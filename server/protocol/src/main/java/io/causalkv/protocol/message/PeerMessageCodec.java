@@ -91,10 +91,8 @@ public final class PeerMessageCodec {
                         .writeLong(acknowledge.transferId())
                         .writeInt(acknowledge.nextSequence())
                         .writeBoolean(acknowledge.resend());
-            case PeerMessage.HandoffRequest request -> {
+            case PeerMessage.HandoffRequest request ->
                 writeList(output.writeByte(HANDOFF_REQUEST), request.dots(), ContextCodec::writeDot);
-                output.writeBoolean(request.forced());
-            }
             case PeerMessage.HandoffReply reply -> {
                 writeDot(output.writeByte(HANDOFF_REPLY), reply.dot());
                 output.writeLong(reply.position());
@@ -195,7 +193,7 @@ public final class PeerMessageCodec {
                 new PeerMessage.TransferAcknowledge(
                         input.readInt(), input.readInt(), input.readLong(), input.readInt(), input.readBoolean());
             case HANDOFF_REQUEST ->
-                new PeerMessage.HandoffRequest(readList(input, ContextCodec::readDot), input.readBoolean());
+                new PeerMessage.HandoffRequest(readList(input, ContextCodec::readDot));
             case HANDOFF_REPLY -> new PeerMessage.HandoffReply(readDot(input), input.readLong());
             case DIGEST_REQUEST ->
                 new PeerMessage.DigestRequest(

@@ -1,8 +1,8 @@
 package io.causalkv.protocol.outage;
 
-import io.causalkv.core.Key;
+import java.util.stream.Collectors;
+import java.util.Map;
 import io.causalkv.core.Limits;
-import io.causalkv.core.Locator;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.ShardDots;
@@ -14,14 +14,12 @@ import java.util.List;
 /**
  * Replaces the explicit dots of a context with the part of the frontier that covers them.
  *
- * <p>A dot that no reachable replica holds may be invented, and its forced handoff refuses its key to every session.
- * Only a write therefore forces handoffs, and only in its own keyspace, where its user could also delete the keys.
+ * <p>A dot that no reachable replica holds may be invented, or inherited from a session that invented it. It is never
+ * handed off, because its requirement would refuse the key to sessions that do not depend on it.
  */
 public final class ContextCompactor {
-    private static final int NO_KEYSPACE = -1;
-
-    /** The unreachable dots of other keyspaces that a write keeps; more could exceed its limit for the whole outage. */
-    private static final int MAX_FOREIGN_DOTS = Limits.MAX_WRITE_DOTS * 3 / 4;
+    /** The unreachable dots that a write keeps; more could exceed its limit for the whole outage. */
+    private static final int MAX_UNREACHABLE_WRITE_DOTS = Limits.MAX_WRITE_DOTS * 3 / 4;
 
     private final LocalNode node;
     private final HandoffRequester handoffs;
@@ -33,15 +31,15 @@ public final class ContextCompactor {
 
     /** Returns a small context that covers {@code context} and the frontier up to {@code settledPosition}. */
     public Context compactContext(Context context, long settledPosition) {
-        return compactContext(context, settledPosition, NO_KEYSPACE);
+        return compactContext(context, settledPosition, Limits.MAX_CONTEXT_DOTS / 2);
     }
 
-    /** Returns a small context that covers {@code context}, for a write of {@code key}. */
-    public Context compactDependencies(Context context, Key key) {
-        return compactContext(context, 0, Locator.getKeyspaceTag(key.getLocator()));
+    /** Returns a small context that covers {@code context}, for a write. */
+    public Context compactDependencies(Context context) {
+        return compactContext(context, 0, MAX_UNREACHABLE_WRITE_DOTS);
     }
 
-    private Context compactContext(Context context, long settledPosition, int writtenKeyspaceTag) {
+    private Context compactContext(Context context, long settledPosition, int maxUnreachableCount) {
         Context frontier = node.state().getFrontier();
         // A session with caps takes those of the frontier, so that it sheds them after the outage.
         long position =
@@ -61,7 +59,7 @@ public final class ContextCompactor {
         }
         Context compacted =
                 context.removeFirstDots(hasCappedDots ? 0 : passedCount).uniteWith(frontier.truncateAt(position));
-        return hasCappedDots ? replaceCappedDots(compacted, frontier, writtenKeyspaceTag) : compacted;
+        return hasCappedDots ? replaceCappedDots(compacted, frontier, maxUnreachableCount) : compacted;
     }
 
     /** Returns {@code context} with the same limits, without the dots that both they and the frontier cover. */
@@ -70,7 +68,7 @@ public final class ContextCompactor {
                 && node.state().coversDot(node.state().getFrontier(), dot));
     }
 
-    private Context replaceCappedDots(Context context, Context frontier, int writtenKeyspaceTag) {
+    private Context replaceCappedDots(Context context, Context frontier, int maxUnreachableCount) {
         long position = 0;
         var keptDots = new ArrayList<Dot>();
         var unreachableDots = new ArrayList<Dot>();
@@ -87,31 +85,20 @@ public final class ContextCompactor {
         if (unreachableDots.size() > node.config().overflowContextDots()) {
             // The gate shows the writes of a shard dot only if they are at or below the context's timestamp.
             position = Math.max(position, unreachableDots.getLast().position());
-            keptDots.addAll(reduceOverflow(unreachableDots, writtenKeyspaceTag));
+            keptDots.addAll(reduceOverflow(unreachableDots, maxUnreachableCount));
         } else {
             keptDots.addAll(unreachableDots);
         }
         return context.removeDots().uniteWith(frontier.truncateAt(position)).addDots(keptDots.toArray(Dot[]::new));
     }
 
-    /** Merges the dots of shards with no live replica, and forces the handoff of the written keyspace's others. */
-    private List<Dot> reduceOverflow(List<Dot> ascendingDots, int writtenKeyspaceTag) {
+    /** Merges the dots of shards with no live replica, and the others down to {@code maxUnreachableCount}. */
+    private List<Dot> reduceOverflow(List<Dot> ascendingDots, int maxUnreachableCount) {
+        Map<Boolean, List<Dot>> dotsByShardDown = ascendingDots.stream()
+                .collect(Collectors.partitioningBy(dot -> handoffs.listCandidates(dot).isEmpty()));
         var reduced = new ArrayList<Dot>();
-        var mergedDots = new ArrayList<Dot>();
-        var foreignDots = new ArrayList<Dot>();
-        for (Dot dot : ascendingDots) {
-            if (handoffs.listCandidates(dot).isEmpty()) {
-                mergedDots.add(dot);
-            } else if (Locator.getKeyspaceTag(dot.locator()) == writtenKeyspaceTag) {
-                handoffs.forceHandoff(dot);
-                reduced.add(dot);
-            } else {
-                foreignDots.add(dot);
-            }
-        }
-        int maxForeignCount = writtenKeyspaceTag == NO_KEYSPACE ? Limits.MAX_CONTEXT_DOTS / 2 : MAX_FOREIGN_DOTS;
-        reduced.addAll(ShardDots.mergeDots(mergedDots, node.getMap(), 0));
-        reduced.addAll(ShardDots.mergeDots(foreignDots, node.getMap(), maxForeignCount));
+        dotsByShardDown.forEach((shardDown, dots) ->
+                reduced.addAll(ShardDots.mergeDots(dots, node.getMap(), shardDown ? 0 : maxUnreachableCount)));
         return reduced;
     }
 }

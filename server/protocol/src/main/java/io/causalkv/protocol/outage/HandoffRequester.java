@@ -35,10 +35,7 @@ public final class HandoffRequester implements DotCoverage {
         private int declineCount;
         private long retryAtMicros;
         private boolean unreachable;
-        private boolean forced;
     }
-
-    private record Destination(int nodeId, boolean forced) {}
 
     private final LocalNode node;
     private final FrontierTracker tracker;
@@ -46,7 +43,7 @@ public final class HandoffRequester implements DotCoverage {
     /** In order of last use. A full table evicts, so that invented dots cannot keep real ones out of it. */
     private final SequencedMap<Dot, Handoff> handoffs = new LinkedHashMap<>(16, 0.75f, true);
 
-    private final Map<Destination, List<Dot>> unsentDots = new LinkedHashMap<>();
+    private final Map<Integer, List<Dot>> unsentDots = new LinkedHashMap<>();
 
     public HandoffRequester(LocalNode node, FrontierTracker tracker) {
         this.node = node;
@@ -89,16 +86,6 @@ public final class HandoffRequester implements DotCoverage {
         return handoff.unreachable ? UNREACHABLE : PENDING;
     }
 
-    /**
-     * Asks for a requirement even if no reachable replica holds {@code dot}, which refuses its key to every session.
-     */
-    void forceHandoff(Dot dot) {
-        Handoff handoff = handoffs.get(dot);
-        if (handoff != null) {
-            handoff.forced = true;
-        }
-    }
-
     /** Returns the live members that can append a requirement for {@code dot}, nearest first. */
     List<Integer> listCandidates(Dot dot) {
         Shard shard = dot.isShardDot() ? null : node.getMap().findShard(dot.locator());
@@ -131,9 +118,9 @@ public final class HandoffRequester implements DotCoverage {
     public void sendRequests(BiConsumer<Integer, PeerMessage> sender) {
         var requests = new LinkedHashMap<>(unsentDots);
         unsentDots.clear();
-        requests.forEach((destination, dots) -> Batches.splitBySize(dots, _ -> 1, MAX_DOTS_PER_REQUEST)
+        requests.forEach((nodeId, dots) -> Batches.splitBySize(dots, _ -> 1, MAX_DOTS_PER_REQUEST)
                 .forEach(batch ->
-                        sender.accept(destination.nodeId, new PeerMessage.HandoffRequest(batch, destination.forced))));
+                        sender.accept(nodeId, new PeerMessage.HandoffRequest(batch))));
     }
 
     /** Forgets the dots whose caps have been lifted. */
@@ -150,7 +137,7 @@ public final class HandoffRequester implements DotCoverage {
         if (!candidates.isEmpty()) {
             int nodeId = candidates.get(handoff.attemptCount++ % candidates.size());
             unsentDots
-                    .computeIfAbsent(new Destination(nodeId, handoff.forced && allDeclined), _ -> new ArrayList<>())
+                    .computeIfAbsent(nodeId, _ -> new ArrayList<>())
                     .add(dot);
         }
     }

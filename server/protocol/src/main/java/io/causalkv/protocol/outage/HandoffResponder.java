@@ -44,7 +44,7 @@ public final class HandoffResponder {
     public void handleRequest(int senderId, PeerMessage.HandoffRequest request) {
         for (Dot dot : request.dots()) {
             OwnRequirement requirement = requirements.get(dot);
-            requirement = requirement != null ? requirement : appendRequirement(dot, request.forced());
+            requirement = requirement != null ? requirement : appendRequirement(dot);
             if (requirement != null && requirement.requesterIds != null) {
                 requirement.requesterIds.add(senderId);
             } else {
@@ -61,13 +61,13 @@ public final class HandoffResponder {
                 .removeIf(dot -> node.state().coversDot(node.state().getSettleFrontier(), dot));
     }
 
-    private @Nullable OwnRequirement appendRequirement(Dot dot, boolean forced) {
+    private @Nullable OwnRequirement appendRequirement(Dot dot) {
         Replica replica = dot.isShardDot() ? null : node.state().findReplicaByLocator(dot.locator());
         StreamWriter writer = replica == null ? null : streams.findWriter(replica);
         if (replica == null
                 || writer == null
                 || !writer.isOpen()
-                || !(forced || replica.holdsDot(dot))
+                || !replica.holdsDot(dot)
                 || requirements.size() >= MAX_REQUIREMENTS
                 || dot.position() > node.clock().getTimeMicros() + node.config().maxClockAheadMicros()) {
             return null;

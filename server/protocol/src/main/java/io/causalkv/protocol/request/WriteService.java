@@ -95,7 +95,7 @@ public final class WriteService {
         Refusal refusal = Refusal.checkEpoch(node, request.context());
         refusal = refusal != null ? refusal : checkOrigin(writer, request.version());
         if (refusal == null) {
-            Context dependencies = compactor.compactDependencies(request.context(), request.key());
+            Context dependencies = compactor.compactDependencies(request.context());
             refusal = checkOrder(replica, request.version(), dependencies, writer);
             refusal = refusal != null ? refusal : checkCaps(dependencies);
             if (refusal == null) {

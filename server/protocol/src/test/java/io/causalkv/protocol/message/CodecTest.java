@@ -96,7 +96,7 @@ class CodecTest {
                 new PeerMessage.RangeRequest(STATUS, -3, 4, MISSING, true),
                 new PeerMessage.TransferChunk(1, 2, -3, 4, null, null, List.of(), MissingRows.NONE, null),
                 new PeerMessage.TransferAcknowledge(1, 2, -3, 4, true),
-                new PeerMessage.HandoffRequest(List.of(DOT, Dot.forShard(1, 2, 3)), true),
+                new PeerMessage.HandoffRequest(List.of(DOT, Dot.forShard(1, 2, 3))),
                 new PeerMessage.HandoffReply(DOT, 1),
                 new PeerMessage.DigestRequest(1, 2, new PeerMessage.DigestRange(3, 4, 5), List.of(-6L, 7L)),
                 new PeerMessage.DigestReply(1, 2, 3, SETTLED),
