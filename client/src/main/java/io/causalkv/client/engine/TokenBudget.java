@@ -45,7 +45,9 @@ public final class TokenBudget {
         Dot[] dots = merged.getDots().toArray(Dot[]::new);
         return findFirstFitting(
                 caps.size(),
-                removedCount -> Context.of(merged.getEpoch(), merged.getTimestamp(), caps.subList(0, caps.size() - removedCount)).addDots(dots));
+                removedCount -> Context.of(
+                                merged.getEpoch(), merged.getTimestamp(), caps.subList(0, caps.size() - removedCount))
+                        .addDots(dots));
     }
 
     /** Merges dots at or below the timestamp into shard dots until {@code context} fits, or none is left. */

@@ -4,18 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.client.token.TokenCodec;
 import io.causalkv.client.token.TokenKey;
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
 import io.causalkv.core.context.Cap;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.NodeSet;
-import io.causalkv.core.ErrorCode;
-import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
 import java.util.ArrayList;
-import org.junit.jupiter.api.Test;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -65,7 +65,9 @@ class TokenBudgetTest {
     private static boolean hasShardDot(Context context, Dot dot) {
         return dot.position() <= context.getTimestamp()
                 && context.getDots().stream()
-                        .anyMatch(other -> other.isShardDot() && other.origin() == dot.origin() && other.position() >= dot.position());
+                        .anyMatch(other -> other.isShardDot()
+                                && other.origin() == dot.origin()
+                                && other.position() >= dot.position());
     }
 
     private Context createContext(int capCount, int dotCount, int originCount) {
@@ -75,7 +77,9 @@ class TokenBudgetTest {
                 .toList();
         return Context.of(0, NOW, caps)
                 .addDots(Stream.generate(() -> new Dot(
-                                random.nextInt(originCount), NOW - random.nextInt(400_000), Key.of("items", "p" + random.nextInt()).getLocator()))
+                                random.nextInt(originCount),
+                                NOW - random.nextInt(400_000),
+                                Key.of("items", "p" + random.nextInt()).getLocator()))
                         .limit(dotCount)
                         .toArray(Dot[]::new));
     }

@@ -121,8 +121,7 @@ public final class ProtocolNode {
         frontier = new FrontierTracker(node);
         verifier = new DiskVerifier(node, peers, frontier);
         resumer = new StreamResumer(node, peers);
-        gapCloser = new GapCloser(
-                node, peers, dots -> dispatchMessage(nodeId, new PeerMessage.HandoffRequest(dots)));
+        gapCloser = new GapCloser(node, peers, dots -> dispatchMessage(nodeId, new PeerMessage.HandoffRequest(dots)));
         fencer = new StreamFencer(node, peers);
         repair = new RangeRepair(node, peers);
         catchUp = new CatchUp(node, peers, streams, frontier, repair);

@@ -1,6 +1,5 @@
 package io.causalkv.resp;
 
-import io.causalkv.client.engine.Callback;
 import io.causalkv.client.engine.ClientEngine;
 import io.causalkv.client.engine.EngineConfig;
 import io.causalkv.client.engine.SessionState;
@@ -24,7 +23,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the connections of one node share. */

@@ -11,9 +11,12 @@ final class SessionCommands {
 
     static void runExport(Execution execution, List<byte[]> arguments) {
         RespServer server = execution.getServer();
-        server.getEngine().compactSession(execution.getSession(), Callback.of(
-                compacted -> execution.finishWith(server.encodeToken(compacted)),
-                failure -> execution.finishWith(RespErrors.createError(failure))));
+        server.getEngine()
+                .compactSession(
+                        execution.getSession(),
+                        Callback.of(
+                                compacted -> execution.finishWith(server.encodeToken(compacted)),
+                                failure -> execution.finishWith(RespErrors.createError(failure))));
     }
 
     static RespValue runImport(ClientState client, List<byte[]> arguments) {

@@ -82,8 +82,11 @@ final class SessionRun {
         advancing = false;
         if (replies.size() == startedCount) {
             // The token is the only record of the commands that have run, so it is returned even if it stays too long.
-            client.getServer().getEngine().compactSession(session,
-                    Callback.of(compacted -> finishRun(slot, compacted), _ -> finishRun(slot, session)));
+            client.getServer()
+                    .getEngine()
+                    .compactSession(
+                            session,
+                            Callback.of(compacted -> finishRun(slot, compacted), _ -> finishRun(slot, session)));
         }
     }
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.client.engine.TokenBudget;
 import io.causalkv.core.ErrorCode;
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
@@ -19,6 +18,7 @@ import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.Scope;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -71,7 +71,8 @@ class GapTest {
         writer.checked.putBatch(
                 ScriptedCluster.KEYS.stream().filter(key -> !key.equals(KEY)).toList(), () -> written.set(true));
         cluster.runUntil(written::get, 10 * SECOND);
-        assertThat(TokenBudget.fitsToken(writer.checked.getState().getContext())).isFalse();
+        assertThat(TokenBudget.fitsToken(writer.checked.getState().getContext()))
+                .isFalse();
         reader.checked.importToken(writer.checked);
         cluster.runFor(SECOND);
         assertRefusedAtSurvivors(reader);

@@ -57,7 +57,8 @@ class InvalidContextTest {
         repeatWrite(carrier, inventDots(keys, keys.size()));
         var read = (Reply.Value) cluster.sendGet(1, carrier, getFrontier(), Request.ReadMode.LATEST);
 
-        assertThat(repeatWrite(ScriptedCluster.getKeys(1).getLast(), read.context())).isInstanceOf(Reply.Done.class);
+        assertThat(repeatWrite(ScriptedCluster.getKeys(1).getLast(), read.context()))
+                .isInstanceOf(Reply.Done.class);
 
         expectReadable(keys);
         assertThat(cluster.sendGet(1, keys.getFirst(), read.context(), Request.ReadMode.LATEST))

@@ -18,6 +18,10 @@ public final class SocketStream extends ChannelInboundHandlerAdapter implements 
     private final Channel channel;
     private Listener listener;
     private long unsentBytes;
+    /** Positive inside the methods that a listener calls and that can close the channel. */
+    private int listenerCallDepth;
+
+    private boolean closeReported;
 
     public SocketStream(NodeLoop loop, Channel channel, Listener listener) {
         this.loop = loop;
@@ -34,6 +38,7 @@ public final class SocketStream extends ChannelInboundHandlerAdapter implements 
     public void writeChunk(ByteBuf chunk) {
         int memoryBytes = chunk.capacity();
         unsentBytes += memoryBytes;
+        listenerCallDepth++;
         channel.writeAndFlush(chunk).addListener(result -> {
             unsentBytes -= memoryBytes;
             if (result.isSuccess()) {
@@ -42,6 +47,7 @@ public final class SocketStream extends ChannelInboundHandlerAdapter implements 
                 close();
             }
         });
+        listenerCallDepth--;
     }
 
     @Override
@@ -56,13 +62,29 @@ public final class SocketStream extends ChannelInboundHandlerAdapter implements 
 
     @Override
     public void close() {
+        listenerCallDepth++;
         channel.close();
+        listenerCallDepth--;
     }
 
     /** Passes {@code chunk} to the listener, as if it had just been read. */
     public void deliverChunk(ByteBuf chunk) {
+        if (closeReported) {
+            chunk.release();
+            return;
+        }
         loop.refreshTime();
         listener.handleChunk(chunk);
+    }
+
+    /**
+     * Netty reads a socket that the other side has closed to its end, even while reading is paused, and fires {@link
+     * #channelInactive} only after it has read all ready sockets. The listener must release each socket's input before
+     * that, or thousands that close at once would exhaust the memory.
+     */
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        channel.closeFuture().addListener(_ -> reportClose());
     }
 
     @Override
@@ -72,8 +94,7 @@ public final class SocketStream extends ChannelInboundHandlerAdapter implements 
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        loop.refreshTime();
-        listener.handleClose();
+        reportClose();
     }
 
     @Override
@@ -84,5 +105,15 @@ public final class SocketStream extends ChannelInboundHandlerAdapter implements 
             LOGGER.error("event=connection_failed remote={}", channel.remoteAddress(), cause);
         }
         close();
+        reportClose();
+    }
+
+    /** Inside a call by the listener, leaves the report to {@link #channelInactive}, which is a task of its own. */
+    private void reportClose() {
+        if (!closeReported && listenerCallDepth == 0) {
+            closeReported = true;
+            loop.refreshTime();
+            listener.handleClose();
+        }
     }
 }

@@ -192,8 +192,7 @@ public final class PeerMessageCodec {
             case TRANSFER_ACKNOWLEDGE ->
                 new PeerMessage.TransferAcknowledge(
                         input.readInt(), input.readInt(), input.readLong(), input.readInt(), input.readBoolean());
-            case HANDOFF_REQUEST ->
-                new PeerMessage.HandoffRequest(readList(input, ContextCodec::readDot));
+            case HANDOFF_REQUEST -> new PeerMessage.HandoffRequest(readList(input, ContextCodec::readDot));
             case HANDOFF_REPLY -> new PeerMessage.HandoffReply(readDot(input), input.readLong());
             case DIGEST_REQUEST ->
                 new PeerMessage.DigestRequest(

@@ -1,7 +1,5 @@
 package io.causalkv.protocol.outage;
 
-import java.util.stream.Collectors;
-import java.util.Map;
 import io.causalkv.core.Limits;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
@@ -10,6 +8,8 @@ import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.state.DotCoverage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Replaces the explicit dots of a context with the part of the frontier that covers them.
@@ -95,7 +95,8 @@ public final class ContextCompactor {
     /** Merges the dots of shards with no live replica, and the others down to {@code maxUnreachableCount}. */
     private List<Dot> reduceOverflow(List<Dot> ascendingDots, int maxUnreachableCount) {
         Map<Boolean, List<Dot>> dotsByShardDown = ascendingDots.stream()
-                .collect(Collectors.partitioningBy(dot -> handoffs.listCandidates(dot).isEmpty()));
+                .collect(Collectors.partitioningBy(
+                        dot -> handoffs.listCandidates(dot).isEmpty()));
         var reduced = new ArrayList<Dot>();
         dotsByShardDown.forEach((shardDown, dots) ->
                 reduced.addAll(ShardDots.mergeDots(dots, node.getMap(), shardDown ? 0 : maxUnreachableCount)));

@@ -119,8 +119,7 @@ public final class HandoffRequester implements DotCoverage {
         var requests = new LinkedHashMap<>(unsentDots);
         unsentDots.clear();
         requests.forEach((nodeId, dots) -> Batches.splitBySize(dots, _ -> 1, MAX_DOTS_PER_REQUEST)
-                .forEach(batch ->
-                        sender.accept(nodeId, new PeerMessage.HandoffRequest(batch))));
+                .forEach(batch -> sender.accept(nodeId, new PeerMessage.HandoffRequest(batch))));
     }
 
     /** Forgets the dots whose caps have been lifted. */
@@ -136,9 +135,7 @@ public final class HandoffRequester implements DotCoverage {
         handoff.unreachable = allDeclined;
         if (!candidates.isEmpty()) {
             int nodeId = candidates.get(handoff.attemptCount++ % candidates.size());
-            unsentDots
-                    .computeIfAbsent(nodeId, _ -> new ArrayList<>())
-                    .add(dot);
+            unsentDots.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(dot);
         }
     }
 }
