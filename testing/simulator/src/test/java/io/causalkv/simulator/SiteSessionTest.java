@@ -198,6 +198,20 @@ class SiteSessionTest {
     }
 
     @Test
+    void waitsForAMajorityThatHasJustRestartedAfterALongOutage() {
+        startSite(2);
+        Version written = putValue(FIRST_NODE, MESSAGE).orElseThrow();
+        cluster.injectFault(NodeAction.KILL, 9 * SECOND, 0, SECOND_NODE);
+        cluster.runFor(2 * SECOND);
+        assertThat(getValue(FIRST_NODE, MESSAGE)).isEmpty();
+
+        cluster.runUntil(cluster.getNode(SECOND_NODE)::isRunning, 9 * SECOND);
+        cluster.runFor(300 * MILLISECOND);
+
+        assertThat(getVersion(FIRST_NODE, MESSAGE)).contains(written);
+    }
+
+    @Test
     void readsAtASiteThatReachesNoOtherRegistrar() {
         startSite(2);
         Version written = putValue(FIRST_NODE, MESSAGE).orElseThrow();

@@ -32,6 +32,9 @@ public sealed interface SiteSessionMessage {
             long leaseId, long leaseStartMicros, long confirmedSequence, long incarnation, long round, Context past)
             implements SiteSessionMessage {}
 
+    /** From a registrar that has just heard of the lease: it will grant it after its recovery. */
+    record Recovering() implements SiteSessionMessage {}
+
     /** From a holder: it no longer uses any grant of {@code leaseId}. */
     record Release(long leaseId) implements SiteSessionMessage {}
 
@@ -65,6 +68,7 @@ public sealed interface SiteSessionMessage {
                                 .writeLong(grant.round),
                         grant.past);
             case Release release -> output.writeByte(3).writeLong(release.leaseId);
+            case Recovering _ -> output.writeByte(6);
             case PastRequest request -> output.writeByte(4).writeLong(request.requestId);
             case PastReply reply ->
                 writeContext(output.writeByte(5).writeLong(reply.requestId).writeBoolean(reply.intact), reply.past);
@@ -87,6 +91,7 @@ public sealed interface SiteSessionMessage {
             case 3 -> new Release(input.readLong());
             case 4 -> new PastRequest(input.readLong());
             case 5 -> new PastReply(input.readLong(), input.readBoolean(), readContext(input));
+            case 6 -> new Recovering();
             default -> throw Fields.createMalformed("unknown site session message type " + type);
         };
     }

@@ -13,7 +13,7 @@ final class LeaseHolder {
     private final LocalNode node;
     private final Registrars registrars;
     private final long leaseId;
-    private final long createdAtMicros;
+    private long attemptStartMicros;
 
     // By the index of the registrar in registrarIds.
     private final int[] registrarIds;
@@ -40,7 +40,7 @@ final class LeaseHolder {
         this.past = past;
         node = environment.node();
         leaseId = node.host().random().nextLong();
-        createdAtMicros = node.getMonotonicMicros();
+        attemptStartMicros = node.getMonotonicMicros();
         registrarIds = registrars.nodeIds().stream().toArray();
         newestGrants = new SiteSessionMessage.Grant[registrarIds.length];
         Arrays.fill(newestGrants, new SiteSessionMessage.Grant(leaseId, 0, 0, 0, 0, Context.EMPTY));
@@ -58,9 +58,14 @@ final class LeaseHolder {
         return node.getMonotonicMicros() < leaseEndMicros;
     }
 
-    /** Returns since when a holder without a lease has had none. */
+    /** Counts the lease as missing only from now, because a registrar has returned and may soon grant it. */
+    void restartAttempt() {
+        attemptStartMicros = node.getMonotonicMicros();
+    }
+
+    /** Returns since when a holder without a lease has tried to get one. */
     long getLeaseMissingSinceMicros() {
-        return Math.max(createdAtMicros, leaseEndMicros);
+        return Math.max(attemptStartMicros, leaseEndMicros);
     }
 
     long getConfirmedSequence() {

@@ -80,6 +80,9 @@ final class Registrar {
 
     void handleReport(int holderId, SiteSessionMessage.Report report) {
         long nowMicros = node.getMonotonicMicros();
+        if (!isRecovered() && !leasesById.containsKey(report.leaseId())) {
+            environment.sendMessage(holderId, registrars, new SiteSessionMessage.Recovering());
+        }
         Lease lease = leasesById.computeIfAbsent(report.leaseId(), id -> new Lease(id, holderId));
         if (report.sequence() < lease.reportedSequence) {
             return;

@@ -109,6 +109,12 @@ final class SiteCommands {
         }
     }
 
+    void handleRecovering() {
+        if (holder != null) {
+            holder.restartAttempt();
+        }
+    }
+
     /** Discards the leases of the former registrars, and proposes to the new ones what those have not confirmed. */
     void replaceRegistrars(Registrars newRegistrars) {
         registrars = newRegistrars;

@@ -9,7 +9,6 @@ import io.causalkv.protocol.message.SiteSessionMessage;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.outage.ContextCompactor;
 import io.causalkv.protocol.recovery.DiskVerifier;
-import io.causalkv.protocol.state.Replica;
 import java.util.Queue;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -27,11 +26,9 @@ record SiteEnvironment(
         Supplier<SitePastMirror> mirror,
         Queue<PeerMessage.SiteSession> localMessages,
         Runnable localDelivery) {
-    /** Returns whether the logged pasts and the frontier cover everything that this node has ever confirmed. */
+    /** Returns whether the logged and mirrored pasts and the frontier cover everything that this node has ever confirmed. */
     boolean isLogIntact() {
-        return verifier.isVerified()
-                && !node.state().areSitePastsLost()
-                && node.state().getReplicas().stream().noneMatch(Replica::isSuspended);
+        return verifier.isVerified() && !node.state().areSitePastsLost();
     }
 
     /** Returns a bound on the positions that existed at the given monotonic time, or none if there is no cluster time. */

@@ -217,6 +217,11 @@ public final class SiteSession {
                                     getKnownPast(siteId).uniteWith(node.state().getFrontier())));
                 }
             }
+            case SiteSessionMessage.Recovering _ -> {
+                if (commands != null) {
+                    commands.handleRecovering();
+                }
+            }
             case SiteSessionMessage.Grant grant -> {
                 if (commands != null && commands.getSiteId() == siteId) {
                     commands.handleGrant(senderId, grant);
