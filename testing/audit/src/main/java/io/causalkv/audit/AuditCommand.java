@@ -29,7 +29,9 @@ public final class AuditCommand implements Callable<Integer> {
     @CommandLine.Option(names = "--seed", description = "Selects the faults and the operations.")
     private long seed = 1;
 
-    @CommandLine.Option(names = "--cohorts", description = "Independent groups of 26 sessions and 1,024 keys.")
+    @CommandLine.Option(
+            names = "--cohorts",
+            description = "Independent groups of 26 sessions, 4 connections without a token and 1,024 keys.")
     private int cohortCount = 12;
 
     @CommandLine.Option(

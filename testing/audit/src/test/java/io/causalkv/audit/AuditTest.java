@@ -78,7 +78,8 @@ class AuditTest {
                 .as("%s", result.findings().listExamples())
                 .noneMatch(Rule::isSafety);
         assertThat(result.findings().getCounts())
-                .containsKeys("READ JAVA OK", "READ REDIS OK", "WRITE JAVA OK", "WRITE REDIS OK");
+                .containsKeys("READ JAVA OK", "READ REDIS OK", "WRITE JAVA OK", "WRITE REDIS OK")
+                .containsKeys("READ REDIS_SITE OK", "WRITE REDIS_SITE OK");
     }
 
     private static Set<Rule> checkCorrupted(

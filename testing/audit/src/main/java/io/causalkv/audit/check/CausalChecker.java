@@ -35,6 +35,8 @@ public final class CausalChecker {
     private final Map<Long, Write> putsByValueId = new HashMap<>();
     private final Map<Version, Write> deletesByVersion = new HashMap<>();
     private final Map<Long, int[]> exportedClocks = new HashMap<>();
+    /** The union of the clocks of each site's connections without a token. */
+    private final Map<String, int[]> siteClocks = new HashMap<>();
 
     private CausalChecker(int cohort, int sessionCount, List<Window> windows, Findings findings) {
         this.cohort = cohort;
@@ -51,8 +53,8 @@ public final class CausalChecker {
         for (Operation operation : operations) {
             if (operation.kind() == Operation.Kind.WRITE) {
                 checker.indexWrites(operation);
-                timeline.put(operation.startMicros(), () -> checker.startWrites(operation));
             }
+            timeline.put(operation.startMicros(), () -> checker.startOperation(operation));
             timeline.put(operation.endMicros(), () -> checker.completeOperation(operation));
         }
         operations.stream()
@@ -86,6 +88,15 @@ public final class CausalChecker {
             } else if (!put.version.equals(item.version())) {
                 addViolation(Rule.UNKNOWN_VALUE, read, item, "has %s, unlike %s".formatted(item.version(), put));
             }
+        }
+    }
+
+    private void startOperation(Operation operation) {
+        if (operation.protocol() == Operation.Protocol.REDIS_SITE) {
+            mergeClock(clocks[operation.session()], getSiteClock(operation));
+        }
+        if (operation.kind() == Operation.Kind.WRITE) {
+            startWrites(operation);
         }
     }
 
@@ -125,6 +136,9 @@ public final class CausalChecker {
                 keys.values().forEach(key -> key.removeObservations(session));
             }
             case ROAM -> {}
+        }
+        if (operation.protocol() == Operation.Protocol.REDIS_SITE) {
+            mergeClock(getSiteClock(operation), clock);
         }
     }
 
@@ -217,6 +231,10 @@ public final class CausalChecker {
 
     private List<Write> getWrites(Operation operation) {
         return Objects.requireNonNull(writesByStartMicros.get(operation.startMicros()));
+    }
+
+    private int[] getSiteClock(Operation operation) {
+        return siteClocks.computeIfAbsent(operation.site(), _ -> new int[clocks.length]);
     }
 
     private KeyHistory getKey(Item item) {

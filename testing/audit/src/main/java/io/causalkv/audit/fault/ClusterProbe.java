@@ -173,13 +173,13 @@ final class ClusterProbe {
         }
     }
 
-    private List<Key> listKeys() {
+    List<Key> listKeys() {
         return datasets.stream()
                 .flatMap(dataset -> IntStream.range(0, Dataset.KEY_COUNT).mapToObj(dataset::getKey))
                 .toList();
     }
 
-    private static List<Integer> listReplicaIds(ClusterMap map, Key key) {
+    static List<Integer> listReplicaIds(ClusterMap map, Key key) {
         return Objects.requireNonNull(map.findShard(key.getLocator())).members().stream()
                 .map(Member::nodeId)
                 .toList();

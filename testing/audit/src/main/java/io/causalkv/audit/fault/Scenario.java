@@ -7,12 +7,22 @@ public enum Scenario {
     TWO_GROUPS_PAUSED,
     TWO_GROUPS_POWER_LOSS,
     TWO_GROUPS_CUT_OFF,
+    /** Two groups fail in different ways, up to 3 s apart. */
+    TWO_GROUPS_STAGGERED,
     /** Every replica of some keys is down, while writes that depend on those keys survive. */
     THREE_GROUPS_DOWN,
     WIPE,
     /** A group is wiped, and another fails while it rebuilds. */
     WIPE_THEN_OUTAGE,
+    /** Origins lose power just after acknowledgments, and the replica with the second copies is wiped. */
+    ORIGIN_POWER_LOSS,
+    /** All replicas of a shard start without their volumes, which return one at a time. */
+    MISSING_VOLUMES,
+    /** A replica is wiped, and two others each have a damaged block. */
+    DAMAGED_TABLES,
     DISK_ROLLBACK,
+    /** A group returns with old disks while another is down. */
+    DISK_ROLLBACK_IN_OUTAGE,
     DISK_STALL,
     DISK_FULL,
     DISK_FAILURE,
@@ -23,6 +33,8 @@ public enum Scenario {
     FLAPPING,
     /** Faults of all kinds that keep the disk, begun and ended at random, two at a time. */
     OVERLAPPING,
+    /** A group is down while a disk, a clock or some links fail elsewhere. They are healed in either order. */
+    OUTAGE_WITH_SECOND_FAULT,
     GRACEFUL_RESTART,
     /** No fault, but a backup under load. */
     BACKUP,

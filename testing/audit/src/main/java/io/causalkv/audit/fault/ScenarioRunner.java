@@ -6,6 +6,8 @@ import io.causalkv.cluster.FaultAction;
 import io.causalkv.cluster.FaultTarget;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.cluster.NodeInfo;
+import io.causalkv.core.Key;
+import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Site;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -79,10 +81,15 @@ final class ScenarioRunner {
             case TWO_GROUPS_PAUSED -> runOutage(FaultAction.PAUSE, 2);
             case TWO_GROUPS_POWER_LOSS -> runOutage(FaultAction.POWER_LOSS, 2);
             case TWO_GROUPS_CUT_OFF -> runOutage(FaultAction.PARTITION, 2);
+            case TWO_GROUPS_STAGGERED -> runStaggeredOutage();
             case THREE_GROUPS_DOWN -> runOutage(chooseElement(OUTAGE_ACTIONS), 3);
             case WIPE -> runOutage(FaultAction.WIPE, 1);
             case WIPE_THEN_OUTAGE -> runWipeThenOutage();
+            case ORIGIN_POWER_LOSS -> chooseShard().runOriginPowerLoss();
+            case MISSING_VOLUMES -> chooseShard().runMissingVolumes();
+            case DAMAGED_TABLES -> chooseShard().runDamagedTables();
             case DISK_ROLLBACK -> holdFaults(createFaults(FaultAction.DISK_ROLLBACK, chooseGroups(1)));
+            case DISK_ROLLBACK_IN_OUTAGE -> runRollbackInOutage();
             case DISK_STALL -> holdFaults(createFaults(FaultAction.DISK_STALL, chooseGroups(2)));
             case DISK_FULL -> holdFaults(createFaults(FaultAction.DISK_FULL, chooseGroups(2)));
             case DISK_FAILURE -> holdFaults(createFaults(FaultAction.DISK_FAILURE, chooseGroups(2)));
@@ -92,6 +99,7 @@ final class ScenarioRunner {
             case CLOCK_SKEW -> runClockSkew();
             case FLAPPING -> runFlapping();
             case OVERLAPPING -> runOverlappingFaults();
+            case OUTAGE_WITH_SECOND_FAULT -> runOutageWithSecondFault();
             case GRACEFUL_RESTART -> restartNode();
             case BACKUP -> takeBackup();
             case ADD_NODE -> addNode();
@@ -106,14 +114,29 @@ final class ScenarioRunner {
 
     private void runOutage(FaultAction action, int groupCount) throws IOException, InterruptedException {
         List<String> groups = chooseGroups(groupCount);
+        long faultMicros = HistoryClock.readMicros();
+        control.injectFaults(createFaults(action, groups));
+        recordOutage(faultMicros, groups);
+    }
+
+    private void runStaggeredOutage() throws IOException, InterruptedException {
+        List<String> groups = chooseGroups(2);
+        List<FaultAction> actions = chooseElements(OUTAGE_ACTIONS, 2);
+        long faultMicros = HistoryClock.readMicros();
+        control.injectFaults(List.of(Fault.of(actions.get(0), groups.get(0))));
+        sleepBetween(200, 3000);
+        control.injectFaults(List.of(Fault.of(actions.get(1), groups.get(1))));
+        recordOutage(faultMicros, groups);
+    }
+
+    private void recordOutage(long faultMicros, List<String> groups) throws IOException, InterruptedException {
         Set<String> downSites = groups.stream()
                 .flatMap(group -> Objects.requireNonNull(sitesByGroup.get(group)).stream())
                 .collect(Collectors.toSet());
-        long faultMicros = HistoryClock.readMicros();
-        control.injectFaults(createFaults(action, groups));
         // A long outage outlasts the maximum version age, and with it the retention of tombstones.
         int seconds = random.nextInt(6) == 0 ? 40 : 10;
-        checker.recordWindow(faultMicros, downSites, groupCount <= 2, () -> Thread.sleep(Duration.ofSeconds(seconds)));
+        checker.recordWindow(
+                faultMicros, downSites, groups.size() <= 2, () -> Thread.sleep(Duration.ofSeconds(seconds)));
     }
 
     private void runWipeThenOutage() throws IOException, InterruptedException {
@@ -123,6 +146,34 @@ final class ScenarioRunner {
         control.healFaults(wipe);
         sleepBetween(0, 6000);
         holdFaults(createFaults(chooseElement(OUTAGE_ACTIONS), groups.subList(1, 2)));
+    }
+
+    private void runRollbackInOutage() throws IOException, InterruptedException {
+        List<String> groups = chooseGroups(2);
+        List<Fault> rollback = createFaults(FaultAction.DISK_ROLLBACK, groups.subList(0, 1));
+        holdFaults(rollback);
+        control.injectFaults(createFaults(chooseElement(OUTAGE_ACTIONS), groups.subList(1, 2)));
+        control.healFaults(rollback);
+        sleepBetween(8000, 14_000);
+    }
+
+    private void runOutageWithSecondFault() throws IOException, InterruptedException {
+        List<String> groups = chooseGroups(3);
+        String target = groups.get(1);
+        Fault secondFault = chooseElement(List.of(
+                Fault.of(FaultAction.WIPE, target),
+                Fault.of(FaultAction.DISK_FAILURE, target),
+                Fault.of(FaultAction.PARTITION, target, groups.get(2)),
+                Fault.of(FaultAction.ONE_WAY_PARTITION, target, groups.get(2)),
+                createClockSkew(target)));
+        List<Fault> faults = List.of(Fault.of(chooseElement(OUTAGE_ACTIONS), groups.get(0)), secondFault);
+        for (Fault fault : chooseElements(faults, 2)) {
+            control.injectFaults(List.of(fault));
+            sleepBetween(300, 3000);
+        }
+        sleepBetween(3000, 5000);
+        control.healFaults(List.of(chooseElement(faults)));
+        sleepBetween(3000, 8000);
     }
 
     /** One group cannot send, and another cannot receive. */
@@ -139,14 +190,18 @@ final class ScenarioRunner {
     /** The site restarts with the wrong clock half of the time. */
     private void runClockSkew() throws IOException, InterruptedException {
         String target = "site:" + chooseNode().site();
-        long skewMillis = chooseElement(SKEW_MILLIS) * (random.nextBoolean() ? 1 : -1);
-        holdFaults(List.of(new Fault(FaultAction.CLOCK_SKEW, FaultTarget.parseText(target), List.of(), skewMillis)));
+        holdFaults(List.of(createClockSkew(target)));
         if (random.nextBoolean()) {
             List<Fault> kill = List.of(Fault.of(FaultAction.KILL, target));
             control.injectFaults(kill);
             control.healFaults(kill);
             sleepBetween(8000, 12_000);
         }
+    }
+
+    private Fault createClockSkew(String target) {
+        long skewMillis = chooseElement(SKEW_MILLIS) * (random.nextBoolean() ? 1 : -1);
+        return new Fault(FaultAction.CLOCK_SKEW, FaultTarget.parseText(target), List.of(), skewMillis);
     }
 
     private void runFlapping() throws IOException, InterruptedException {
@@ -253,6 +308,26 @@ final class ScenarioRunner {
                 .toList());
     }
 
+    /** Chooses the replicas of a random key, none of which is at the last site unless every key has one there. */
+    private ShardScenarioRunner chooseShard() throws IOException {
+        ClusterMap map = cluster.getMap();
+        List<Key> keys = chooseElements(probe.listKeys(), Integer.MAX_VALUE);
+        List<Integer> replicaIds = keys.stream()
+                .map(key -> ClusterProbe.listReplicaIds(map, key))
+                .filter(ids ->
+                        ids.stream().noneMatch(id -> map.getSiteOf(id).name().equals(allSites.getLast())))
+                .findFirst()
+                .orElse(ClusterProbe.listReplicaIds(map, keys.getFirst()));
+        List<NodeInfo> replicas = control.listMembers().stream()
+                .filter(node -> replicaIds.contains(node.id()))
+                .toList();
+        List<Key> heldKeys = keys.stream()
+                .filter(key -> ClusterProbe.listReplicaIds(map, key).equals(replicaIds))
+                .sorted()
+                .toList();
+        return new ShardScenarioRunner(control, random, chooseElements(replicas, replicas.size()), heldKeys);
+    }
+
     /** Returns distinct groups, with a probability that is proportional to their number of sites. */
     private List<String> chooseGroups(int count) {
         List<String> weighted = sitesByGroup.entrySet().stream()
@@ -287,7 +362,7 @@ final class ScenarioRunner {
         return targets.stream().map(target -> Fault.of(action, target)).toList();
     }
 
-    private static String formatName(NodeInfo node) {
+    static String formatName(NodeInfo node) {
         return node.site() + "/" + node.index();
     }
 }

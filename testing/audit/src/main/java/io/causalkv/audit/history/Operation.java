@@ -41,6 +41,8 @@ public record Operation(
     public enum Protocol {
         JAVA,
         REDIS,
+        /** A Redis connection without a token. Its causal past has every earlier reply to such a connection of its site. */
+        REDIS_SITE,
         /** A backup, which counts as one read of all keys. */
         BACKUP
     }

@@ -73,7 +73,9 @@ final class RecordedSession implements AutoCloseable {
                         access,
                         node,
                         createJavaDriver(site).exportToken(),
-                        redisConnectionCount++ % 2 == 0),
+                        redisConnectionCount++ % 2 == 0
+                                ? RedisDriver.SessionMode.TOKEN
+                                : RedisDriver.SessionMode.CONNECTION),
                 nodeSite);
     }
 

@@ -21,22 +21,29 @@ import redis.clients.jedis.Connection;
 import redis.clients.jedis.exceptions.JedisConnectionException;
 import redis.clients.jedis.exceptions.JedisDataException;
 
-/**
- * Uses Jedis, and either wraps each command in {@code SESSION RUN} or pipelines {@code SESSION EXPORT} behind it. It must
- * not be used after a disconnection.
- */
+/** Uses one Jedis connection. It must not be used after a disconnection. */
 final class RedisDriver implements Driver {
     /** Above the 5 s for which a node retries. */
     private static final int TIMEOUT_MILLIS = 7000;
 
     private final Dataset dataset;
     private final Connection connection;
-    private final boolean usesRun;
+    private final SessionMode mode;
     private String token;
     private @Nullable ClientCredentials pendingLogin;
 
-    RedisDriver(Dataset dataset, ClusterAccess access, Node node, String emptyToken, boolean usesRun) {
-        this.usesRun = usesRun;
+    /** The session in which the commands run. */
+    enum SessionMode {
+        /** Each command is wrapped in {@code SESSION RUN}. */
+        TOKEN,
+        /** {@code SESSION EXPORT} is pipelined behind each command. */
+        CONNECTION,
+        /** No {@code SESSION} command is sent, and the token does not change. */
+        SITE
+    }
+
+    RedisDriver(Dataset dataset, ClusterAccess access, Node node, String emptyToken, SessionMode mode) {
+        this.mode = mode;
         this.dataset = dataset;
         token = emptyToken;
         pendingLogin = access.credentials.user().isEmpty() ? null : access.credentials;
@@ -51,7 +58,7 @@ final class RedisDriver implements Driver {
 
     @Override
     public Operation.Protocol getProtocol() {
-        return Operation.Protocol.REDIS;
+        return mode == SessionMode.SITE ? Operation.Protocol.REDIS_SITE : Operation.Protocol.REDIS;
     }
 
     /** {@code DEL} would also delete the fields, so strings are only put. */
@@ -159,7 +166,11 @@ final class RedisDriver implements Driver {
         List<Object> replies;
         try {
             sendLogin();
-            replies = usesRun && !name.equals("SESSION") ? sendInRun(name, arguments) : sendWithExport(name, arguments);
+            replies = switch (mode) {
+                case TOKEN -> name.equals("SESSION") ? sendWithExport(name, arguments) : sendInRun(name, arguments);
+                case CONNECTION -> sendWithExport(name, arguments);
+                case SITE -> sendWithoutToken(name, arguments);
+            };
         } catch (JedisConnectionException e) {
             return Response.createFailure(
                     requests, Item.Outcome.DISCONNECTED, Operation.DISCONNECTED + ": " + e.getMessage());
@@ -180,13 +191,13 @@ final class RedisDriver implements Driver {
 
     /** Returns the command's reply and the token. */
     private List<Object> sendWithExport(String name, List<byte[]> arguments) {
-        if (usesRun) {
+        if (mode == SessionMode.TOKEN) {
             // SESSION RUN has added nothing to the connection's session.
             connection.sendCommand(() -> encodeText("SESSION"), "IMPORT", token);
         }
         connection.sendCommand(() -> encodeText(name), arguments.toArray(byte[][]::new));
         connection.sendCommand(() -> encodeText("SESSION"), "EXPORT");
-        List<Object> replies = connection.getMany(usesRun ? 3 : 2);
+        List<Object> replies = connection.getMany(mode == SessionMode.TOKEN ? 3 : 2);
         return replies.subList(replies.size() - 2, replies.size());
     }
 
@@ -201,6 +212,12 @@ final class RedisDriver implements Driver {
         return reply instanceof List<?> tokenAndReplies
                 ? Arrays.asList(((List<?>) tokenAndReplies.getLast()).getFirst(), tokenAndReplies.getFirst())
                 : List.of(reply, encodeText(token));
+    }
+
+    /** Returns the command's reply and the unchanged token. */
+    private List<Object> sendWithoutToken(String name, List<byte[]> arguments) {
+        connection.sendCommand(() -> encodeText(name), arguments.toArray(byte[][]::new));
+        return Arrays.asList(connection.getMany(1).getFirst(), encodeText(token));
     }
 
     /** A refused login shows in the history as the permanent error of the next command. */

@@ -48,10 +48,7 @@ final class SessionWorkload {
         } else if (percentile < 78) {
             succeeded = readKeys(chooseKeys());
         } else if (percentile < 88) {
-            int firstKey = chooseKey() / Item.KEYS_PER_PARTITION * Item.KEYS_PER_PARTITION;
-            succeeded = session.scanPartition(createReads(IntStream.range(firstKey, firstKey + Item.KEYS_PER_PARTITION)
-                    .boxed()
-                    .toList()));
+            succeeded = session.scanPartition(createPartitionReads(chooseKey()));
         } else if (percentile < 94) {
             moveSession();
         } else if (percentile < 96) {
@@ -132,6 +129,14 @@ final class SessionWorkload {
             default -> IntStream.generate(this::chooseKey).limit(6);
         };
         return keys.distinct().boxed().toList();
+    }
+
+    /** Returns a read of each key in the partition of {@code key}. */
+    static List<Item> createPartitionReads(int key) {
+        int firstKey = key - key % Item.KEYS_PER_PARTITION;
+        return createReads(IntStream.range(firstKey, firstKey + Item.KEYS_PER_PARTITION)
+                .boxed()
+                .toList());
     }
 
     static List<Item> createReads(List<Integer> keys) {

@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 public final class Traffic implements Closeable {
     private static final int MAX_THINK_MILLIS = 20;
     private static final int KEYS_PER_SWEEP_READ = 256;
-    private static final int SWEEP_SESSION = Cohort.SESSION_COUNT;
+    private static final int SWEEP_SESSION = Cohort.SESSION_COUNT + Cohort.SITE_CONNECTION_COUNT;
     private static final int BACKUP_SESSION = SWEEP_SESSION + 1;
 
     private final Map<String, CausalKvClient> clients = new LinkedHashMap<>();
@@ -50,6 +50,9 @@ public final class Traffic implements Closeable {
             cohorts.add(cohort);
             for (int index = 0; index < Cohort.SESSION_COUNT; index++) {
                 startSession(cohort, index, sites.get(index % sites.size()), random.split());
+            }
+            for (int index = Cohort.SESSION_COUNT; index < SWEEP_SESSION; index++) {
+                startSiteConnection(cohort, index, sites.get(dataset.cohort() % sites.size()), random.split());
             }
         }
     }
@@ -128,12 +131,26 @@ public final class Traffic implements Closeable {
                 () -> {
                     try (var session = new RecordedSession(cohort, index, clients, access, site)) {
                         var workload = new SessionWorkload(cohort, index, session, random, () -> map);
-                        while (!closed) {
-                            workload.runStep();
-                            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(random.nextInt(MAX_THINK_MILLIS)));
-                        }
+                        repeatUntilClosed(workload::runStep, random);
                     }
                 },
                 executor));
+    }
+
+    private void startSiteConnection(Cohort cohort, int index, String site, RandomGenerator random) {
+        sessions.add(CompletableFuture.runAsync(
+                () -> {
+                    try (var connection = new SiteConnection(cohort, index, access, site, random)) {
+                        repeatUntilClosed(() -> connection.runStep(map), random);
+                    }
+                },
+                executor));
+    }
+
+    private void repeatUntilClosed(Runnable step, RandomGenerator random) {
+        while (!closed) {
+            step.run();
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(random.nextInt(MAX_THINK_MILLIS)));
+        }
     }
 }

@@ -83,6 +83,16 @@ class CheckerTest {
     }
 
     @Test
+    void treatsTheConnectionsOfASiteAsOneSession() {
+        addWrite(0, createPut(LISTING, 1));
+        protocol = Operation.Protocol.REDIS_SITE;
+        addWrite(1, createPut(MESSAGE, 2));
+        addRead(2, createAbsent(LISTING));
+        addRead(2, createAbsent(MESSAGE));
+        assertLastOperationBreaks(Rule.FALSE_NOT_FOUND);
+    }
+
+    @Test
     void treatsTheWritesOfABatchAsConcurrent() {
         addWrite(0, createPut(MESSAGE, 1), createPut(LISTING, 2));
         addRead(1, createPut(LISTING, 2), createAbsent(MESSAGE));
