@@ -5,6 +5,7 @@ import io.causalkv.client.transport.Endpoint;
 import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.control.ControlCommands.Start;
 import io.causalkv.control.NodeReport.RaftRole;
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.server.admin.Json;
@@ -180,7 +181,9 @@ public final class ControlClient implements AutoCloseable {
                     return result;
                 }
             } catch (CompletionException exception) {
-                if (!(exception.getCause() instanceof CausalKvException cause && cause.isRetryable())) {
+                // FOREIGN_CLUSTER: the former leader is dead, and a node of another cluster has its address.
+                if (!(exception.getCause() instanceof CausalKvException cause
+                        && (cause.isRetryable() || cause.getCode() == ErrorCode.FOREIGN_CLUSTER))) {
                     throw exception;
                 }
                 detail = String.valueOf(cause.getMessage());

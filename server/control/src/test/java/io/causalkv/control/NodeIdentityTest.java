@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -35,8 +36,13 @@ class NodeIdentityTest {
     void ignoresANodeOfAnotherClusterAtTheAddressOfADeadNode(@TempDir Path directory, @TempDir Path otherDirectory)
             throws IOException {
         try (var cluster = new InProcessCluster(directory, null)) {
-            Node deadNode = cluster.createKeyspace("own").map().getNode(2);
-            cluster.stopNode(2);
+            // The leader dies, because the client sends its next command there without a poll.
+            ControlStatus status = cluster.createKeyspace("own");
+            int deadId = status.voterIds().getFirst();
+            List<Integer> survivorIds =
+                    IntStream.range(0, 3).filter(id -> id != deadId).boxed().toList();
+            Node deadNode = status.map().getNode(deadId);
+            cluster.stopNode(deadId);
             try (var other = new InProcessCluster(otherDirectory, null, deadNode)) {
                 other.createKeyspace("foreign1");
                 other.createKeyspace("foreign2");
@@ -44,15 +50,16 @@ class NodeIdentityTest {
                 assertThat(cluster.control.fetchNewestMap().getKeyspaces())
                         .extracting(Keyspace::name)
                         .containsExactly("", "own");
-                assertThat(cluster.control.findDeadNodes(List.of(1, 2))).containsExactly(2);
+                assertThat(cluster.control.findDeadNodes(List.of(survivorIds.getFirst(), deadId)))
+                        .containsExactly(deadId);
                 cluster.control.submitTarget(cluster.createPlanner()
-                        .replaceNode(2, cluster::allocateAddress)
-                        .markDead(2)
+                        .replaceNode(deadId, cluster::allocateAddress)
+                        .markDead(deadId)
                         .createTarget());
 
                 assertThat(cluster.waitUntilComplete().map().getNodes())
                         .extracting(Node::id)
-                        .containsExactly(0, 1, 3);
+                        .containsExactly(survivorIds.getFirst(), survivorIds.getLast(), 3);
                 assertThat(other.waitUntilComplete().map().getNodes())
                         .extracting(Node::id)
                         .containsExactly(0, 1, 2);
