@@ -39,9 +39,13 @@ public record ReadValidity(
         return true;
     }
 
+    /**
+     * The two sets of limits must not be united: {@code verified} may cover a hidden version whose dependencies only
+     * {@code capped} covers.
+     */
     private boolean containsLimits(Context united) {
         return verified.containsLimits(united)
                 || (capped != null
-                        && capped.limits().uniteWith(verified.removeDots()).containsLimits(united));
+                        && capped.limits().withEpoch(verified.getEpoch()).containsLimits(united));
     }
 }

@@ -1,5 +1,6 @@
 package io.causalkv.core.context;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,20 @@ class ReadValidityTest {
 
         assertThat(holdsUnder(Context.of(1, 100).addDot(dot))).isTrue();
         assertThat(holdsUnder(Context.of(2, 100).addDot(dot))).isFalse();
+    }
+
+    /** A newer version at position 250 is hidden, because it depends on the stream of node 9 up to 150. */
+    @Test
+    void doesNotHoldUnderTheVerifiedTimestampWithAHigherCap() {
+        var capped = new ReadValidity(createCapped(300, 100), 100, 0, new CappedValidity(0, createCapped(249, 150)));
+
+        assertThat(capped.holdsUnder(createCapped(300, 100), locator -> true)).isTrue();
+        assertThat(capped.holdsUnder(createCapped(249, 150), locator -> true)).isTrue();
+        assertThat(capped.holdsUnder(createCapped(300, 150), locator -> true)).isFalse();
+    }
+
+    private static Context createCapped(long timestamp, long capPosition) {
+        return Context.of(1, timestamp, List.of(new Cap(capPosition, NodeSet.of(9))));
     }
 
     private boolean holdsUnder(Context united) {
