@@ -21,6 +21,9 @@ public interface ClusterObserver {
     /** The cluster's map has replaced {@code previousMap}. No node knows it yet. */
     default void handleMapCommitted(ClusterMap previousMap) {}
 
+    /** The store of {@code node} is about to drop blocks that a fault has damaged. */
+    default void handleBlocksDropping(SimulatedNode node) {}
+
     /** The process of {@code node} is about to end. */
     default void handleNodeStopping(SimulatedNode node) {}
 

@@ -36,6 +36,7 @@ final class SimulatedStore implements VersionStore {
     private final Scheduler loop;
     private final Disk disk;
     private final DiskTiming timing;
+    private final Runnable onBlocksDropping;
 
     private final NavigableMap<Key, Row> rows;
     private final List<Change> unflushedChanges = new ArrayList<>();
@@ -45,13 +46,14 @@ final class SimulatedStore implements VersionStore {
     private DamageListener damageListener = (_, _, _) -> {};
     private boolean flushInFlight;
 
-    SimulatedStore(Environment environment, HostProfile profile, Scheduler loop, Disk disk, DiskTiming timing) {
+    SimulatedStore(Environment environment, HostProfile profile, Scheduler loop, Disk disk, DiskTiming timing, Runnable onBlocksDropping) {
         this.environment = environment;
         this.random = environment.random();
         this.profile = profile;
         this.loop = loop;
         this.disk = disk;
         this.timing = timing;
+        this.onBlocksDropping = onBlocksDropping;
         rows = new TreeMap<>(disk.rows());
     }
 
@@ -209,6 +211,7 @@ final class SimulatedStore implements VersionStore {
     void discoverDamage(Predicate<LocatorRanges> isReached) {
         for (TableDamage.Blocks blocks : List.copyOf(disk.damage().undiscovered)) {
             if (isReached.test(blocks.ranges())) {
+                onBlocksDropping.run();
                 disk.damage().undiscovered.remove(blocks);
                 disk.damage().unrecorded.add(blocks);
                 var keys = new TreeSet<>(disk.rows().keySet());

@@ -11,11 +11,9 @@ import io.causalkv.simulator.host.ClusterObserver;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -31,7 +29,8 @@ public final class CopyChecker implements ClusterObserver {
     /** What each stopped node held when it stopped, unless a fault has changed its disk since. */
     private final Map<SimulatedNode, NodeCopies> copiesByStoppedNode = new HashMap<>();
 
-    private final Set<SimulatedNode> nodesWithPendingCheck = new HashSet<>();
+    /** What each node held before the log records of the current event. */
+    private final Map<SimulatedNode, NodeCopies> copiesBeforeBatch = new HashMap<>();
 
     public CopyChecker(SimulatedCluster cluster, WriteLedger ledger) {
         this.cluster = cluster;
@@ -61,15 +60,16 @@ public final class CopyChecker implements ClusterObserver {
 
     @Override
     public void handleRecordDurable(SimulatedNode node, LogRecord record) {
-        if (canDeleteVersions(record) && nodesWithPendingCheck.add(node)) {
-            NodeCopies before = getCopies(node);
-            cluster.getEnvironment().events().runAfterEvent(() -> {
-                // A record that a crash persists is applied at the next start, which has a check of its own.
-                if (nodesWithPendingCheck.remove(node) && node.isRunning()) {
-                    checkRemovedVersions(node, before, "a log batch");
-                }
-            });
+        if (canDeleteVersions(record) && !copiesBeforeBatch.containsKey(node)) {
+            copiesBeforeBatch.put(node, getCopies(node));
+            cluster.getEnvironment().events().runAfterEvent(() -> checkBatch(node));
         }
+    }
+
+    /** The end of a pause runs many tasks in one event. A batch is judged before a later task drops damaged rows. */
+    @Override
+    public void handleBlocksDropping(SimulatedNode node) {
+        checkBatch(node);
     }
 
     @Override
@@ -95,7 +95,7 @@ public final class CopyChecker implements ClusterObserver {
     @Override
     public void handleDiskReplaced(SimulatedNode node) {
         copiesByStoppedNode.remove(node);
-        nodesWithPendingCheck.remove(node);
+        copiesBeforeBatch.remove(node);
     }
 
     @Override
@@ -113,6 +113,14 @@ public final class CopyChecker implements ClusterObserver {
             case LogRecord.FrontierAdvanced _, LogRecord.HorizonAdvanced _ -> false;
             default -> true;
         };
+    }
+
+    private void checkBatch(SimulatedNode node) {
+        NodeCopies before = copiesBeforeBatch.remove(node);
+        // A record that a crash persists is applied at the next start, which has a check of its own.
+        if (before != null && node.isRunning()) {
+            checkRemovedVersions(node, before, "a log batch");
+        }
     }
 
     private void checkRemovedVersions(SimulatedNode node, NodeCopies before, String event) {
