@@ -36,6 +36,10 @@ public record Watermarks(int origin, long received, long complete, List<StreamGa
         return gaps.stream().filter(gap -> gap.end() == end).findFirst().orElse(null);
     }
 
+    public boolean isInsideGap(long position) {
+        return gaps.stream().anyMatch(gap -> gap.containsPosition(position));
+    }
+
     /** Returns {@code complete}, or the lowest start of a gap. */
     public long getGaplessComplete() {
         return StreamGap.lowerToGapStart(complete, gaps);

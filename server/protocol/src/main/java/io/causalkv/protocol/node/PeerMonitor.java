@@ -1,5 +1,8 @@
 package io.causalkv.protocol.node;
 
+import io.causalkv.protocol.state.OriginStream;
+import io.causalkv.protocol.message.Watermarks;
+import java.util.Objects;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.message.PeerMessage;
@@ -98,7 +101,7 @@ public final class PeerMonitor {
                             wallClockMicros,
                             incarnation,
                             echoes.getOrDefault(peerId, 0L),
-                            node.state().getFrontier().getLimit(peerId),
+                            Math.max(node.state().getFrontier().getLimit(peerId), findLostPosition(peerId, replicas)),
                             replicas.stream()
                                     .map(replica -> replicaStatuses.computeIfAbsent(replica, Replica::getStatus))
                                     .toList(),
@@ -130,9 +133,15 @@ public final class PeerMonitor {
     /** Returns the peer's latest status of the shard, however old, if it has echoed and has this node's map. */
     public @Nullable ReplicaStatus findStatus(int peerId, Replica replica) {
         ReceivedStatus received = statuses.get(peerId);
-        if (received == null
-                || !hasEchoed(peerId)
-                || received.status.epoch() != node.getMap().getEpoch()) {
+        return received != null && hasEchoed(peerId) && received.status.epoch() == node.getMap().getEpoch()
+                ? findLatestStatus(peerId, replica)
+                : null;
+    }
+
+    /** Returns the peer's latest status of the shard under any map, which may not reflect this node's earlier starts. */
+    public @Nullable ReplicaStatus findLatestStatus(int peerId, Replica replica) {
+        ReceivedStatus received = statuses.get(peerId);
+        if (received == null) {
             return null;
         }
         for (ReplicaStatus status : received.status.replicas()) {
@@ -174,6 +183,40 @@ public final class PeerMonitor {
 
     private void followClusterTime(PeerMessage.Status status) {
         synchronizer.followClusterTime(status.clusterTimeMicros(), status.echoedIncarnation() == incarnation);
+    }
+
+    /**
+     * Returns the highest position of a stream of {@code peerId} that a third member has reported, and that the peer's
+     * own later status lacks, or 0. It exposes an old disk even if that member has failed since.
+     */
+    private long findLostPosition(int peerId, List<Replica> replicas) {
+        long lostPosition = 0;
+        long stoppedBefore = node.clock().getTimeMicros() - node.config().maxClockAheadMicros() / 2;
+        for (Replica replica : replicas) {
+            OriginStream stream = replica.findStream(peerId);
+            Watermarks claimed = stream != null && stream.getReceived() < stoppedBefore ? findWatermarks(peerId, replica, peerId) : null;
+            if (claimed == null) {
+                continue;
+            }
+            for (Member third : replica.listPeers()) {
+                Watermarks witnessed = findWatermarks(third.nodeId(), replica, peerId);
+                if (witnessed != null
+                        && witnessed.received() > claimed.received()
+                        && getReceivedAtMicros(third.nodeId()) < getReceivedAtMicros(peerId)) {
+                    lostPosition = Math.max(lostPosition, witnessed.received());
+                }
+            }
+        }
+        return lostPosition;
+    }
+
+    private @Nullable Watermarks findWatermarks(int peerId, Replica replica, int origin) {
+        ReplicaStatus status = findLatestStatus(peerId, replica);
+        return status == null ? null : status.findStream(origin);
+    }
+
+    private long getReceivedAtMicros(int peerId) {
+        return Objects.requireNonNull(statuses.get(peerId)).receivedAtMicros;
     }
 
     private void addClockSample(int senderId, PeerMessage.Status status) {

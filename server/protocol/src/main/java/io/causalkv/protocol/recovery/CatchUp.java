@@ -68,7 +68,12 @@ public final class CatchUp {
 
     public void handleChunk(int senderId, PeerMessage.TransferChunk chunk) {
         abandonedAtMicrosByPeerId.remove(senderId);
-        streamTransfers().forEach(transfer -> transfer.handleChunk(senderId, chunk));
+        long requestedAtMicros = streamTransfers()
+                .filter(transfer -> transfer.transferId == chunk.transferId())
+                .mapToLong(IncomingTransfer::getRequestedAtMicros)
+                .findFirst()
+                .orElse(Long.MIN_VALUE);
+        streamTransfers().forEach(transfer -> transfer.handleChunk(senderId, chunk, requestedAtMicros));
     }
 
     private Stream<IncomingTransfer> streamTransfers() {

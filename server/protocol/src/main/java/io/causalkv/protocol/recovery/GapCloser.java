@@ -69,11 +69,15 @@ public final class GapCloser {
 
     public void closeGaps() {
         for (Replica replica : node.state().getReplicas()) {
-            if (replica.hasGap() && haveAllMerged(replica)) {
+            // After a rollback, a peer that has no such gap may have passed it without this disk's writes.
+            if (!replica.hasGap() || !replica.isInitialized()) {
+                continue;
+            }
+            if (haveAllMerged(replica)) {
                 for (OriginStream stream : replica.getStreams()) {
                     stream.getGaps().forEach(gap -> closeGap(replica, stream.getOrigin(), gap));
                 }
-            } else if (replica.hasGap()) {
+            } else {
                 replica.getStreams().forEach(stream -> commitCopiedWrites(replica, stream));
             }
         }

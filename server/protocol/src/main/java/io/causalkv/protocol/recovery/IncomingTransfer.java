@@ -20,6 +20,7 @@ abstract class IncomingTransfer {
     final long transferId;
 
     private final int sourceId;
+    private final long requestedAtMicros;
     private int receivedCount;
     private int durableCount;
     private int confirmedCount;
@@ -39,9 +40,10 @@ abstract class IncomingTransfer {
         this.sourceId = sourceId;
         shard = replica.getShard();
         transferId = node.host().random().nextLong() | 1;
-        irreplaceableAtMicros = node.getMonotonicMicros();
-        lastProgressMicros = irreplaceableAtMicros;
-        lastChunkMicros = irreplaceableAtMicros;
+        requestedAtMicros = node.getMonotonicMicros();
+        irreplaceableAtMicros = requestedAtMicros;
+        lastProgressMicros = requestedAtMicros;
+        lastChunkMicros = requestedAtMicros;
     }
 
     /** Stages the records of the next chunk, now or later, and then calls {@link #confirmAfterCommit}. */
@@ -53,6 +55,10 @@ abstract class IncomingTransfer {
 
     int getSourceId() {
         return sourceId;
+    }
+
+    long getRequestedAtMicros() {
+        return requestedAtMicros;
     }
 
     long getRowCount() {
@@ -100,10 +106,12 @@ abstract class IncomingTransfer {
         lastProgressMicros = node.getMonotonicMicros();
     }
 
-    /** Handles a chunk of any transfer. */
-    void handleChunk(int senderId, PeerMessage.TransferChunk chunk) {
-        // Transfers from one peer share a connection, so on a slow link this one is queued rather than lost.
+    /** Handles a chunk of any transfer, which this node requested at {@code chunkRequestedAtMicros}. */
+    void handleChunk(int senderId, PeerMessage.TransferChunk chunk, long chunkRequestedAtMicros) {
+        // Transfers from one peer share a connection, so on a slow link this one is queued rather than lost. It cannot
+        // be queued behind a transfer that was requested well after its own last chunk.
         if (senderId == sourceId
+                && chunkRequestedAtMicros < lastChunkMicros + node.getTimeoutMicros()
                 && !chunk.getRows().isEmpty()
                 && node.getMonotonicMicros() - lastChunkMicros
                         < (accepted ? MAX_QUEUED_TIMEOUTS : MAX_UNACCEPTED_TIMEOUTS) * node.getTimeoutMicros()) {

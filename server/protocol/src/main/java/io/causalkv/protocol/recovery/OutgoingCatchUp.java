@@ -1,5 +1,7 @@
 package io.causalkv.protocol.recovery;
 
+import io.causalkv.protocol.message.HeldEntry;
+import java.util.LinkedHashSet;
 import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.message.MissingRows;
@@ -53,7 +55,7 @@ final class OutgoingCatchUp extends OutgoingTransfer {
         omitted = findOmittedRows().uniteWith(deferred);
         damageCount = node.state().getDamageCount();
         entryBatches.addAll(Batches.splitBySize(
-                replica.listEntries(origin -> completeByOrigin.getOrDefault(origin, 0L)),
+                listEntries(request.watermarks()),
                 held -> held.entry().getByteCount(),
                 node.config().transferChunkBytes()));
     }
@@ -72,6 +74,22 @@ final class OutgoingCatchUp extends OutgoingTransfer {
             return new Contents(List.of(), null, MissingRows.NONE, new TransferEnd(List.of(), false, 0));
         }
         return isLast ? new Contents(rows, null, omitted, end) : new Contents(rows, null, MissingRows.NONE, null);
+    }
+
+    /**
+     * Adds the committed writes inside the peer's gaps to the entries above its watermarks. The peer may have them
+     * undecided, and this transfer may pass a requirement that has left nothing but the committed flag.
+     */
+    private List<HeldEntry> listEntries(List<Watermarks> requested) {
+        var entries = new LinkedHashSet<>(replica.listEntries(origin -> completeByOrigin.getOrDefault(origin, 0L)));
+        for (Watermarks theirs : requested) {
+            if (!theirs.gaps().isEmpty()) {
+                replica.listEntries(origin -> origin == theirs.origin() ? theirs.getGaplessComplete() : Watermarks.SEALED).stream()
+                        .filter(held -> held.committed() && held.origin() == theirs.origin() && theirs.isInsideGap(held.entry().position()))
+                        .forEach(entries::add);
+            }
+        }
+        return List.copyOf(entries);
     }
 
     /** A replica that lacks rows cannot add to a gap that the peer has passed, so it leaves the peer's view of it as it is. */

@@ -398,6 +398,7 @@ public final class DurableState {
         if (!replica.isInitialized()) {
             replica.raisePurgeHorizon(finished.end().purgeHorizon());
             if (finished.end().initialized()) {
+                replica.discardPassedGaps(finished.end().watermarks());
                 replica.changePhase(replica.getPhaseAfterCopy());
             }
         }
@@ -478,7 +479,9 @@ public final class DurableState {
 
     /** Keeps the whole copy of a member that was taken for dead. Its rows are never served, and stay until its drop. */
     private void storeUnsettledWrites(Replica replica, LocatorSet locators) {
-        for (HeldEntry held : replica.listEntries(_ -> 0)) {
+        var entries = new ArrayList<>(replica.listEntries(_ -> 0));
+        entries.addAll(replica.listRetainedWrites());
+        for (HeldEntry held : entries) {
             if (held.entry() instanceof Entry.Write write && locators.contains(write.getLocator())) {
                 mergeRow(new Row(write.key(), write.version(), write.value(), write.position(), List.of()));
             }

@@ -145,6 +145,26 @@ public final class OriginStream {
                 .forEach(table::commitWrite);
     }
 
+    /** See {@link Replica#discardPassedGaps}. Returns the undecided writes that it drops. */
+    List<HeldEntry> discardPassedGaps(Watermarks source) {
+        for (StreamGap gap : gaps.getGaps()) {
+            if (gap.end() <= source.complete() && source.findGap(gap.end()) == null) {
+                gaps.removeGap(gap.end());
+            }
+        }
+        List<UnsettledWrite> droppedWrites = getUndecidedGapWrites().stream()
+                .filter(write -> !gaps.containsPosition(write.getPosition()))
+                .toList();
+        for (UnsettledWrite write : droppedWrites) {
+            if (!blockedWrites.remove(write)) {
+                writes.remove(findFirstAbove(write.getPosition() - 1));
+            }
+            undecidedGapWrites.remove(write);
+            table.removeWrite(write);
+        }
+        return droppedWrites.stream().map(UnsettledWrite::toHeldEntry).toList();
+    }
+
     /** See {@link SettledBound}. */
     public long getSettledBound() {
         return settledBound;

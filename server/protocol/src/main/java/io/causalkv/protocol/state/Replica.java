@@ -368,6 +368,21 @@ public final class Replica {
         }
     }
 
+    /**
+     * Removes the gaps of an old disk that the source of a copy, which has {@code watermarks}, has passed and does not
+     * have. It may never have merged this disk's writes, so only those that it supplies are committed.
+     */
+    void discardPassedGaps(List<Watermarks> watermarks) {
+        for (Watermarks source : watermarks) {
+            OriginStream stream = findStream(source.origin());
+            if (stream != null) {
+                List<HeldEntry> droppedWrites = stream.discardPassedGaps(source);
+                retainWrites(hasAllRows() ? List.of() : droppedWrites);
+            }
+        }
+        meetRequirements();
+    }
+
     /** Passes the appends that a damaged log has lost. Their writes count as settled rows, which are missing. */
     void skipTo(Watermarks watermarks) {
         OriginStream stream = findStream(watermarks.origin());

@@ -1,0 +1,169 @@
+package io.causalkv.simulator;
+
+import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.core.context.Context;
+import io.causalkv.core.Key;
+import io.causalkv.core.map.Member;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.Row;
+import io.causalkv.protocol.message.SettledRows;
+import io.causalkv.simulator.host.MessageFilter;
+import io.causalkv.simulator.scenario.Fault.Direction;
+import io.causalkv.simulator.scenario.Fault.LinkAction;
+import io.causalkv.simulator.scenario.Fault.NodeAction;
+import io.causalkv.simulator.scenario.Scope;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Faults that hit while an earlier one is being repaired. Shard 0 is on the nodes 0, 1 and 2. */
+class CompoundFaultTest {
+    private static final Key KEY = ScriptedCluster.getKeys(0).getFirst();
+    private static final long OUTAGE_MICROS = 20 * SECOND;
+
+    /** Versions expire before the failure timeout, so no resubmission can replace a write. */
+    private final ScriptedCluster cluster = ScriptedCluster.startCluster(
+            ScriptedCluster.createMap(List.of(List.of(0, 1, 2), List.of(0, 2, 3, 4))),
+            ScriptedCluster.createConfig(600 * MILLISECOND, 256 << 10, 16));
+
+    @Test
+    void showsHandedOffWriteAtOriginThatCatchesUpFromPeersWithoutItsGap() {
+        Request.Write write = cluster.createPut(KEY);
+        Context context = ((Reply.Done) cluster.sendRequest(0, write)).context();
+        cluster.injectFault(NodeAction.POWER_LOSS, 2500 * MILLISECOND, 0);
+        while (context.getDotCount() > 0) {
+            cluster.runFor(100 * MILLISECOND);
+            context = ((Reply.Done) cluster.sendRequest(3, new Request.Compact(0, context))).context();
+        }
+        assertThat(context.hasCap(0)).isTrue();
+
+        dropStreamOfNode0(OUTAGE_MICROS);
+        dropMessages(PeerMessage.TransferRequest.class, 2 * SECOND, 0);
+        cluster.runFor(5 * SECOND);
+
+        assertThat(cluster.getCount("event.gap_opened")).isPositive();
+        assertThat(cluster.sendGet(0, KEY, context, Request.ReadMode.LATEST))
+                .isInstanceOfSatisfying(Reply.Value.class, value -> assertThat(value.version()).isEqualTo(write.version()));
+    }
+
+    @Test
+    void opensNoGapOnOldDiskThatOnlyTheLastStatusOfFailedMemberExposes() {
+        cluster.cutLinks(SECOND, 0, 2, 3, 4);
+        dropMessages(PeerMessage.TransferChunk.class, SECOND, 1);
+        cluster.runFor(50 * MILLISECOND);
+        cluster.getNode(0).takeBackup();
+        Context written = ((Reply.Done) cluster.sendRequest(0, cluster.createPut(KEY))).context();
+        cluster.runFor(300 * MILLISECOND);
+        cluster.injectFault(NodeAction.KILL, OUTAGE_MICROS, 1);
+        cluster.injectFault(NodeAction.OLD_DISK, SECOND, 0);
+        cluster.runFor(6 * SECOND);
+
+        // A frontier that had left node 2 out would have replaced the dot with these limits.
+        Context coveringLimits = Context.of(0, written.getMaxPosition());
+        for (int nodeId : List.of(0, 2)) {
+            assertThat(cluster.sendGet(nodeId, KEY, coveringLimits, Request.ReadMode.LATEST))
+                    .isInstanceOf(Reply.Failure.class);
+        }
+        cluster.runFor(OUTAGE_MICROS);
+        cluster.awaitConvergence();
+    }
+
+    @Test
+    void dropsUndecidedWriteOfDiskThatReturnsAfterItsStreamWasCollected() {
+        dropStreamOfNode0(4 * SECOND);
+        Request.Write write = cluster.createPut(KEY);
+        cluster.getNode(0).runAction(protocol -> protocol.handleRequest(write, _ -> {}));
+        cluster.runFor(100 * MILLISECOND);
+        cluster.injectFault(NodeAction.KILL, 100 * MILLISECOND, 0);
+        cluster.runFor(2 * SECOND);
+        assertThat(cluster.getCount("event.gap_opened")).isPositive();
+        cluster.getNode(0).killNode();
+        cluster.getNode(0).unmountVolume();
+        cluster.getNode(0).startNode();
+        cluster.runFor(2 * SECOND);
+        cluster.awaitConvergence();
+
+        cluster.getNode(0).killNode();
+        cluster.getNode(0).remountVolume();
+        cluster.getNode(0).startNode();
+        cluster.awaitConvergence();
+
+        assertThat(cluster.getNode(0).findRow(KEY)).isNull();
+    }
+
+    @Test
+    void keepsWritesOfDamagedLogAtMemberThatIsTakenForDead() {
+        cluster.injectFault(NodeAction.KILL, OUTAGE_MICROS, 2);
+        Request.Write write = cluster.createPut(KEY);
+        assertThat(cluster.sendRequest(0, write)).isInstanceOf(Reply.Done.class);
+        dropMessages(PeerMessage.TransferChunk.class, OUTAGE_MICROS, 1);
+        cluster.getNode(0).killNode();
+        cluster.getNode(0).damageLog(0);
+        cluster.getNode(0).startNode();
+
+        cluster.changeMember(new Member(0, Member.Role.DEAD, 0, Member.createFounder(0).startPosition()), 0);
+        cluster.runFor(3 * SECOND);
+
+        assertThat(cluster.getNode(0).findRow(KEY)).extracting(Row::version).isEqualTo(write.version());
+    }
+
+    @Test
+    void refusesShardWithTwoWipedMembersWhileTheyHaveAnOlderMap() {
+        dropMessages(PeerMessage.MapUpdate.class, OUTAGE_MICROS, 2);
+        cluster.changeMember(Member.createFounder(2), 2);
+        for (int nodeId : List.of(0, 1)) {
+            cluster.getNode(nodeId).killNode();
+            cluster.getNode(nodeId).wipeDisk();
+            cluster.getNode(nodeId).startNode();
+        }
+        cluster.runFor(2 * SECOND);
+
+        assertThat(cluster.getDiagnostics(0).epoch()).isLessThan(cluster.getDiagnostics(2).epoch());
+        assertThat(cluster.getNode(2).getProtocol().listShardConditions().getFirst().lost()).isTrue();
+    }
+
+    /** Node 0 relays the other streams to node 2. Each transfer of shard 1 brings a row. */
+    @Test
+    void repeatsLostTransferWhileLaterTransfersFromItsSourceBringRows() {
+        Key otherKey = ScriptedCluster.getKeys(1).getFirst();
+        cluster.openSession(0).putValue(otherKey);
+        cluster.awaitConvergence();
+        var rows = new SettledRows(Context.EMPTY, List.of(), List.copyOf(cluster.getNode(0).getRows()));
+        cluster.cutLinks(OUTAGE_MICROS, 2, 1, 3, 4);
+        cluster.runFor(2 * SECOND);
+        cluster.getCluster().setFilter(new MessageFilter() {
+            private long lostTransferId;
+
+            @Override
+            public @Nullable PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
+                if (receiverId != 2 || !(message instanceof PeerMessage.TransferChunk chunk)) {
+                    return message;
+                }
+                if (chunk.shardId() == 0) {
+                    lostTransferId = lostTransferId == 0 ? chunk.transferId() : lostTransferId;
+                    return chunk.transferId() == lostTransferId ? null : chunk;
+                }
+                return new PeerMessage.TransferChunk(chunk.shardId(), chunk.rangeEpoch(), chunk.transferId(), chunk.sequence(), chunk.offer(), rows, chunk.entries(), chunk.omitted(), chunk.end());
+            }
+        });
+        Context context = ((Reply.Done) cluster.sendRequest(1, cluster.createPut(KEY))).context();
+        cluster.runFor(3500 * MILLISECOND);
+
+        assertThat(cluster.sendGet(2, KEY, context, Request.ReadMode.LATEST)).isInstanceOf(Reply.Value.class);
+    }
+
+    private void dropStreamOfNode0(long durationMicros) {
+        dropMessages(PeerMessage.Append.class, durationMicros, 0);
+        dropMessages(PeerMessage.TransferChunk.class, durationMicros, 0);
+    }
+
+    private void dropMessages(Class<?> type, long durationMicros, int senderId) {
+        cluster.injectFault(
+                LinkAction.dropMessages(Scope.EVERYTHING, Direction.OUTBOUND).restrictToType(type), durationMicros, senderId);
+    }
+}
