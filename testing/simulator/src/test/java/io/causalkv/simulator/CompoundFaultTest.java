@@ -4,8 +4,11 @@ import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causalkv.core.context.Context;
 import io.causalkv.core.Key;
+import io.causalkv.core.context.Cap;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
@@ -16,6 +19,7 @@ import io.causalkv.simulator.host.MessageFilter;
 import io.causalkv.simulator.scenario.Fault.Direction;
 import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
+import io.causalkv.simulator.scenario.Fault.SlowDisk;
 import io.causalkv.simulator.scenario.Scope;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,10 +40,7 @@ class CompoundFaultTest {
         Request.Write write = cluster.createPut(KEY);
         Context context = ((Reply.Done) cluster.sendRequest(0, write)).context();
         cluster.injectFault(NodeAction.POWER_LOSS, 2500 * MILLISECOND, 0);
-        while (context.getDotCount() > 0) {
-            cluster.runFor(100 * MILLISECOND);
-            context = ((Reply.Done) cluster.sendRequest(3, new Request.Compact(0, context))).context();
-        }
+        context = awaitHandoff(context);
         assertThat(context.hasCap(0)).isTrue();
 
         dropStreamOfNode0(OUTAGE_MICROS);
@@ -48,7 +49,8 @@ class CompoundFaultTest {
 
         assertThat(cluster.getCount("event.gap_opened")).isPositive();
         assertThat(cluster.sendGet(0, KEY, context, Request.ReadMode.LATEST))
-                .isInstanceOfSatisfying(Reply.Value.class, value -> assertThat(value.version()).isEqualTo(write.version()));
+                .isInstanceOfSatisfying(
+                        Reply.Value.class, value -> assertThat(value.version()).isEqualTo(write.version()));
     }
 
     @Test
@@ -106,7 +108,8 @@ class CompoundFaultTest {
         cluster.getNode(0).damageLog(0);
         cluster.getNode(0).startNode();
 
-        cluster.changeMember(new Member(0, Member.Role.DEAD, 0, Member.createFounder(0).startPosition()), 0);
+        cluster.changeMember(
+                new Member(0, Member.Role.DEAD, 0, Member.createFounder(0).startPosition()), 0);
         cluster.runFor(3 * SECOND);
 
         assertThat(cluster.getNode(0).findRow(KEY)).extracting(Row::version).isEqualTo(write.version());
@@ -123,8 +126,14 @@ class CompoundFaultTest {
         }
         cluster.runFor(2 * SECOND);
 
-        assertThat(cluster.getDiagnostics(0).epoch()).isLessThan(cluster.getDiagnostics(2).epoch());
-        assertThat(cluster.getNode(2).getProtocol().listShardConditions().getFirst().lost()).isTrue();
+        assertThat(cluster.getDiagnostics(0).epoch())
+                .isLessThan(cluster.getDiagnostics(2).epoch());
+        assertThat(cluster.getNode(2)
+                        .getProtocol()
+                        .listShardConditions()
+                        .getFirst()
+                        .lost())
+                .isTrue();
     }
 
     /** Node 0 relays the other streams to node 2. Each transfer of shard 1 brings a row. */
@@ -133,7 +142,8 @@ class CompoundFaultTest {
         Key otherKey = ScriptedCluster.getKeys(1).getFirst();
         cluster.openSession(0).putValue(otherKey);
         cluster.awaitConvergence();
-        var rows = new SettledRows(Context.EMPTY, List.of(), List.copyOf(cluster.getNode(0).getRows()));
+        var rows = new SettledRows(
+                Context.EMPTY, List.of(), List.copyOf(cluster.getNode(0).getRows()));
         cluster.cutLinks(OUTAGE_MICROS, 2, 1, 3, 4);
         cluster.runFor(2 * SECOND);
         cluster.getCluster().setFilter(new MessageFilter() {
@@ -148,13 +158,83 @@ class CompoundFaultTest {
                     lostTransferId = lostTransferId == 0 ? chunk.transferId() : lostTransferId;
                     return chunk.transferId() == lostTransferId ? null : chunk;
                 }
-                return new PeerMessage.TransferChunk(chunk.shardId(), chunk.rangeEpoch(), chunk.transferId(), chunk.sequence(), chunk.offer(), rows, chunk.entries(), chunk.omitted(), chunk.end());
+                return new PeerMessage.TransferChunk(
+                        chunk.shardId(),
+                        chunk.rangeEpoch(),
+                        chunk.transferId(),
+                        chunk.sequence(),
+                        chunk.offer(),
+                        rows,
+                        chunk.entries(),
+                        chunk.omitted(),
+                        chunk.end());
             }
         });
         Context context = ((Reply.Done) cluster.sendRequest(1, cluster.createPut(KEY))).context();
         cluster.runFor(3500 * MILLISECOND);
 
         assertThat(cluster.sendGet(2, KEY, context, Request.ReadMode.LATEST)).isInstanceOf(Reply.Value.class);
+    }
+
+    @Test
+    void keepsRequirementThatArrivesBeforeTheMapWithItsOrigin() {
+        cluster.changeMember(new Member(5, Member.Role.JOINING, 1, 0), 1);
+        cluster.runFor(2 * SECOND);
+        cluster.injectFault(
+                LinkAction.dropMessages(Scope.EVERYTHING, Direction.INBOUND)
+                        .restrictToType(PeerMessage.MapUpdate.class),
+                8 * SECOND,
+                0);
+        cluster.injectFault(
+                LinkAction.dropMessages(Scope.EVERYTHING, Direction.INBOUND)
+                        .restrictToType(PeerMessage.TransferChunk.class),
+                OUTAGE_MICROS,
+                0);
+        cluster.changeMember(
+                new Member(5, Member.Role.ACTIVE, 1, cluster.getCluster().getTrueTimeMicros() + SECOND), 1);
+        cluster.runFor(3 * SECOND);
+        Context context = ((Reply.Done) cluster.sendRequest(5, cluster.createPut(KEY))).context();
+        cluster.injectFault(NodeAction.POWER_LOSS, OUTAGE_MICROS, 5);
+        // The limits of a session that has taken the frontier from node 0.
+        Context limits = Context.of(2, awaitHandoff(context).getTimestamp(), List.of(new Cap(1, NodeSet.of(5))));
+        cluster.runUntil(() -> cluster.getDiagnostics(0).epoch() == 2, OUTAGE_MICROS);
+
+        assertThat(cluster.sendGet(0, KEY, limits, Request.ReadMode.LATEST))
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.message()).contains("has not received a write"));
+    }
+
+    @Test
+    void countsNoDivergenceForRowsThatARepairRestoresDuringTheComparison() {
+        ScriptedCluster.getKeys(0).forEach(cluster.openSession(1)::putValue);
+        cluster.runFor(8 * SECOND);
+        var rows = new SettledRows(
+                Context.EMPTY, List.of(), List.copyOf(cluster.getNode(1).getRows()));
+        var reply = new PeerMessage.DigestReply(0, 0, Long.MAX_VALUE, rows);
+        cluster.injectFault(new SlowDisk(100 * MILLISECOND), 2 * SECOND, 1);
+        cluster.getNode(1).damageBlocks(LocatorRanges.FULL, cluster.getCluster().getTrueTimeMicros());
+        cluster.getNode(1).discoverDamage();
+
+        cluster.runUntil(
+                () -> {
+                    cluster.getNode(1).runAction(protocol -> protocol.handleMessage(0, reply));
+                    return cluster.getCount("event.ranges_restored") > 0;
+                },
+                OUTAGE_MICROS);
+        cluster.runFor(SECOND);
+
+        assertThat(cluster.getCount("event.divergence_repaired")).isZero();
+    }
+
+    private Context awaitHandoff(Context context) {
+        Context compacted = context;
+        for (int round = 0; round < 25 && compacted.getDotCount() > 0; round++) {
+            cluster.runFor(100 * MILLISECOND);
+            compacted = ((Reply.Done) cluster.sendRequest(3, new Request.Compact(0, compacted))).context();
+        }
+        assertThat(compacted.getDots()).isEmpty();
+        return compacted;
     }
 
     private void dropStreamOfNode0(long durationMicros) {
@@ -164,6 +244,8 @@ class CompoundFaultTest {
 
     private void dropMessages(Class<?> type, long durationMicros, int senderId) {
         cluster.injectFault(
-                LinkAction.dropMessages(Scope.EVERYTHING, Direction.OUTBOUND).restrictToType(type), durationMicros, senderId);
+                LinkAction.dropMessages(Scope.EVERYTHING, Direction.OUTBOUND).restrictToType(type),
+                durationMicros,
+                senderId);
     }
 }

@@ -102,7 +102,8 @@ public sealed interface PeerMessage {
      * @param incarnation a random number that identifies this start of the sender
      * @param echoedIncarnation the newest incarnation of the addressee that the sender knows; {@code replicas} reflects
      *     everything that the sender will ever accept from earlier ones
-     * @param frontierLimit the addressee's limit in the sender's frontier
+     * @param frontierLimit the addressee's limit in the sender's frontier, or a higher position that the addressee has
+     *     lost and that another frontier may have reached
      * @param holds durable at the sender; all of its active ones, and some that have ended
      */
     record Status(

@@ -1,19 +1,19 @@
 package io.causalkv.protocol.node;
 
-import io.causalkv.protocol.state.OriginStream;
-import io.causalkv.protocol.message.Watermarks;
-import java.util.Objects;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.PurgeHold;
 import io.causalkv.protocol.message.ReplicaStatus;
+import io.causalkv.protocol.message.Watermarks;
+import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -133,7 +133,9 @@ public final class PeerMonitor {
     /** Returns the peer's latest status of the shard, however old, if it has echoed and has this node's map. */
     public @Nullable ReplicaStatus findStatus(int peerId, Replica replica) {
         ReceivedStatus received = statuses.get(peerId);
-        return received != null && hasEchoed(peerId) && received.status.epoch() == node.getMap().getEpoch()
+        return received != null
+                        && hasEchoed(peerId)
+                        && received.status.epoch() == node.getMap().getEpoch()
                 ? findLatestStatus(peerId, replica)
                 : null;
     }
@@ -194,7 +196,9 @@ public final class PeerMonitor {
         long stoppedBefore = node.clock().getTimeMicros() - node.config().maxClockAheadMicros() / 2;
         for (Replica replica : replicas) {
             OriginStream stream = replica.findStream(peerId);
-            Watermarks claimed = stream != null && stream.getReceived() < stoppedBefore ? findWatermarks(peerId, replica, peerId) : null;
+            Watermarks claimed = stream != null && stream.getReceived() < stoppedBefore
+                    ? findWatermarks(peerId, replica, peerId)
+                    : null;
             if (claimed == null) {
                 continue;
             }

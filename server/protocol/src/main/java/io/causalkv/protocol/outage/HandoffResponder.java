@@ -67,7 +67,7 @@ public final class HandoffResponder {
         if (replica == null
                 || writer == null
                 || !writer.isOpen()
-                || !replica.holdsDot(dot)
+                || !replica.holdsTarget(dot)
                 || requirements.size() >= MAX_REQUIREMENTS
                 || dot.position() > node.clock().getTimeMicros() + node.config().maxClockAheadMicros()) {
             return null;

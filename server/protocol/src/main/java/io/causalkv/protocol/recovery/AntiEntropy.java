@@ -113,8 +113,14 @@ public final class AntiEntropy {
     }
 
     public void handleReply(Replica replica, PeerMessage.DigestReply reply) {
+        long changeCount = replica.getMissingRowChangeCount();
         for (Row row : reply.settled().rows()) {
-            node.host().store().readRow(row.key(), lookup -> repairRow(replica, reply, row, lookup.row()));
+            node.host().store().readRow(row.key(), lookup -> {
+                // A repair of missing ranges that ends during the read may not be in its result.
+                if (replica.getMissingRowChangeCount() == changeCount) {
+                    repairRow(replica, reply, row, lookup.row());
+                }
+            });
         }
     }
 

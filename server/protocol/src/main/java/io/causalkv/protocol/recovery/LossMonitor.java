@@ -115,7 +115,9 @@ public final class LossMonitor {
         // A peer that has been silent since it reported a lost disk may have recovered long ago.
         var recentStatuses = new HashMap<>(statuses);
         // During a topology change, no status may ever have this node's map.
-        replica.listPeers().forEach(peer -> recentStatuses.computeIfAbsent(peer.nodeId(), peerId -> peers.findLatestStatus(peerId, replica)));
+        replica.listPeers()
+                .forEach(peer -> recentStatuses.computeIfAbsent(
+                        peer.nodeId(), peerId -> peers.findLatestStatus(peerId, replica)));
         recentStatuses.keySet().removeIf(nodeId -> nodeId != node.id() && !peers.isResponsive(nodeId));
         if (!findLostCopies(replica, recentStatuses).mayIncludeLastCopy()
                 && !ShardCreator.isCreationRefused(replica, statuses)) {

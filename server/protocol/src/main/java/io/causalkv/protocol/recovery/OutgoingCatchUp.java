@@ -1,9 +1,8 @@
 package io.causalkv.protocol.recovery;
 
-import io.causalkv.protocol.message.HeldEntry;
-import java.util.LinkedHashSet;
 import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.protocol.host.VersionStore;
+import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.message.MissingRows;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.Row;
@@ -17,6 +16,7 @@ import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -84,8 +84,13 @@ final class OutgoingCatchUp extends OutgoingTransfer {
         var entries = new LinkedHashSet<>(replica.listEntries(origin -> completeByOrigin.getOrDefault(origin, 0L)));
         for (Watermarks theirs : requested) {
             if (!theirs.gaps().isEmpty()) {
-                replica.listEntries(origin -> origin == theirs.origin() ? theirs.getGaplessComplete() : Watermarks.SEALED).stream()
-                        .filter(held -> held.committed() && held.origin() == theirs.origin() && theirs.isInsideGap(held.entry().position()))
+                replica
+                        .listEntries(
+                                origin -> origin == theirs.origin() ? theirs.getGaplessComplete() : Watermarks.SEALED)
+                        .stream()
+                        .filter(held -> held.committed()
+                                && held.origin() == theirs.origin()
+                                && theirs.isInsideGap(held.entry().position()))
                         .forEach(entries::add);
             }
         }

@@ -268,6 +268,15 @@ public final class Replica {
         return stream == null || stream.holdsDot(dot);
     }
 
+    /**
+     * As {@link #holdsDot}, for the target of a requirement. That comes without a map epoch, so its origin may be a
+     * joining member whose stream only a newer map has.
+     */
+    public boolean holdsTarget(Dot target) {
+        Member origin = shard.findMember(target.origin());
+        return (origin == null || origin.hasStream()) && holdsDot(target);
+    }
+
     public Set<HeldEntry> getUnmetRequirements() {
         return unmetRequirements;
     }
@@ -584,7 +593,7 @@ public final class Replica {
         }
         unmetRequirements.removeIf(held -> {
             Dot target = ((Entry.Requirement) held.entry()).target();
-            if (!holdsDot(target)) {
+            if (!holdsTarget(target)) {
                 return false;
             }
             OriginStream stream = findStream(target.origin());

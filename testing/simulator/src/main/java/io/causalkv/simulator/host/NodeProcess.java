@@ -30,7 +30,13 @@ final class NodeProcess {
         flushSpacingMicros = profile.flushSpacingMicros();
         loop = new EventLoop(environment.events(), this::requestFlush);
         log = new SimulatedLog(environment, profile, loop, disk, node.getDiskTiming(), node::reportDurableRecord);
-        store = new SimulatedStore(environment, profile, loop, disk, node.getDiskTiming(), () -> cluster.notifyObservers(observer -> observer.handleBlocksDropping(node)));
+        store = new SimulatedStore(
+                environment,
+                profile,
+                loop,
+                disk,
+                node.getDiskTiming(),
+                () -> cluster.notifyObservers(observer -> observer.handleBlocksDropping(node)));
         var host = new Host(
                 node.getClock(),
                 createNetwork(node, environment),

@@ -46,7 +46,13 @@ final class SimulatedStore implements VersionStore {
     private DamageListener damageListener = (_, _, _) -> {};
     private boolean flushInFlight;
 
-    SimulatedStore(Environment environment, HostProfile profile, Scheduler loop, Disk disk, DiskTiming timing, Runnable onBlocksDropping) {
+    SimulatedStore(
+            Environment environment,
+            HostProfile profile,
+            Scheduler loop,
+            Disk disk,
+            DiskTiming timing,
+            Runnable onBlocksDropping) {
         this.environment = environment;
         this.random = environment.random();
         this.profile = profile;
