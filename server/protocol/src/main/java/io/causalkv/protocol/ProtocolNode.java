@@ -208,7 +208,7 @@ public final class ProtocolNode {
                         node.id(),
                         getMap().getClusterId(),
                         getMap().getEpoch(),
-                        node.clock().getTimeMicros(),
+                        getTimeForClients(),
                         !shuttingDown && frontier.isReporting(),
                         frontier.getReportingNodes()));
             case Request.FetchMap fetch -> onReply.accept(maps.createMapReply(fetch));
@@ -546,6 +546,13 @@ public final class ProtocolNode {
         } else {
             node.sendMessage(nodeId, message);
         }
+    }
+
+    /** Returns 0 while a new cluster has logged no position, because a restart could then go back behind its time. */
+    private long getTimeForClients() {
+        boolean isLogged = node.state().getFrontier().getTimestamp() > 0
+                || !node.state().getReplicas().stream().allMatch(Replica::isCollecting);
+        return isLogged ? node.clock().getTimeMicros() : 0;
     }
 
     private boolean isStreaming() {
