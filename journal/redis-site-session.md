@@ -57,6 +57,9 @@ An old image that no reachable peer can expose was first left as a limit. The si
 Applying a peer's change also assumed that its messages arrive in order, which routes around a failed link do not keep. A late
 report then looked like a compaction of all newer dots. Reports and grants now carry their order.
 
+The list of former registrars was only in memory. A restarted node and a new one therefore formed a majority without the past of
+their predecessor, which was down. The log record now names its registrars, which shows who has taken over.
+
 ## MULTI
 
 Answering `OK`, and `EXECABORT` later, is closest to Redis, but hides the cause until `EXEC`. The refusal stays, and holds

@@ -168,11 +168,7 @@ class SiteSessionTest {
         startSite(1);
         assertThat(putValue(FIRST_NODE, MESSAGE)).isPresent();
         cluster.injectFault(LinkAction.dropMessages(Scope.EVERYTHING, Direction.BOTH), 15 * SECOND, FIRST_NODE);
-        ClusterMap grown = createMap(3);
-        ClusterMap successor = grown.createSuccessor(
-                grown.getSites(), grown.getNodes(), grown.getKeyspaces(), grown.getShards(), grown.getRings());
-        cluster.getCluster().commitMap(successor);
-        cluster.getNode(0).runAction(protocol -> protocol.installMap(successor));
+        growSite(3);
         cluster.runFor(5 * SECOND);
 
         assertThat(putValue(SECOND_NODE, MESSAGE)).isEmpty();
@@ -260,6 +256,20 @@ class SiteSessionTest {
 
         assertThat(getValue(FIRST_NODE, MESSAGE)).isEmpty();
         assertThat(getVersion(FIRST_NODE, LISTING)).isPresent();
+    }
+
+    @Test
+    void refusesAtNewNodesThatDoNotKnowTheFormerRegistrar() {
+        startSite(1);
+        readListingWithStrandedDependency();
+        cluster.injectFault(NodeAction.KILL, 12 * SECOND, FIRST_NODE);
+        growSite(9);
+        cluster.runFor(5 * SECOND);
+
+        assertThat(getValue(SECOND_NODE, MESSAGE)).isEmpty();
+
+        cluster.runFor(40 * SECOND);
+        assertThat(getVersion(SECOND_NODE, MESSAGE)).isPresent();
     }
 
     @Test
@@ -362,6 +372,14 @@ class SiteSessionTest {
                     .toNode(id, SITE.id(), id - FIRST_NODE));
         }
         return MapGenerator.assembleMap(Topology.fromMap(ScriptedCluster.MAP), nodes, ScriptedCluster.MAP.getShards());
+    }
+
+    private void growSite(int nodeCount) {
+        ClusterMap grown = createMap(nodeCount);
+        ClusterMap successor = grown.createSuccessor(
+                grown.getSites(), grown.getNodes(), grown.getKeyspaces(), grown.getShards(), grown.getRings());
+        cluster.getCluster().commitMap(successor);
+        cluster.getNode(0).runAction(protocol -> protocol.installMap(successor));
     }
 
     private void startSite(int nodeCount) {

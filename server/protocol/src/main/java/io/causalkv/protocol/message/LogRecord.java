@@ -2,6 +2,7 @@ package io.causalkv.protocol.message;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.LocatorRanges;
 import java.util.List;
 
@@ -43,8 +44,8 @@ public sealed interface LogRecord
     /** Raises the fence of one stream. */
     record FenceAdvanced(int shardId, Fence change) implements LogRecord {}
 
-    /** Replaces the causal past of the session of {@code siteId}, of which the node is a registrar. */
-    record SitePastAdvanced(int siteId, Context past) implements LogRecord {}
+    /** Replaces the causal past of the session of {@code siteId}, as one of {@code registrarIds}. */
+    record SitePastAdvanced(int siteId, NodeSet registrarIds, Context past) implements LogRecord {}
 
     /** Records whether the log may lack a {@link SitePastAdvanced} that the frontier does not cover. */
     record SitePastsMarked(boolean lost) implements LogRecord {}

@@ -1,7 +1,9 @@
 package io.causalkv.protocol.message;
 
 import static io.causalkv.core.wire.ContextCodec.readContext;
+import static io.causalkv.core.wire.ContextCodec.readNodeSet;
 import static io.causalkv.core.wire.ContextCodec.writeContext;
+import static io.causalkv.core.wire.ContextCodec.writeNodeSet;
 import static io.causalkv.core.wire.Fields.createMalformed;
 import static io.causalkv.core.wire.Fields.readList;
 import static io.causalkv.core.wire.Fields.writeList;
@@ -64,8 +66,10 @@ public final class LogRecordCodec {
             }
             case LogRecord.SitePastsMarked marked ->
                 output.writeByte(SITE_PASTS_MARKED).writeBoolean(marked.lost());
-            case LogRecord.SitePastAdvanced advanced ->
-                writeContext(output.writeByte(SITE_PAST_ADVANCED).writeInt(advanced.siteId()), advanced.past());
+            case LogRecord.SitePastAdvanced advanced -> {
+                writeNodeSet(output.writeByte(SITE_PAST_ADVANCED).writeInt(advanced.siteId()), advanced.registrarIds());
+                writeContext(output, advanced.past());
+            }
             case LogRecord.FenceAdvanced advanced ->
                 ReplicaFields.writeFence(
                         output.writeByte(FENCE_ADVANCED).writeInt(advanced.shardId()), advanced.change());
@@ -142,7 +146,8 @@ public final class LogRecordCodec {
             case MAP_UPDATE -> new PeerMessage.MapUpdate(ClusterMapCodec.readMap(input));
             case FRONTIER_ADVANCED -> new LogRecord.FrontierAdvanced(readContext(input), readContext(input));
             case SITE_PASTS_MARKED -> new LogRecord.SitePastsMarked(input.readBoolean());
-            case SITE_PAST_ADVANCED -> new LogRecord.SitePastAdvanced(input.readInt(), readContext(input));
+            case SITE_PAST_ADVANCED ->
+                new LogRecord.SitePastAdvanced(input.readInt(), readNodeSet(input), readContext(input));
             case FENCE_ADVANCED -> new LogRecord.FenceAdvanced(input.readInt(), ReplicaFields.readFence(input));
             case GAPS_ADVANCED -> new LogRecord.GapsAdvanced(GapFields.readTable(input));
             case GAP_CLOSED -> new LogRecord.GapClosed(input.readInt(), input.readUnsignedShort(), input.readLong());

@@ -45,8 +45,9 @@ public sealed interface SiteSessionMessage {
      * The sender's copy of the session. No lease that it granted as one of other registrars is still valid.
      *
      * @param intact whether {@code past} covers everything that the sender has ever confirmed
+     * @param takenOver whether {@code past} covers everything that the site's former registrars have confirmed
      */
-    record PastReply(long requestId, boolean intact, Context past) implements SiteSessionMessage {}
+    record PastReply(long requestId, boolean intact, boolean takenOver, Context past) implements SiteSessionMessage {}
 
     static void writeMessage(ByteBuf output, SiteSessionMessage message) {
         switch (message) {
@@ -71,7 +72,12 @@ public sealed interface SiteSessionMessage {
             case Recovering _ -> output.writeByte(6);
             case PastRequest request -> output.writeByte(4).writeLong(request.requestId);
             case PastReply reply ->
-                writeContext(output.writeByte(5).writeLong(reply.requestId).writeBoolean(reply.intact), reply.past);
+                writeContext(
+                        output.writeByte(5)
+                                .writeLong(reply.requestId)
+                                .writeBoolean(reply.intact)
+                                .writeBoolean(reply.takenOver),
+                        reply.past);
         }
     }
 
@@ -90,7 +96,7 @@ public sealed interface SiteSessionMessage {
                         readContext(input));
             case 3 -> new Release(input.readLong());
             case 4 -> new PastRequest(input.readLong());
-            case 5 -> new PastReply(input.readLong(), input.readBoolean(), readContext(input));
+            case 5 -> new PastReply(input.readLong(), input.readBoolean(), input.readBoolean(), readContext(input));
             case 6 -> new Recovering();
             default -> throw Fields.createMalformed("unknown site session message type " + type);
         };

@@ -177,7 +177,7 @@ final class Registrar {
             lease.roundSequence = lease.reportedSequence;
             lease.grantOutdated = true;
         }
-        environment.savePast(registrars.siteId(), roundPast, () -> {
+        environment.savePast(registrars, roundPast, () -> {
             roundState = RoundState.AWAITING_HOLDERS;
             advanceRounds();
         });

@@ -16,6 +16,9 @@ import java.util.function.IntPredicate;
  *   <li>it has the past of an intact member of every majority, current or former. If those are lost, the frontier must
  *       pass that position for the capped origins too, and then covers whatever they had.
  * </ul>
+ *
+ * <p>A node that has started after a change does not know the former registrars. It also needs the past of a registrar
+ * that has taken over from them, or else that same frontier.
  */
 final class RegistrarRecovery {
     private final SiteEnvironment environment;
@@ -27,6 +30,7 @@ final class RegistrarRecovery {
     private NodeSet silentIds;
 
     private NodeSet intactIds = NodeSet.EMPTY;
+    private boolean historyComplete;
     private long nextRequestMicros;
 
     /**
@@ -34,8 +38,11 @@ final class RegistrarRecovery {
      *
      * @param history the site's registrars since the node started or last recovered; the current ones are last
      * @param changedAtMicros when the node started or adopted the current registrars
+     * @param historyComplete false if earlier registrars than those may have served the site
      */
-    RegistrarRecovery(SiteEnvironment environment, List<Registrars> history, long changedAtMicros) {
+    RegistrarRecovery(
+            SiteEnvironment environment, List<Registrars> history, long changedAtMicros, boolean historyComplete) {
+        this.historyComplete = historyComplete;
         this.environment = environment;
         this.history = List.copyOf(history);
         this.changedAtMicros = changedAtMicros;
@@ -47,6 +54,7 @@ final class RegistrarRecovery {
     void handleReply(int senderId, SiteSessionMessage.PastReply reply) {
         if (reply.requestId() == requestId) {
             silentIds = silentIds.subtract(NodeSet.of(senderId));
+            historyComplete |= reply.takenOver();
             intactIds = reply.intact() ? intactIds.uniteWith(NodeSet.of(senderId)) : intactIds;
         }
     }
@@ -59,7 +67,7 @@ final class RegistrarRecovery {
             NodeSet otherIds = listOtherIds();
             silentIds = silentIds.intersectWith(otherIds);
             var request = new SiteSessionMessage.PastRequest(requestId);
-            otherIds.subtract(intactIds).stream()
+            otherIds.subtract(historyComplete ? intactIds : NodeSet.EMPTY).stream()
                     .forEach(id -> environment.sendMessage(id, history.getLast(), request));
         }
         long maxEarlierPosition = environment.getMaxPositionAt(changedAtMicros);
@@ -67,7 +75,8 @@ final class RegistrarRecovery {
         return nowMicros - changedAtMicros >= environment.getGrantedLeaseMicros()
                 && !hasMajority(silentIds::contains)
                 && node.state().getFrontier().getTimestamp() >= maxEarlierPosition
-                && (!hasMajority(id -> !knownIds.contains(id)) || environment.isCoveredByFrontier(maxEarlierPosition));
+                && ((historyComplete && !hasMajority(id -> !knownIds.contains(id)))
+                        || environment.isCoveredByFrontier(maxEarlierPosition));
     }
 
     /** Returns whether {@code condition} holds for a majority of the current registrars, or of any former ones. */

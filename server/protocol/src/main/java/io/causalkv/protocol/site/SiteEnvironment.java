@@ -28,7 +28,12 @@ record SiteEnvironment(
         Runnable localDelivery) {
     /** Returns whether the logged and mirrored pasts and the frontier cover everything that this node has ever confirmed. */
     boolean isLogIntact() {
-        return verifier.isVerified() && !node.state().areSitePastsLost();
+        return verifier.allowsReads() && !node.state().areSitePastsLost();
+    }
+
+    /** Returns whether this node has completed a recovery as one of {@code registrars}, in this start or an earlier one. */
+    boolean hasTakenOver(Registrars registrars) {
+        return node.state().getSitePast(registrars.siteId()).registrarIds().equals(registrars.nodeIds());
     }
 
     /** Returns a bound on the positions that existed at the given monotonic time, or none if there is no cluster time. */
@@ -87,7 +92,7 @@ record SiteEnvironment(
     }
 
     /** Logs {@code past} and, in parallel, mirrors it. */
-    void savePast(int siteId, Context past, Runnable onDurable) {
+    void savePast(Registrars registrars, Context past, Runnable onDurable) {
         int[] pendingCount = {2};
         Runnable onCopySaved = () -> {
             if (--pendingCount[0] == 0) {
@@ -95,9 +100,9 @@ record SiteEnvironment(
                 localDelivery.run();
             }
         };
-        node.commits().stageRecord(new LogRecord.SitePastAdvanced(siteId, past));
+        node.commits().stageRecord(new LogRecord.SitePastAdvanced(registrars.siteId(), registrars.nodeIds(), past));
         node.commits().runAfterCommit(onCopySaved);
-        mirror.get().savePast(siteId, past, onCopySaved);
+        mirror.get().savePast(registrars.siteId(), past, onCopySaved);
     }
 
     void sendMessage(int nodeId, Registrars registrars, SiteSessionMessage body) {

@@ -40,8 +40,9 @@ public final class SiteSession {
      * The registrars of one site since this node started or last recovered its session. The current ones are last.
      *
      * @param changedAtMicros when the node adopted the current ones
+     * @param complete whether no registrars before the first entry can have a past that those lack
      */
-    private record History(List<Registrars> entries, long changedAtMicros) {}
+    private record History(List<Registrars> entries, long changedAtMicros, boolean complete) {}
 
     private static final long NEVER = -1;
 
@@ -170,7 +171,8 @@ public final class SiteSession {
             lossFoundAtMicros = node.getMonotonicMicros();
             registrarsBySiteId.values().forEach(Registrar::stopRegistrar);
             registrarsBySiteId.clear();
-            historiesBySiteId.replaceAll((_, history) -> new History(history.entries, lossFoundAtMicros));
+            historiesBySiteId.replaceAll(
+                    (_, history) -> new History(history.entries, lossFoundAtMicros, history.complete));
         } else if (environment.isCoveredByFrontier(environment.getMaxPositionAt(lossFoundAtMicros))
                 && node.commits().getBatchAgeMicros() < node.config().tickMicros()) {
             node.commits().stageRecord(new LogRecord.SitePastsMarked(false));
@@ -184,15 +186,20 @@ public final class SiteSession {
         if (!entries.isEmpty() && entries.getLast().nodeIds().equals(registrars.nodeIds())) {
             return false;
         }
+        boolean complete = history == null ? node.getMap().getEpoch() == 0 : history.complete;
         Registrar former = registrarsBySiteId.remove(registrars.siteId());
         if (former != null) {
             former.stopRegistrar();
             if (former.isRecovered()) {
                 entries.subList(0, entries.size() - 1).clear();
+                complete = true;
             }
         }
         entries.add(registrars);
-        historiesBySiteId.put(registrars.siteId(), new History(entries, node.getMonotonicMicros()));
+        historiesBySiteId.put(
+                registrars.siteId(),
+                new History(
+                        entries, node.getMonotonicMicros(), complete || environment.hasTakenOver(entries.getFirst())));
         return true;
     }
 
@@ -214,6 +221,7 @@ public final class SiteSession {
                             new SiteSessionMessage.PastReply(
                                     request.requestId(),
                                     environment.isLogIntact(),
+                                    environment.hasTakenOver(history.entries.getLast()),
                                     getKnownPast(siteId).uniteWith(node.state().getFrontier())));
                 }
             }
@@ -238,11 +246,12 @@ public final class SiteSession {
                         environment,
                         current,
                         getKnownPast(siteId),
-                        new RegistrarRecovery(environment, history.entries, history.changedAtMicros)));
+                        new RegistrarRecovery(
+                                environment, history.entries, history.changedAtMicros, history.complete)));
     }
 
     private Context getKnownPast(int siteId) {
-        Context logged = environment.unitePasts(node.state().getSitePast(siteId), mirror.getPast(siteId));
+        Context logged = environment.unitePasts(node.state().getSitePast(siteId).past(), mirror.getPast(siteId));
         return commands != null && commands.getSiteId() == siteId
                 ? environment.unitePasts(logged, commands.getKnownPast())
                 : logged;

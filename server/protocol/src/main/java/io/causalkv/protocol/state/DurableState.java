@@ -2,6 +2,7 @@ package io.causalkv.protocol.state;
 
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.LocatorSet;
@@ -42,7 +43,7 @@ public final class DurableState {
     private final int nodeId;
     private final ProtocolConfig config;
     private final VersionStore store;
-    private final Map<Integer, Context> pastsBySiteId = new TreeMap<>();
+    private final Map<Integer, LogRecord.SitePastAdvanced> pastsBySiteId = new TreeMap<>();
     private final Map<Long, List<HeldEntry>> receivedEntries = new HashMap<>();
     private final HoldTable holds = new HoldTable();
 
@@ -130,8 +131,8 @@ public final class DurableState {
     }
 
     /** Returns the causal past that this node has logged as a registrar of the session of {@code siteId}. */
-    public Context getSitePast(int siteId) {
-        return pastsBySiteId.getOrDefault(siteId, Context.EMPTY);
+    public LogRecord.SitePastAdvanced getSitePast(int siteId) {
+        return pastsBySiteId.getOrDefault(siteId, new LogRecord.SitePastAdvanced(siteId, NodeSet.EMPTY, Context.EMPTY));
     }
 
     /** Returns the positions below the frontier's limits that it does not cover. */
@@ -232,7 +233,7 @@ public final class DurableState {
             case PeerMessage.MapUpdate update -> applyMap(update.map());
             case LogRecord.FrontierAdvanced advanced -> raiseFrontiers(advanced.frontier(), advanced.settleFrontier());
             case LogRecord.SitePastsMarked marked -> sitePastsLost = marked.lost();
-            case LogRecord.SitePastAdvanced advanced -> pastsBySiteId.put(advanced.siteId(), advanced.past());
+            case LogRecord.SitePastAdvanced advanced -> pastsBySiteId.put(advanced.siteId(), advanced);
             case LogRecord.GapsAdvanced advanced -> gaps = gaps.uniteWith(advanced.changes());
             case LogRecord.FenceAdvanced advanced -> {
                 Replica replica = findReplica(advanced.shardId());
@@ -311,7 +312,7 @@ public final class DurableState {
         if (sitePastsLost) {
             records.add(new LogRecord.SitePastsMarked(true));
         }
-        pastsBySiteId.forEach((siteId, past) -> records.add(new LogRecord.SitePastAdvanced(siteId, past)));
+        records.addAll(pastsBySiteId.values());
         holds.listHolds().forEach(hold -> records.add(new LogRecord.HoldChanged(hold)));
         for (Replica replica : replicas) {
             for (List<HeldEntry> batch : Batches.splitBySize(
