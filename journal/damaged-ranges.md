@@ -60,5 +60,8 @@ A range is the unit of repair, and a log frame does not say which keys it held. 
 is damaged at every remaining replica, the range is refused until the loss is accepted, even if the replicas together hold every
 write. Acceptance merges what they hold, so no intact copy is given up.
 
-Not handled: a write whose origin was rolled back, and whose only other copy is damaged while that gap is still open, is lost
-unnoticed. A lost range deletion leaves rows of a dropped shard on the disk, where nothing reads them.
+A write whose origin was rolled back, and whose only other copy was damaged while that gap was open, was at first lost unnoticed:
+the range was repaired from a replica that had never had it. A gap now names its witnesses, and a replica that has not merged one
+cannot supply the range. Comparing `held` was tried first and failed, because a witness resets it.
+
+Not handled: a lost range deletion leaves rows of a dropped shard on the disk, where nothing reads them.

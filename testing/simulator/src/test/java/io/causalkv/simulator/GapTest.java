@@ -10,6 +10,7 @@ import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.ProtocolConfig;
@@ -39,6 +40,42 @@ class GapTest {
     void refusesLostWriteAtOriginAndThirdReplica() {
         loseLastWrite();
         assertRefusedAtSurvivors(writer);
+    }
+
+    @Test
+    void refusesLostWriteWhoseOnlyCopyIsDamagedUntilTheLossIsAccepted() {
+        loseLastWrite(() -> {
+            cluster.runFor(30 * MILLISECOND);
+            cluster.cutLinks(20 * SECOND, 1, 0, 2, 3, 4, 5);
+            // The write settles at node 1, so that only its store has it.
+            cluster.getNode(1)
+                    .runAction(protocol -> protocol.raiseFrontier(
+                            Context.of(0, writer.checked.getState().getMaxTimestamp())));
+        });
+        cluster.runFor(10 * SECOND);
+        cluster.getNode(1)
+                .damageBlocks(
+                        LocatorRanges.between(KEY.getLocator(), KEY.getLocator()),
+                        cluster.getCluster().getTrueTimeMicros());
+        cluster.getNode(1).discoverDamage();
+        cluster.runFor(20 * SECOND);
+
+        Context context = writer.checked.getState().getContext();
+        for (int nodeId : List.of(0, 1, 2)) {
+            assertThat(cluster.sendGet(nodeId, KEY, context, Request.ReadMode.LATEST))
+                    .isInstanceOf(Reply.Failure.class);
+            assertThat(cluster.sendGet(nodeId, UNCHANGED_KEY, context, Request.ReadMode.LATEST))
+                    .isInstanceOf(Reply.Value.class);
+        }
+        assertThat(cluster.getDiagnostics(1).replicas().getFirst().lostRangeCount())
+                .isEqualTo(1);
+
+        cluster.getNode(1).runAction(protocol -> protocol.declareLoss(0, true));
+        cluster.runFor(10 * SECOND);
+        for (int nodeId : List.of(0, 1, 2)) {
+            assertThat(cluster.sendGet(nodeId, KEY, context, Request.ReadMode.LATEST))
+                    .isInstanceOf(Reply.Value.class);
+        }
     }
 
     @Test
@@ -139,6 +176,10 @@ class GapTest {
 
     /** Makes {@link #writer} overwrite {@link #KEY} with a version that only node 1 keeps, and returns that version. */
     private Version loseLastWrite() {
+        return loseLastWrite(() -> cluster.injectFault(NodeAction.KILL, WITNESS_DOWN_MICROS, 1));
+    }
+
+    private Version loseLastWrite(Runnable witnessFault) {
         writer.putValue(KEY);
         writer.putValue(UNCHANGED_KEY);
         cluster.runFor(SECOND);
@@ -146,7 +187,7 @@ class GapTest {
         cluster.runFor(10 * MILLISECOND);
         cluster.getNode(0).takeBackup();
         Version lost = writer.putValue(KEY);
-        cluster.injectFault(NodeAction.KILL, WITNESS_DOWN_MICROS, 1);
+        witnessFault.run();
         cluster.injectFault(NodeAction.OLD_DISK, SECOND, 0);
         cluster.runFor(5 * SECOND);
         assertThat(cluster.getCount("event.rollback_detected")).isZero();

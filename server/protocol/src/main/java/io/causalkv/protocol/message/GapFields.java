@@ -16,11 +16,17 @@ final class GapFields {
         output.writeLong(gap.start()).writeLong(gap.held()).writeLong(gap.end());
         writeNodeSet(output, gap.unansweredIds());
         writeNodeSet(output, gap.sourceIds());
+        writeNodeSet(output, gap.witnessIds());
     }
 
     static StreamGap readGap(ByteBuf input) {
         return new StreamGap(
-                input.readLong(), input.readLong(), input.readLong(), readNodeSet(input), readNodeSet(input));
+                input.readLong(),
+                input.readLong(),
+                input.readLong(),
+                readNodeSet(input),
+                readNodeSet(input),
+                readNodeSet(input));
     }
 
     static void writeTable(ByteBuf output, List<GapTable.OriginGaps> table) {

@@ -13,8 +13,13 @@ import java.util.List;
  * @param end the first position after the restart, which identifies the gap
  * @param unansweredIds the members that had not answered the origin
  * @param sourceIds the members whose entries inside the gap this replica has merged
+ * @param witnessIds those of {@code sourceIds} that knew decisions above {@code start}, which proves the old disk
  */
-public record StreamGap(long start, long held, long end, NodeSet unansweredIds, NodeSet sourceIds) {
+public record StreamGap(long start, long held, long end, NodeSet unansweredIds, NodeSet sourceIds, NodeSet witnessIds) {
+    public StreamGap(long start, long held, long end, NodeSet unansweredIds, NodeSet sourceIds) {
+        this(start, held, end, unansweredIds, sourceIds, NodeSet.EMPTY);
+    }
+
     /** Returns the lowest of {@code position} and the starts of {@code gaps}. */
     public static long lowerToGapStart(long position, List<StreamGap> gaps) {
         long lowest = position;
@@ -31,7 +36,12 @@ public record StreamGap(long start, long held, long end, NodeSet unansweredIds, 
     /** Returns the gap of a replica that has the entries of both operands. */
     public StreamGap uniteWith(StreamGap other) {
         return new StreamGap(
-                start, Math.max(held, other.held), end, unansweredIds, sourceIds.uniteWith(other.sourceIds));
+                start,
+                Math.max(held, other.held),
+                end,
+                unansweredIds,
+                sourceIds.uniteWith(other.sourceIds),
+                witnessIds.uniteWith(other.witnessIds));
     }
 
     /** Returns the gap as it is at {@code nodeId} when that node learns of it while it has {@code watermarks}. */
@@ -41,7 +51,7 @@ public record StreamGap(long start, long held, long end, NodeSet unansweredIds, 
         }
         if (watermarks.complete() > start) {
             // A member that knows later decisions may have dropped a write that the others commit.
-            return new StreamGap(start, start, end, unansweredIds, NodeSet.of(nodeId));
+            return new StreamGap(start, start, end, unansweredIds, NodeSet.of(nodeId), NodeSet.of(nodeId));
         }
         return uniteWith(
                 new StreamGap(start, Math.min(watermarks.received(), end - 1), end, unansweredIds, NodeSet.of(nodeId)));

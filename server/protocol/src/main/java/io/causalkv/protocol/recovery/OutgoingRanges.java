@@ -76,6 +76,15 @@ final class OutgoingRanges extends OutgoingTransfer {
             Watermarks theirs = request.status().findStream(own.origin());
             for (StreamGap gap : own.gaps()) {
                 StreamGap theirGap = theirs == null ? null : theirs.findGap(gap.end());
+                StreamGap theirView = theirs != null && theirs.complete() < gap.end()
+                        ? gap.deriveForMember(peerId, theirs)
+                        : theirGap;
+                // A witness of the old disk may have had the only copy of a write, even if it is the peer itself.
+                if (theirView != null
+                        && request.missing().getBound(own.origin()) > gap.start()
+                        && !gap.witnessIds().containsAll(theirView.witnessIds())) {
+                    return true;
+                }
                 // Only a member that had not answered the origin can have entries that the origin did not know.
                 if (theirGap != null
                         && request.missing().getBound(own.origin()) > gap.held()
