@@ -1,8 +1,6 @@
 package io.causalkv.server;
 
 import io.causalkv.core.map.Node;
-import io.causalkv.core.wire.Reply;
-import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.NodeDiagnostics;
 import io.causalkv.server.admin.Json;
 import io.causalkv.server.admin.NodeStatus;
@@ -25,20 +23,17 @@ record StatusReader(
         NodeStorage storage,
         List<Consumer<Map<String, Long>>> metricExporters,
         Executor blockingExecutor) {
-    private record Snapshot(
-            Reply.NodeState state, NodeDiagnostics diagnostics, Map<String, Long> metrics, long nanos) {}
+    private record Snapshot(NodeDiagnostics diagnostics, Map<String, Long> metrics, long nanos) {}
 
     CompletableFuture<NodeStatus> fetchStatus() {
-        var state = new CompletableFuture<Reply>();
-        loop.execute(() -> runtime.handleRequest(new Request.Ping(0), state::complete));
-        return state.thenApplyAsync(reply -> takeSnapshot((Reply.NodeState) reply), loop)
+        return CompletableFuture.supplyAsync(this::takeSnapshot, loop.createGuardedExecutor())
                 .thenApplyAsync(this::createStatus, blockingExecutor);
     }
 
-    private Snapshot takeSnapshot(Reply.NodeState state) {
+    private Snapshot takeSnapshot() {
         var metrics = new TreeMap<String, Long>();
         runtime.exportMetrics(metrics);
-        return new Snapshot(state, runtime.getProtocol().getDiagnostics(), metrics, loop.getNanos());
+        return new Snapshot(runtime.getProtocol().getDiagnostics(), metrics, loop.getNanos());
     }
 
     private NodeStatus createStatus(Snapshot snapshot) {
@@ -53,8 +48,8 @@ record StatusReader(
                 runtime.getMap().getSites().get(self.siteId()).name(),
                 self.index(),
                 ProcessHandle.current().pid(),
-                snapshot.state.epoch(),
-                snapshot.state.available(),
+                snapshot.diagnostics.epoch(),
+                snapshot.diagnostics.available(),
                 snapshot.nanos / 1_000_000,
                 ProcessMetrics.readCpuNanos(),
                 snapshot.metrics,

@@ -59,7 +59,7 @@ final class ReadinessProbe {
 
     private boolean isReady(LocalNode local) {
         try (AdminClient client = connectToNode(local)) {
-            return client.fetchState().available();
+            return client.fetchStatus().available();
         } catch (IOException notListening) {
             return false;
         }
