@@ -60,8 +60,8 @@ final class ClusterConfigureCommand implements Callable<Integer> {
             names = "--storage-memory",
             paramLabel = "SIZE",
             converter = MemorySizeConverter.class,
-            description = "Each node's caches and write buffers (default: 1g).")
-    private long storageMemoryBytes = 1L << 30;
+            description = "Each node's caches and write buffers (default: sized to its host).")
+    private long storageMemoryBytes;
 
     @ArgGroup(multiplicity = "1")
     private SecurityChoice security;
@@ -107,6 +107,7 @@ final class ClusterConfigureCommand implements Callable<Integer> {
                 outputDirectory,
                 Objects.requireNonNullElse(installDirectory, outputDirectory),
                 dataDirectory,
+                storageMemoryBytes > 0,
                 this::customizeConfig);
         var table = new TextTable("NODE", "HOST", "PORT", "CONFIGURATION");
         nodes.forEach(
@@ -119,7 +120,8 @@ final class ClusterConfigureCommand implements Callable<Integer> {
         Path rulesFile = config.dataDirectory().resolve("emulation.json");
         return config.withListenAddress(listenAddress)
                 .withSecurity(new SecurityConfig(security.directory, security.insecure))
-                .withStorage(StorageConfig.ofMemoryBytes(storageMemoryBytes))
+                .withStorage(
+                        storageMemoryBytes > 0 ? StorageConfig.ofMemoryBytes(storageMemoryBytes) : config.storage())
                 .withEmulation(emulateWan || emulateFaults ? new EmulationConfig(emulateWan, rulesFile) : null);
     }
 }

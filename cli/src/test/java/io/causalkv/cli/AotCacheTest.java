@@ -62,7 +62,7 @@ class AotCacheTest {
         createJars(Files.createDirectory(installation.resolve("lib")));
 
         Path logFile = installation.resolve("create.log");
-        int exitStatus = startLauncher(logFile, "create-aot-cache").waitFor();
+        int exitStatus = startLauncher(logFile, 2, "create-aot-cache").waitFor();
         assertThat(exitStatus).as(Files.readString(logFile)).isZero();
         cacheFile = Path.of(Files.readAllLines(logFile).getLast());
         cacheCopy = Files.copy(cacheFile, installation.resolve("cache-copy"));
@@ -76,6 +76,16 @@ class AotCacheTest {
     @Test
     void startsFromAValidCache() throws Exception {
         assertThat(readMappingsOfStartedNode()).contains(cacheFile.toString());
+    }
+
+    @Test
+    void startsFromTheCacheWithTheCollectorOfALargeHost() throws Exception {
+        String mappings = readMappingsOfStartedNode(12);
+
+        assertThat(mappings).contains(cacheFile.toString());
+        assertThat(Files.readString(nodeDirectory.resolve("node.log")))
+                .containsOnlyOnce("host_cores=12 host_nodes=3 heap_bytes=268435456 collector=Parallel")
+                .contains("max_unsettled_bytes=44739242");
     }
 
     @Test
@@ -132,8 +142,12 @@ class AotCacheTest {
         }
     }
 
-    /** Starts a node, and returns its {@code /proc/PID/maps} once it has answered a request. */
     private String readMappingsOfStartedNode() throws IOException, InterruptedException {
+        return readMappingsOfStartedNode(2);
+    }
+
+    /** Starts a node, and returns its {@code /proc/PID/maps} once it has answered a request. */
+    private String readMappingsOfStartedNode(int coreCount) throws IOException, InterruptedException {
         int basePort = NodePorts.findFreeRange(3);
         ClusterMap map = Placement.createMap(
                 TopologyReader.readFile(SOURCE_ROOT.resolve("workloads/three-sites.yaml")),
@@ -147,7 +161,7 @@ class AotCacheTest {
                         .withStorage(StorageConfig.ofMemoryBytes(STORAGE_MEMORY_BYTES)),
                 configFile);
         Path logFile = nodeDirectory.resolve("node.log");
-        Process process = startLauncher(logFile, "node", "--config", configFile.toString());
+        Process process = startLauncher(logFile, coreCount, "node", "--config", configFile.toString());
         try {
             Instant deadline = Instant.now().plus(START_TIMEOUT);
             while (!answersRequest(map.getNode(0))) {
@@ -171,13 +185,14 @@ class AotCacheTest {
         }
     }
 
-    private static Process startLauncher(Path logFile, String... arguments) throws IOException {
+    private static Process startLauncher(Path logFile, int coreCount, String... arguments) throws IOException {
         var command =
                 new ArrayList<>(List.of(installation.resolve("bin/causalkv").toString()));
         command.addAll(List.of(arguments));
         var builder = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(logFile.toFile());
         builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
         builder.environment().put("CAUSALKV_JAVA_OPTS", "-Xmx256m -XX:-AlwaysPreTouch");
+        builder.environment().put("JAVA_TOOL_OPTIONS", "-XX:ActiveProcessorCount=" + coreCount);
         return builder.start();
     }
 }

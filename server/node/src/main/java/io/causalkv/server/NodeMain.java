@@ -2,8 +2,10 @@ package io.causalkv.server;
 
 import io.causalkv.core.context.Context;
 import io.causalkv.protocol.ProtocolNode;
+import io.causalkv.server.config.HostShare;
 import io.causalkv.server.config.NodeConfig;
 import io.causalkv.server.config.NodeConfigFile;
+import io.causalkv.storage.StorageConfig;
 import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -36,7 +38,7 @@ public final class NodeMain {
             // Logging is initialized first, because it reports calls from other threads during its initialization.
             LoggerFactory.getILoggerFactory();
             ProcessWarmUp.startTasks();
-            NodeConfig config = NodeConfigFile.readConfig(configFile);
+            NodeConfig config = readConfigForHost(configFile);
             prepareProcess();
             var supervisor = new NodeSupervisor(config, NodeMain::loadServices);
             Runtime.getRuntime()
@@ -58,6 +60,29 @@ public final class NodeMain {
     public static void prepareProcess() {
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         ClassPreloader.initializeModules(Context.class, ProtocolNode.class);
+    }
+
+    /** Reads the configuration, with defaults that fit this host and the actual heap. */
+    private static NodeConfig readConfigForHost(Path configFile) throws IOException {
+        HostShare share = HostShare.readShare(NodeConfigFile.readConfig(configFile));
+        long heapBytes = JvmHeap.readMaxBytes();
+        NodeConfig config = NodeConfigFile.readConfig(
+                configFile,
+                StorageConfig.ofMemoryBytes(share.computeStorageBytes(heapBytes)),
+                HostShare.computeMaxUnsettledBytes(heapBytes));
+        LoggerFactory.getLogger(NodeMain.class)
+                .info(
+                        "event=sized host_memory_bytes={} host_cores={} host_nodes={} heap_bytes={} collector={}"
+                                + " row_cache_bytes={} index_cache_bytes={} max_unsettled_bytes={}",
+                        share.memoryBytes(),
+                        share.coreCount(),
+                        share.nodeCount(),
+                        heapBytes,
+                        JvmHeap.readCollectorName(),
+                        config.storage().rowCacheBytes(),
+                        config.storage().indexCacheBytes(),
+                        config.protocol().maxUnsettledBytes());
+        return config;
     }
 
     /** Halts, because the JVM would otherwise report a graceful stop after SIGTERM with the status 143. */

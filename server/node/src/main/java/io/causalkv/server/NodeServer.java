@@ -4,7 +4,6 @@ import io.causalkv.client.transport.EventLoops;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
-import io.causalkv.core.wire.ClusterMapCodec;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.core.wire.TokenKeysCodec;
@@ -32,11 +31,8 @@ import io.causalkv.storage.NodeStorage;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -74,7 +70,7 @@ public final class NodeServer implements NodeContext, AutoCloseable {
     private NodeServer(NodeConfig config, ResourceStack resources) throws IOException {
         this.config = config;
         this.resources = resources;
-        ClusterMap initialMap = readInitialMap(config);
+        ClusterMap initialMap = config.readInitialMap();
         startupResponder = new StartupResponder(new InetSocketAddress(
                 config.listenAddress(), initialMap.getNode(config.nodeId()).port()));
         resources.addResource(startupResponder);
@@ -268,7 +264,7 @@ public final class NodeServer implements NodeContext, AutoCloseable {
 
     /** Must precede the opening of the port, so that no shard is created before the marker is durable. */
     private void startProtocol() throws IOException {
-        var marker = new FirstStartMarker(config, readInitialMap(config));
+        var marker = new FirstStartMarker(config, config.readInitialMap());
         boolean firstStart = marker.isFirstStart();
         var logged = new CompletableFuture<Boolean>();
         int siteCount =
@@ -320,23 +316,5 @@ public final class NodeServer implements NodeContext, AutoCloseable {
         registerAdminCommand(LookupCommand.NAME, new LookupCommand(protocol, store));
         registerAdminCommand(
                 ShardDigest.COMMAND, new DigestCommand(self.id(), protocol, store, loop, BLOCKING_EXECUTOR));
-    }
-
-    private static ClusterMap readInitialMap(NodeConfig config) throws IOException {
-        ClusterMap map;
-        try {
-            map = ClusterMapCodec.fromBytes(Files.readAllBytes(config.clusterMapFile()));
-        } catch (NoSuchFileException e) {
-            throw new IllegalArgumentException("cluster_map_file %s does not exist".formatted(e.getFile()), e);
-        } catch (IllegalArgumentException e) {
-            throw new IllegalArgumentException(
-                    "cluster_map_file %s is not a cluster map: %s".formatted(config.clusterMapFile(), e.getMessage()),
-                    e);
-        }
-        if (map.findNode(config.nodeId()) == null) {
-            throw new IllegalArgumentException(String.format(
-                    Locale.ROOT, "node_id=%d is not in cluster_map_file %s", config.nodeId(), config.clusterMapFile()));
-        }
-        return map;
     }
 }

@@ -40,18 +40,23 @@ final class ProcessWarmUp {
     /**
      * Takes the page faults of the heap shortly before allocation would, because each can last milliseconds in a virtual
      * machine. Taking all at once would slow the start by seconds. Eden is the first 40% of the heap, so by the time that
-     * it is full, the survivor spaces and the start of the old generation are committed too.
+     * it is full, the survivor spaces and the start of the old generation are committed too. The parallel collector has the same
+     * spaces, with the two halves of the heap swapped.
      */
     private static void commitHeap() {
         Mapping heap = findHeap();
         Runtime runtime = Runtime.getRuntime();
-        long endOffset = Math.min(heap.end - heap.start, runtime.totalMemory() * 3 / 5);
+        long stepCount = (heap.end - heap.start) / COMMIT_STEP_BYTES;
+        long heapBytes = stepCount * COMMIT_STEP_BYTES;
+        long edenOffset =
+                JvmHeap.readCollectorName().equals(JvmHeap.PARALLEL_COLLECTOR) ? stepCount / 2 * COMMIT_STEP_BYTES : 0;
+        long endOffset = Math.min(heapBytes, runtime.totalMemory() * 3 / 5);
         for (long offset = 0; offset + COMMIT_STEP_BYTES <= endOffset; offset += COMMIT_STEP_BYTES) {
             while (offset > MIN_LEAD_BYTES + (runtime.totalMemory() - runtime.freeMemory()) * 3 / 2) {
                 LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
             }
-            NativeMemory.commitPages(
-                    MemorySegment.ofAddress(heap.start + offset).reinterpret(COMMIT_STEP_BYTES));
+            NativeMemory.commitPages(MemorySegment.ofAddress(heap.start + (edenOffset + offset) % heapBytes)
+                    .reinterpret(COMMIT_STEP_BYTES));
         }
     }
 

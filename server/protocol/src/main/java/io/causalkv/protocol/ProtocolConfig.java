@@ -48,4 +48,19 @@ public record ProtocolConfig(
                     Locale.ROOT, "transferChunkBytes=%d is above %d", transferChunkBytes, Limits.MAX_VALUE_BYTES));
         }
     }
+
+    public ProtocolConfig withMaxUnsettledBytes(long value) {
+        return new ProtocolConfig(
+                tickMicros,
+                failureTimeoutMicros,
+                maxVersionAgeMicros,
+                maxClockAheadMicros,
+                readWaitMicros,
+                value,
+                maxPendingReads,
+                shortContextDots,
+                overflowContextDots,
+                transferChunkBytes,
+                transferWindowChunks);
+    }
 }

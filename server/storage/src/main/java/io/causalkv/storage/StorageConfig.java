@@ -28,14 +28,14 @@ public record StorageConfig(
         long minFreeDiskBytes,
         int readerCount,
         boolean leveledCompaction) {
-    private static final long MIN_MEMORY_BYTES = 16L << 20;
-    private static final long MAX_ROW_CACHE_BYTES = 128L << 30;
+    public static final long MIN_MEMORY_BYTES = 16L << 20;
+    public static final long MAX_MEMORY_BYTES = 128L << 30;
 
-    /** A footprint that lets 24 nodes share a machine with 24 GiB. */
+    /** A node process replaces these memory sizes with its share of the host. */
     public static final StorageConfig DEFAULT = ofMemoryBytes(256L << 20);
 
     public StorageConfig {
-        checkRange("rowCacheBytes", rowCacheBytes, 64 << 10, MAX_ROW_CACHE_BYTES);
+        checkRange("rowCacheBytes", rowCacheBytes, 64 << 10, MAX_MEMORY_BYTES);
         checkRange("indexCacheBytes", indexCacheBytes, 64 << 10, Long.MAX_VALUE);
         checkRange("segmentBytes", segmentBytes, 4 << 10, 1 << 30);
         checkRange("checkpointBytes", checkpointBytes, 1, Long.MAX_VALUE);
@@ -47,7 +47,7 @@ public record StorageConfig(
 
     /** Returns the recommended settings for {@code memoryBytes} of off-heap memory in total. */
     public static StorageConfig ofMemoryBytes(long memoryBytes) {
-        checkRange("memoryBytes", memoryBytes, MIN_MEMORY_BYTES, MAX_ROW_CACHE_BYTES);
+        checkRange("memoryBytes", memoryBytes, MIN_MEMORY_BYTES, MAX_MEMORY_BYTES);
         return new StorageConfig(
                 memoryBytes / 8 * 7,
                 memoryBytes / 8,

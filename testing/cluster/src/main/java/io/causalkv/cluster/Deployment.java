@@ -49,9 +49,14 @@ public final class Deployment {
      *
      * @param installDirectory where the contents of {@code outputDirectory} will be on the hosts
      * @param dataDirectory the parent of the nodes' data directories on the hosts
+     * @param pinsCacheSizes false to let each node size its caches from its host
      */
     public List<ConfiguredNode> writeFiles(
-            Path outputDirectory, Path installDirectory, Path dataDirectory, UnaryOperator<NodeConfig> customizer)
+            Path outputDirectory,
+            Path installDirectory,
+            Path dataDirectory,
+            boolean pinsCacheSizes,
+            UnaryOperator<NodeConfig> customizer)
             throws IOException {
         Path installedMapFile = installDirectory.resolve(ClusterDirectory.MAP_FILE_NAME);
         List<NodeConfig> configs = map.getNodes().stream()
@@ -68,7 +73,7 @@ public final class Deployment {
         for (NodeConfig config : configs) {
             Node node = map.getNode(config.nodeId());
             String fileName = getName(node) + ".yaml";
-            NodeConfigFile.writeConfig(config, outputDirectory.resolve(fileName));
+            NodeConfigFile.writeConfig(config, outputDirectory.resolve(fileName), pinsCacheSizes);
             nodes.add(new ConfiguredNode(
                     node.id(),
                     map.getSiteOf(node.id()).name(),

@@ -1,51 +1,53 @@
 package io.causalkv.cluster;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.causalkv.protocol.ProtocolConfig;
-import java.lang.management.ManagementFactory;
+import io.causalkv.server.config.HostShare;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 
 /**
  * The share of one machine that each of its nodes gets.
  *
  * @param tickMultiplier above 1 if so many nodes share each core that their heartbeats alone would saturate it
  */
-record NodeSizing(long heapBytes, long storageMemoryBytes, int tickMultiplier) {
-    private static final long MIB = 1 << 20;
+record NodeSizing(long heapBytes, long storageMemoryBytes, List<String> collectorOptions, int tickMultiplier) {
     private static final int NODES_PER_CORE_AT_DEFAULT_TICK = 3;
     private static final int MAX_TICK_MULTIPLIER = 6;
-    /** Replication may take a node to 4.5 times the size at which it refuses client writes. */
-    private static final int HEAP_PER_UNSETTLED_BYTE = 6;
+    /** A local cluster leaves the rest of a large machine to the load generator. */
+    private static final long MAX_STORAGE_BYTES = 2L << 30;
 
     static NodeSizing computeForThisMachine(int nodeCount, ClusterOptions options) {
-        var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-        NodeSizing sizing = computeSizing(nodeCount, system.getAvailableProcessors(), system.getTotalMemorySize());
+        HostShare share = HostShare.readShare(nodeCount);
+        NodeSizing sizing = computeSizing(share);
+        // A node that is pinned to a few CPUs cannot use the idle cores of the machine.
+        HostShare collectorShare =
+                options.cpuLists.apply(0).isEmpty() ? share : new HostShare(share.memoryBytes(), nodeCount, nodeCount);
         return new NodeSizing(
                 options.heapBytes > 0 ? options.heapBytes : sizing.heapBytes,
                 options.storageMemoryBytes > 0 ? options.storageMemoryBytes : sizing.storageMemoryBytes,
+                collectorShare.createCollectorOptions(),
                 sizing.tickMultiplier);
     }
 
-    /** Gives the nodes half of the memory. The rest is for the JVMs themselves, the page cache and a load generator. */
-    static NodeSizing computeSizing(int nodeCount, int coreCount, long memoryBytes) {
-        long shareBytes = memoryBytes / 2 / nodeCount;
+    static NodeSizing computeSizing(HostShare share) {
+        long heapBytes = share.computeHeapBytes();
         return new NodeSizing(
-                Math.clamp(shareBytes * 6 / 10, 192 * MIB, 1536 * MIB),
-                Math.clamp(shareBytes * 4 / 10, 32 * MIB, 2048 * MIB),
+                heapBytes,
+                Math.min(share.computeStorageBytes(heapBytes), MAX_STORAGE_BYTES),
+                share.createCollectorOptions(),
                 Math.clamp(
-                        Math.ceilDiv(nodeCount, NODES_PER_CORE_AT_DEFAULT_TICK * coreCount), 1, MAX_TICK_MULTIPLIER));
+                        Math.ceilDiv(share.nodeCount(), NODES_PER_CORE_AT_DEFAULT_TICK * share.coreCount()),
+                        1,
+                        MAX_TICK_MULTIPLIER));
     }
 
     /** Returns the JVM options that depend on the machine, followed by {@code overrides}. */
     List<String> createJvmOptions(List<String> overrides) {
         List<String> options = new ArrayList<>();
-        options.add(String.format(Locale.ROOT, "-Xmx%dm", heapBytes / MIB));
+        options.add(HostShare.formatHeapOption(heapBytes));
 
         if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-            // The threads of a parallel or concurrent collector would take the cores of other nodes.
-            options.add("-XX:+UseSerialGC");
+            options.addAll(collectorOptions);
         }
         if (tickMultiplier > 1) {
             // Otherwise every JVM runs the optimizing compiler on the same few cores for minutes.
@@ -63,7 +65,7 @@ record NodeSizing(long heapBytes, long storageMemoryBytes, int tickMultiplier) {
                 defaults.maxVersionAgeMicros(),
                 defaults.maxClockAheadMicros(),
                 defaults.readWaitMicros(),
-                Math.min(defaults.maxUnsettledBytes(), heapBytes / HEAP_PER_UNSETTLED_BYTE),
+                HostShare.computeMaxUnsettledBytes(heapBytes),
                 defaults.maxPendingReads(),
                 defaults.shortContextDots(),
                 defaults.overflowContextDots(),

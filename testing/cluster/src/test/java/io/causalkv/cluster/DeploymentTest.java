@@ -82,6 +82,7 @@ class DeploymentTest {
                         directory.resolve("output"),
                         Path.of("/etc/causalkv"),
                         Path.of("/data"),
+                        false,
                         UnaryOperator.identity());
     }
 }

@@ -1,8 +1,14 @@
 package io.causalkv.server.config;
 
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.wire.ClusterMapCodec;
 import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.storage.StorageConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +54,24 @@ public record NodeConfig(
     /** Returns the directory of the log and the store. Services keep their state beside it. */
     public Path getStorageDirectory() {
         return dataDirectory.resolve("storage");
+    }
+
+    /** Reads {@link #clusterMapFile}, which must contain this node. */
+    public ClusterMap readInitialMap() throws IOException {
+        ClusterMap map;
+        try {
+            map = ClusterMapCodec.fromBytes(Files.readAllBytes(clusterMapFile));
+        } catch (NoSuchFileException e) {
+            throw new IllegalArgumentException("cluster_map_file %s does not exist".formatted(e.getFile()), e);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(
+                    "cluster_map_file %s is not a cluster map: %s".formatted(clusterMapFile, e.getMessage()), e);
+        }
+        if (map.findNode(nodeId) == null) {
+            throw new IllegalArgumentException(
+                    String.format(Locale.ROOT, "node_id=%d is not in cluster_map_file %s", nodeId, clusterMapFile));
+        }
+        return map;
     }
 
     public NodeConfig withListenAddress(String value) {

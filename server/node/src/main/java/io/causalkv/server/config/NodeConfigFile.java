@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.Dump;
 import org.snakeyaml.engine.v2.api.DumpSettings;
@@ -25,11 +26,19 @@ public final class NodeConfigFile {
             new RecordSection<>(ServerLimits.class, "group_commit_micros", "poll_interval_micros");
     private static final RecordSection<ProtocolConfig> PROTOCOL =
             new RecordSection<>(ProtocolConfig.class, "short_context_dots");
+    private static final Set<String> CACHE_SIZE_KEYS =
+            Set.of("row_cache_bytes", "index_cache_bytes", "checkpoint_bytes");
 
     private NodeConfigFile() {}
 
     /** Reads a file. An unknown key or an impossible value is an {@link IllegalArgumentException} with its line. */
     public static NodeConfig readConfig(Path file) {
+        return readConfig(file, StorageConfig.DEFAULT, ProtocolConfig.DEFAULT.maxUnsettledBytes());
+    }
+
+    /** As {@link #readConfig(Path)}, with other defaults for the settings that depend on the host. */
+    public static NodeConfig readConfig(Path file, StorageConfig storageDefaults, long defaultMaxUnsettledBytes) {
+        ProtocolConfig protocolDefaults = ProtocolConfig.DEFAULT.withMaxUnsettledBytes(defaultMaxUnsettledBytes);
         YamlMapping root = YamlParser.readFile(file)
                 .asMapping(
                         "node_id",
@@ -49,22 +58,28 @@ public final class NodeConfigFile {
                 parsePath(file, root.getValue("cluster_map_file")),
                 root.getString("listen_address", NodeConfig.DEFAULT_LISTEN_ADDRESS),
                 parseSecurity(file, root),
-                root.findValue("storage").map(NodeConfigFile::parseStorage).orElse(StorageConfig.DEFAULT),
+                root.findValue("storage")
+                        .map(value -> parseStorage(value, storageDefaults))
+                        .orElse(storageDefaults),
                 root.findValue("limits")
                         .map(value -> LIMITS.parseRecord(value.asMapping(LIMITS.listKeys()), ServerLimits.DEFAULT))
                         .orElse(ServerLimits.DEFAULT),
                 root.findValue("protocol")
-                        .map(value ->
-                                PROTOCOL.parseRecord(value.asMapping(PROTOCOL.listKeys()), ProtocolConfig.DEFAULT))
-                        .orElse(ProtocolConfig.DEFAULT),
+                        .map(value -> PROTOCOL.parseRecord(value.asMapping(PROTOCOL.listKeys()), protocolDefaults))
+                        .orElse(protocolDefaults),
                 parseEmulation(file, root),
                 root.findValue("event_loop_cpu")
                         .map(value -> value.asInt(0, LoopAffinity.MAX_CPU))
                         .orElse(null));
     }
 
-    /** Writes a file that omits the settings that have their default values. */
+    /** Writes a file that omits the settings that have their default values, except the sizes of the caches. */
     public static void writeConfig(NodeConfig config, Path file) throws IOException {
+        writeConfig(config, file, true);
+    }
+
+    /** Unless {@code pinsCacheSizes}, also omits cache sizes that are those of {@link StorageConfig#DEFAULT}, so that the node derives them from its host. */
+    public static void writeConfig(NodeConfig config, Path file, boolean pinsCacheSizes) throws IOException {
         var root = new LinkedHashMap<String, Object>();
         root.put("node_id", config.nodeId());
         root.put("data_directory", formatPath(config.dataDirectory()));
@@ -80,9 +95,12 @@ public final class NodeConfigFile {
         if (config.eventLoopCpu() != null) {
             root.put("event_loop_cpu", config.eventLoopCpu());
         }
-        root.put("storage", STORAGE.formatChanges(config.storage(), StorageConfig.DEFAULT));
-        root.put("limits", LIMITS.formatChanges(config.limits(), ServerLimits.DEFAULT));
-        root.put("protocol", PROTOCOL.formatChanges(config.protocol(), ProtocolConfig.DEFAULT));
+        root.put(
+                "storage",
+                STORAGE.formatChanges(
+                        config.storage(), StorageConfig.DEFAULT, pinsCacheSizes ? CACHE_SIZE_KEYS : Set.of()));
+        root.put("limits", LIMITS.formatChanges(config.limits(), ServerLimits.DEFAULT, Set.of()));
+        root.put("protocol", PROTOCOL.formatChanges(config.protocol(), ProtocolConfig.DEFAULT, Set.of()));
         root.values().removeIf(Map.of()::equals);
         EmulationConfig emulation = config.emulation();
         if (emulation != null) {
@@ -97,11 +115,12 @@ public final class NodeConfigFile {
     }
 
     /** The key {@code memory_bytes} sets the defaults of the others. */
-    private static StorageConfig parseStorage(YamlValue value) {
+    private static StorageConfig parseStorage(YamlValue value, StorageConfig hostDefaults) {
         YamlMapping section = value.asMapping(STORAGE.listKeys("memory_bytes"));
         StorageConfig defaults = section.findValue("memory_bytes")
-                .map(memory -> StorageConfig.ofMemoryBytes(memory.asLong(16L << 20, 128L << 30)))
-                .orElse(StorageConfig.DEFAULT);
+                .map(memory -> StorageConfig.ofMemoryBytes(
+                        memory.asLong(StorageConfig.MIN_MEMORY_BYTES, StorageConfig.MAX_MEMORY_BYTES)))
+                .orElse(hostDefaults);
         return STORAGE.parseRecord(section, defaults);
     }
 

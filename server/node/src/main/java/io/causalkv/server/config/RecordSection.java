@@ -51,12 +51,12 @@ final class RecordSection<T extends Record> {
         }
     }
 
-    /** Returns the values of {@code record} that differ from {@code defaults}, by key. */
-    Map<String, Object> formatChanges(T record, T defaults) {
+    /** Returns the values of {@code record} that differ from {@code defaults}, and those of {@code requiredKeys}, by key. */
+    Map<String, Object> formatChanges(T record, T defaults, Set<String> requiredKeys) {
         var changes = new LinkedHashMap<String, Object>();
         for (RecordComponent component : components) {
             Object value = readComponent(component, record);
-            if (!value.equals(readComponent(component, defaults))) {
+            if (requiredKeys.contains(getKey(component)) || !value.equals(readComponent(component, defaults))) {
                 changes.put(getKey(component), value);
             }
         }

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class NodeConfigFileTest {
     private static final String REQUIRED_KEYS = "node_id: 3\ndata_directory: data\ncluster_map_file: map.bin\n";
+    private static final StorageConfig HOST_STORAGE = StorageConfig.ofMemoryBytes(8L << 30);
 
     @TempDir
     Path directory;
@@ -28,6 +29,33 @@ class NodeConfigFileTest {
                 .isEqualTo(NodeConfig.createDefault(3, directory.resolve("data"), directory.resolve("map.bin")));
         assertThat(config.listenAddress()).isEqualTo("127.0.0.1");
         assertThat(config.emulation()).isNull();
+    }
+
+    @Test
+    void takesFromTheHostOnlyWhatTheFileOmits() throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("node.yaml"),
+                REQUIRED_KEYS + "storage: {index_cache_bytes: 1e6}\nprotocol: {tick_micros: 10_000}");
+
+        NodeConfig config = NodeConfigFile.readConfig(file, HOST_STORAGE, 1234);
+
+        assertThat(config.storage().rowCacheBytes()).isEqualTo(HOST_STORAGE.rowCacheBytes());
+        assertThat(config.storage().indexCacheBytes()).isEqualTo(1_000_000);
+        assertThat(config.protocol().maxUnsettledBytes()).isEqualTo(1234);
+    }
+
+    @Test
+    void writesCacheSizesThatEqualTheDefaultsOnlyIfTheyArePinned() throws IOException {
+        NodeConfig config = parseText(REQUIRED_KEYS);
+        Path copy = directory.resolve("copy.yaml");
+
+        NodeConfigFile.writeConfig(config, copy, true);
+        assertThat(NodeConfigFile.readConfig(copy, HOST_STORAGE, 1234).storage())
+                .isEqualTo(StorageConfig.DEFAULT);
+
+        NodeConfigFile.writeConfig(config, copy, false);
+        assertThat(NodeConfigFile.readConfig(copy, HOST_STORAGE, 1234).storage())
+                .isEqualTo(HOST_STORAGE);
     }
 
     @Test
