@@ -63,9 +63,11 @@ final class SimulateCommand implements Callable<Integer> {
         if (traceLevel != Trace.Level.NONE && seedCount > 1) {
             throw new IllegalArgumentException("--trace shows one seed, but --seeds is " + seedCount);
         }
-        if (nodeCount != null && (nodeCount < 1 || scenarioKind != null)) {
+        if (nodeCount != null && (nodeCount < 1 || (scenarioKind != null && !scenarioKind.isLarge()))) {
             throw new IllegalArgumentException(String.format(
-                    Locale.ROOT, "--nodes is %d, but must be at least 1 and excludes --scenario", nodeCount));
+                    Locale.ROOT,
+                    "--nodes is %d, but must be at least 1, with the scenario LARGE_CLUSTER or AGED_CLUSTER",
+                    nodeCount));
         }
         var trace = new Trace(traceLevel, output::printProgress);
         SimulationReport report = SeedRunner.runSeeds(

@@ -49,6 +49,7 @@ import io.causalkv.protocol.state.Checkpointer;
 import io.causalkv.protocol.state.DotCoverage;
 import io.causalkv.protocol.state.Replica;
 import io.causalkv.protocol.state.Settler;
+import io.causalkv.protocol.witness.ChangeLists;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -78,6 +79,7 @@ public final class ProtocolNode {
     private final StreamResumer resumer;
     private final GapCloser gapCloser;
     private final StreamFencer fencer;
+    private final ChangeLists changeLists;
     private final RangeRepair repair;
     private final CatchUp catchUp;
     private final ChangedPartitions changes;
@@ -123,6 +125,7 @@ public final class ProtocolNode {
         resumer = new StreamResumer(node, peers);
         gapCloser = new GapCloser(node, peers, dots -> dispatchMessage(nodeId, new PeerMessage.HandoffRequest(dots)));
         fencer = new StreamFencer(node, peers);
+        changeLists = new ChangeLists(node, peers, frontier);
         repair = new RangeRepair(node, peers);
         catchUp = new CatchUp(node, peers, streams, frontier, repair);
         changes = new ChangedPartitions(node, peers);
@@ -265,6 +268,8 @@ public final class ProtocolNode {
                     node.sendMessage(senderId, new PeerMessage.GapTableRequest());
                 }
             }
+            case PeerMessage.ChangeList list -> changeLists.handleList(senderId, list);
+            case PeerMessage.ChangeListRequest request -> changeLists.handleRequest(senderId, request);
             case PeerMessage.GapTableRequest _ -> node.gaps().handleTableRequest(senderId);
             case PeerMessage.MapRequest _ -> maps.sendMap(senderId);
             case PeerMessage.MapUpdate update -> maps.installMap(update.map());
@@ -481,6 +486,7 @@ public final class ProtocolNode {
         streams.handleBatchApplied();
         followReplicaChanges();
         splitRouter.handleBatchApplied();
+        changeLists.followReportingNodes();
         changes.startRecordings(frontier.getLiveNodes());
         if (!node.host().store().isFull() && settler.settleSomeWrites()) {
             node.commits().requestFlush();
@@ -492,6 +498,7 @@ public final class ProtocolNode {
     private void finishTick() {
         tickAwaitsCommit = false;
         gapCloser.publishGaps();
+        changeLists.handleTick();
         frontier.sendReport(verifier.isVerified());
         frontier.aggregateReports();
         if (node.clock().isEstablished()) {

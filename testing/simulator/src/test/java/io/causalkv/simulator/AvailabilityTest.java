@@ -17,6 +17,8 @@ import io.causalkv.core.map.Member;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.simulator.scenario.Fault.Direction;
 import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
@@ -65,6 +67,22 @@ class AvailabilityTest {
         cluster.injectFault(NodeAction.KILL, SECOND, 0);
         cluster.runFor(5 * SECOND);
         assertThat(cluster.sendRequest(0, cluster.createPut(KEY))).isInstanceOf(Reply.Done.class);
+    }
+
+    @Test
+    void repeatsTransferRequestThatWasLost() {
+        var cluster = ScriptedCluster.startCluster();
+        cluster.injectFault(NodeAction.KILL, OUTAGE_MICROS, 1);
+        cluster.cutLinks(3 * SECOND, 2, 0);
+        cluster.injectFault(
+                LinkAction.dropMessages(Scope.EVERYTHING, Direction.OUTBOUND)
+                        .restrictToType(PeerMessage.TransferRequest.class),
+                3400 * MILLISECOND,
+                2);
+        cluster.runFor(4200 * MILLISECOND);
+        Watermarks followed =
+                cluster.getDiagnostics(2).replicas().getFirst().status().findStream(0);
+        assertThat(followed.complete()).isGreaterThan(cluster.getCluster().getClusterTimeMicros() - SECOND);
     }
 
     @Test
@@ -132,6 +150,16 @@ class AvailabilityTest {
     }
 
     @Test
+    void servesAfterRestartWhilePeersSendButHearNothing() {
+        var cluster = ScriptedCluster.startCluster();
+        cluster.injectFault(LinkAction.dropMessages(Scope.EVERYTHING, Direction.INBOUND), OUTAGE_MICROS, 0, 1);
+        cluster.runFor(2 * SECOND);
+        cluster.injectFault(NodeAction.KILL, SECOND, 2);
+        cluster.runFor(4 * SECOND);
+        assertServesFrontier(cluster, 2);
+    }
+
+    @Test
     void servesOtherShardsOfWipedNodeWithDeadPeer() {
         var cluster = ScriptedCluster.startCluster();
         cluster.injectFault(NodeAction.POWER_LOSS, OUTAGE_MICROS, 4);
@@ -171,9 +199,7 @@ class AvailabilityTest {
     void hidesWritesAboveCapOfLastReplicaWithinQuota() {
         var cluster = ScriptedCluster.startCluster(OVERLAPPING_MAP, ProtocolConfig.DEFAULT);
         failWithUnequalWatermarks(cluster);
-        Context pastCap = Context.of(0, cluster.getCluster().getTrueTimeMicros() - 100 * MILLISECOND);
-        ScriptedCluster.Session session = cluster.openSession(3);
-        session.checked.getState().mergeState(new SessionState(pastCap, 0));
+        ScriptedCluster.Session session = openSessionPastCap(cluster);
         cluster.runFor(3 * SECOND);
         Version hidden = session.putValue(OTHER_SHARD_KEY);
         cluster.runFor(2 * SECOND);
@@ -191,6 +217,21 @@ class AvailabilityTest {
         cluster.openSession(3).putValue(UNRELATED_KEY);
     }
 
+    /** Seeds 4085541 and 923027064: a replica that had just returned put the cap below the frontier of a failed site. */
+    @Test
+    void showsWriteOfSessionThatIsAheadOfReturnedReplica() {
+        var cluster = ScriptedCluster.startCluster(OVERLAPPING_MAP, ProtocolConfig.DEFAULT);
+        cluster.cutLinks(5 * SECOND, 2, 0, 1, 3, 4, 5);
+        cluster.runFor(5 * SECOND + 300 * MILLISECOND);
+        failWithUnequalWatermarks(cluster);
+        ScriptedCluster.Session session = openSessionPastCap(cluster);
+        Version version = session.putValue(OTHER_SHARD_KEY);
+        cluster.runFor(2 * SECOND);
+        assertThat(cluster.openSession(3).getValue(OTHER_SHARD_KEY).version()).isEqualTo(version);
+        session.putValue(OTHER_SHARD_KEY);
+        assertServesFrontier(cluster, 2);
+    }
+
     /** No reachable replica follows nodes 0 to 2, so a higher cap costs nothing. */
     @Test
     void raisesFrozenCapForHiddenWrite() {
@@ -198,6 +239,13 @@ class AvailabilityTest {
         Version version = openCrossingSession(cluster).putValue(OTHER_SHARD_KEY);
         cluster.runFor(2 * SECOND);
         assertThat(cluster.openSession(3).getValue(OTHER_SHARD_KEY).version()).isEqualTo(version);
+    }
+
+    private static ScriptedCluster.Session openSessionPastCap(ScriptedCluster cluster) {
+        Context pastCap = Context.of(0, cluster.getCluster().getTrueTimeMicros() - 100 * MILLISECOND);
+        ScriptedCluster.Session session = cluster.openSession(3);
+        session.checked.getState().mergeState(new SessionState(pastCap, 0));
+        return session;
     }
 
     /** Returns a session at site 3 that has seen 4 s of the other side of a partition. */

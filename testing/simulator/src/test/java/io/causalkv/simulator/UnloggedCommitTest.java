@@ -3,6 +3,7 @@ package io.causalkv.simulator;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
@@ -11,7 +12,11 @@ import io.causalkv.core.context.Context;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.Row;
+import io.causalkv.protocol.message.Watermarks;
+import io.causalkv.simulator.host.MessageFilter;
+import io.causalkv.simulator.oracle.Violation;
 import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Fault.Direction;
 import io.causalkv.simulator.scenario.Fault.LinkAction;
@@ -103,11 +108,38 @@ class UnloggedCommitTest {
                         failure -> assertThat(failure.code()).isEqualTo(ErrorCode.WRITE_ABORTED));
     }
 
+    /** Removes the gap from the messages, so that the followers take the restart for an abort. */
+    @Test
+    void detectsAbortAfterRestartAsViolation() {
+        ScriptedCluster.Session session = cluster.openSession(0);
+        session.getValue(KEY);
+        scheduleDiskStall();
+        session.putValue(KEY);
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND, 0);
+        List<Long> positions = List.of(session.checked.getState().getContext().getMaxPosition());
+        cluster.getCluster().setFilter(new MessageFilter() {
+            @Override
+            public PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
+                return message instanceof PeerMessage.Append append
+                                && !append.to().gaps().isEmpty()
+                        ? new PeerMessage.Append(
+                                append.shardId(),
+                                append.rangeEpoch(),
+                                new Watermarks(senderId, 0, 0),
+                                append.to().withGaps(List.of()),
+                                List.of(),
+                                positions)
+                        : message;
+            }
+        });
+        assertThatThrownBy(this::assertCommittedAfterOutage)
+                .isInstanceOf(Violation.class)
+                .hasMessageContaining("left the acknowledged");
+    }
+
     /** The disk stalls once the entry is logged, so the reply cannot have waited for a second batch. */
     private Context crashAfterReply(long downMicros) {
-        cluster.testbed
-                .faults()
-                .scheduleFault(new Fault(NodeAction.DISK_FULL, Scope.ofNodes(0), 15 * MILLISECOND, 500 * MILLISECOND));
+        scheduleDiskStall();
         long startMicros = cluster.getCluster().getTrueTimeMicros();
         var done = (Reply.Done) cluster.sendRequest(0, write);
         assertThat(cluster.getCluster().getTrueTimeMicros() - startMicros).isLessThan(100 * MILLISECOND);
@@ -124,5 +156,11 @@ class UnloggedCommitTest {
         cluster.awaitConvergence();
         assertThat(cluster.getCount("event.gap_opened")).isPositive();
         assertThat(cluster.getNode(2).findRow(KEY)).extracting(Row::version).isEqualTo(write.version());
+    }
+
+    private void scheduleDiskStall() {
+        cluster.testbed
+                .faults()
+                .scheduleFault(new Fault(NodeAction.DISK_FULL, Scope.ofNodes(0), 15 * MILLISECOND, 500 * MILLISECOND));
     }
 }

@@ -120,7 +120,7 @@ final class Reporter {
             NodeSet stalledOrigins = NodeSet.EMPTY;
             for (OriginStream stream : replica.getStreams()) {
                 int origin = stream.getOrigin();
-                long position = replica.getReadablePosition(stream);
+                long position = replica.getListedPosition(stream);
                 if (!isAwaited(replica, origin)) {
                     caps.add(new Cap(position, NodeSet.of(origin)));
                     continue;
@@ -153,7 +153,7 @@ final class Reporter {
         private boolean isPassed(Replica replica, long maxStallMicros) {
 
             for (OriginStream stream : replica.getStreams()) {
-                long position = replica.getReadablePosition(stream);
+                long position = replica.getListedPosition(stream);
                 long toleranceMicros = nowMicros - position > maxStallMicros ? 0 : maxStallMicros / 2;
                 if (position < Math.min(nowMicros, frontier.getLimit(stream.getOrigin())) - toleranceMicros) {
                     return true;

@@ -34,6 +34,7 @@ public record NodeEvent(Type type, String detail) {
         GAP_OPENED,
         GAP_CLOSED,
         STREAM_FENCED,
+        CHANGE_LIST_RECEIVED,
         /** Two or more replicas of a shard lack their data, so its reads are refused. */
         COPIES_MISSING,
         /** Enough of their disks have returned, and no write is lost. */

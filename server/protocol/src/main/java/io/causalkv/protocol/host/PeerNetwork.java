@@ -14,6 +14,8 @@ import io.causalkv.protocol.message.PeerMessage;
  *   <li>Once a message from a start of the sender has arrived, none from an earlier start arrives in any lane.
  *       {@link PeerMessage.Status#echoedIncarnation} relies on this.
  * </ul>
+ *
+ * <p>The protocol itself tolerates reordering within a lane, which a change of the route to a peer causes.
  */
 public interface PeerNetwork {
     long MAX_DEFERRAL_MICROS = 20_000;

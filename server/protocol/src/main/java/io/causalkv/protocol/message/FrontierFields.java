@@ -54,6 +54,33 @@ final class FrontierFields {
                 readNodeSet(input));
     }
 
+    static void writeChangeList(ByteBuf output, PeerMessage.ChangeList list) {
+        output.writeInt(list.shardId())
+                .writeInt(list.rangeEpoch())
+                .writeLong(list.listId())
+                .writeInt(list.offset());
+        writeList(
+                output,
+                list.ranges(),
+                (buffer, range) -> buffer.writeShort(range.origin())
+                        .writeLong(range.start())
+                        .writeLong(range.end()));
+        writeList(output, list.partitions(), ByteBuf::writeLong);
+    }
+
+    static PeerMessage.ChangeList readChangeList(ByteBuf input) {
+        return new PeerMessage.ChangeList(
+                input.readInt(),
+                input.readInt(),
+                input.readLong(),
+                input.readInt(),
+                readList(
+                        input,
+                        buffer -> new PeerMessage.StreamRange(
+                                buffer.readUnsignedShort(), buffer.readLong(), buffer.readLong())),
+                readList(input, ByteBuf::readLong));
+    }
+
     private static void writeSummary(ByteBuf output, SiteSummary summary) {
         writeVarLong(output, summary.aggregatorId());
         output.writeInt(summary.incarnation());

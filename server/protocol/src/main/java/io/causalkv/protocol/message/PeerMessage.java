@@ -42,6 +42,26 @@ public sealed interface PeerMessage {
     /** States that the sender has dropped a {@link GapEnvelope} whose base version it lacks. */
     record GapTableRequest() implements PeerMessage {}
 
+    /** The positions {@code (start, end]} of one origin's stream. */
+    record StreamRange(int origin, long start, long end) {}
+
+    /**
+     * A part of the list of all partitions that the writes in {@code ranges} have changed.
+     *
+     * @param offset the number of partitions in the earlier parts
+     */
+    record ChangeList(
+            int shardId, int rangeEpoch, long listId, int offset, List<StreamRange> ranges, List<Long> partitions)
+            implements PeerMessage {
+        /** Returns a list with the same ranges whose only part is {@code allPartitions}. */
+        public ChangeList withPartitions(List<Long> allPartitions) {
+            return new ChangeList(shardId, rangeEpoch, listId, 0, ranges, allPartitions);
+        }
+    }
+
+    /** Asks for each whole {@link ChangeList} of the shard that is not among {@code knownListIds}. */
+    record ChangeListRequest(int shardId, List<Long> knownListIds) implements PeerMessage {}
+
     /**
      * A message between two peers, which a third node may relay.
      *
@@ -186,7 +206,10 @@ public sealed interface PeerMessage {
      * @param resend whether the sender should repeat the chunks from {@code nextSequence}
      */
     record TransferAcknowledge(int shardId, int rangeEpoch, long transferId, int nextSequence, boolean resend)
-            implements ShardMessage {}
+            implements ShardMessage {
+        /** As {@code nextSequence} from the source, states that the request has not arrived. */
+        public static final int UNKNOWN_TRANSFER = -1;
+    }
 
     /** Asks a replica to append a requirement for each of {@code dots} that it holds. */
     record HandoffRequest(List<Dot> dots) implements PeerMessage {}

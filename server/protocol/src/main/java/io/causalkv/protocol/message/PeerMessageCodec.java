@@ -42,6 +42,8 @@ public final class PeerMessageCodec {
     private static final int GAP_TABLE_REQUEST = 71;
     private static final int ROUTE_ENVELOPE = 72;
     private static final int ROUTE_PROBE = 73;
+    private static final int CHANGE_LIST = 74;
+    private static final int CHANGE_LIST_REQUEST = 75;
     private static final int MAX_ENVELOPE_DEPTH = 2;
 
     private PeerMessageCodec() {}
@@ -120,6 +122,12 @@ public final class PeerMessageCodec {
                         envelope.changes());
                 writeMessage(output, envelope.content());
             }
+            case PeerMessage.ChangeList list -> FrontierFields.writeChangeList(output.writeByte(CHANGE_LIST), list);
+            case PeerMessage.ChangeListRequest request ->
+                writeList(
+                        output.writeByte(CHANGE_LIST_REQUEST).writeInt(request.shardId()),
+                        request.knownListIds(),
+                        ByteBuf::writeLong);
             case PeerMessage.GapTableRequest _ -> output.writeByte(GAP_TABLE_REQUEST);
             case PeerMessage.MapRequest _ -> output.writeByte(MAP_REQUEST);
             case PeerMessage.MapUpdate update -> ClusterMapCodec.writeMap(output.writeByte(MAP_UPDATE), update.map());
@@ -211,6 +219,9 @@ public final class PeerMessageCodec {
                         input.readLong(),
                         GapFields.readTable(input),
                         readNestedMessage(input, depth + 1));
+            case CHANGE_LIST -> FrontierFields.readChangeList(input);
+            case CHANGE_LIST_REQUEST ->
+                new PeerMessage.ChangeListRequest(input.readInt(), readList(input, ByteBuf::readLong));
             case GAP_TABLE_REQUEST -> new PeerMessage.GapTableRequest();
             case MAP_REQUEST -> new PeerMessage.MapRequest();
             case MAP_UPDATE -> new PeerMessage.MapUpdate(ClusterMapCodec.readMap(input));

@@ -63,7 +63,17 @@ public final class CatchUp {
 
     /** Handles a source's receipt for a request, and ignores any other acknowledgment. */
     public void handleReceipt(PeerMessage.TransferAcknowledge receipt) {
-        streamTransfers().forEach(transfer -> transfer.handleReceipt(receipt.transferId()));
+        if (receipt.nextSequence() == PeerMessage.TransferAcknowledge.UNKNOWN_TRANSFER) {
+            transfersByShardId
+                    .values()
+                    .removeIf(transfer -> transfer.transferId == receipt.transferId() && !transfer.hasStarted());
+        } else {
+            streamTransfers().forEach(transfer -> transfer.handleReceipt(receipt.transferId()));
+        }
+    }
+
+    boolean hasTransfer(long transferId) {
+        return streamTransfers().anyMatch(transfer -> transfer.transferId == transferId);
     }
 
     public void handleChunk(int senderId, PeerMessage.TransferChunk chunk) {

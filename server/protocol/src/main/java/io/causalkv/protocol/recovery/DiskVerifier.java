@@ -93,10 +93,10 @@ public final class DiskVerifier {
         return quorumSinceMicros >= 0 && node.getMonotonicMicros() - quorumSinceMicros > node.getTimeoutMicros() / 2;
     }
 
-    /** A node whose other peers are down learns from the frontier how far its streams had come. */
+    /** A node whose peers do not answer learns from the frontier how far its streams had come. */
     private boolean canRelyOnFrontier() {
         return tracker.isConnected()
-                && peers.getPeerIds().stream().filter(peers::isResponsive).allMatch(peers::hasEchoed)
+                && node.getMonotonicMicros() - startedAtMicros > node.getTimeoutMicros()
                 && node.clock().isEstablished()
                 && node.state().getFrontier().getTimestamp() > node.clock().getTimeMicros() - node.getTimeoutMicros();
     }

@@ -63,7 +63,7 @@ public final class StreamResumer {
                 unansweredIds.set(peer.nodeId());
             } else if (!stream.getWatermarks().includes(theirs)) {
                 int shardId = replica.getShard().id();
-                node.reportEvent(NodeEvent.Type.ROLLBACK_DETECTED, "shard=" + shardId + " witness=" + peer.nodeId());
+                node.reportEvent(NodeEvent.Type.ROLLBACK_DETECTED, "shard=" + shardId + " peer=" + peer.nodeId());
                 node.commits().stageRecord(new LogRecord.ReplicaMarked(shardId, false, true));
                 return;
             }

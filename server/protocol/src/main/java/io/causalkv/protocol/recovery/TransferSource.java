@@ -54,11 +54,25 @@ public final class TransferSource {
     }
 
     public void handleAcknowledgment(int senderId, PeerMessage.TransferAcknowledge acknowledge) {
+        if (acknowledge.nextSequence() == PeerMessage.TransferAcknowledge.UNKNOWN_TRANSFER) {
+            return;
+        }
         for (boolean hasRanges : new boolean[] {false, true}) {
             OutgoingTransfer transfer = transfers.get(new Destination(senderId, acknowledge.shardId(), hasRanges));
             if (transfer != null && transfer.getTransferId() == acknowledge.transferId()) {
                 transfer.handleAcknowledgment(acknowledge.nextSequence(), acknowledge.resend());
+                return;
             }
+        }
+        if (acknowledge.nextSequence() == 0 && !catchUp.hasTransfer(acknowledge.transferId())) {
+            node.sendMessage(
+                    senderId,
+                    new PeerMessage.TransferAcknowledge(
+                            acknowledge.shardId(),
+                            acknowledge.rangeEpoch(),
+                            acknowledge.transferId(),
+                            PeerMessage.TransferAcknowledge.UNKNOWN_TRANSFER,
+                            false));
         }
     }
 

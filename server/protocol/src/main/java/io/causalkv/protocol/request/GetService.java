@@ -153,7 +153,7 @@ public final class GetService {
             }
             Refusal refusal = LossCheck.checkVersion(replica, result.getVersion());
             if (refusal == null && request.lastResort() && result.getVersion() == null) {
-                refusal = admission.checkAbsence(replica);
+                refusal = admission.checkAbsence(replica, request.key().getLocator());
             }
             if (refusal != null) {
                 refuseRead(refusal);

@@ -21,8 +21,8 @@ final class Guard {
     private Guard() {}
 
     /** Refuses a context with a limit above the replica's {@code complete} watermark for that origin. */
-    static @Nullable Refusal checkLimits(LocalNode node, Replica replica, Context context) {
-        OriginStream behind = replica.findStreamBehind(context);
+    static @Nullable Refusal checkLimits(LocalNode node, Replica replica, Context context, long locator) {
+        OriginStream behind = replica.findStreamBehindAt(context, locator);
         if (behind == null) {
             return null;
         }

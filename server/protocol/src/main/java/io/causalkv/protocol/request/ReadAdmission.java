@@ -20,6 +20,9 @@ public final class ReadAdmission {
     /** For how many failure timeouts after a snapshot read the node keeps older versions. */
     private static final int SNAPSHOT_ACTIVITY_TIMEOUTS = 30;
 
+    /** Is in no partition, and so stands for those that have not changed. */
+    private static final long NO_LOCATOR = -1;
+
     private final LocalNode node;
     private final FrontierTracker tracker;
     private final DiskVerifier verifier;
@@ -50,7 +53,7 @@ public final class ReadAdmission {
     /** Returns whether {@code replica} would answer a session that has seen the frontier, at least as a last resort. */
     public boolean canServeShard(Replica replica) {
         return replica.getSelf().isServing()
-                && checkServingReplica(replica, node.state().getFrontier(), true) == null;
+                && checkServingReplica(replica, NO_LOCATOR, node.state().getFrontier(), true) == null;
     }
 
     void recordSnapshotRead() {
@@ -69,11 +72,11 @@ public final class ReadAdmission {
             return refusal;
         }
         return replica.getSelf().isServing()
-                ? checkServingReplica(replica, context, lastResort)
+                ? checkServingReplica(replica, key.getLocator(), context, lastResort)
                 : Refusal.forMissingReplica(node, key);
     }
 
-    private @Nullable Refusal checkServingReplica(Replica replica, Context context, boolean lastResort) {
+    private @Nullable Refusal checkServingReplica(Replica replica, long locator, Context context, boolean lastResort) {
         if (!replica.isInitialized() && replica.getLoss().isOpen()) {
             return LossCheck.checkVersion(replica, null);
         }
@@ -85,18 +88,18 @@ public final class ReadAdmission {
         }
         if (!lastResort
                 && (!tracker.isReporting()
-                        || replica.findStreamBehind(node.state().getFrontier()) != null)) {
+                        || replica.findStreamBehindAt(node.state().getFrontier(), locator) != null)) {
             return Refusal.of(
                     ErrorCode.REPLICA_BEHIND,
                     "node " + node.id() + " lags the frontier and answers only if no other replica can");
         }
-        return Guard.checkLimits(node, replica, context);
+        return Guard.checkLimits(node, replica, context, locator);
     }
 
     /** Refuses to report a key as absent while the replica is known to have missed writes. */
     @Nullable
-    Refusal checkAbsence(Replica replica) {
-        return verifier.isVerified() && replica.findStreamBehind(node.state().getFrontier()) == null
+    Refusal checkAbsence(Replica replica, long locator) {
+        return verifier.isVerified() && replica.findStreamBehindAt(node.state().getFrontier(), locator) == null
                 ? null
                 : Refusal.of(
                         ErrorCode.REPLICA_BEHIND,

@@ -59,6 +59,7 @@ public final class Replica {
     private @Nullable Shard predecessorShard;
     private ReplicaPhase phase = ReplicaPhase.EMPTY;
     private boolean suspended;
+    private MissedChanges missedChanges = MissedChanges.NONE;
     private ShardLoss loss = ShardLoss.NONE;
     /** At most one part with floors and one without, because their union would have none. */
     private List<MissingRows> missingParts = List.of();
@@ -225,6 +226,32 @@ public final class Replica {
             }
         }
         return Math.max(position, stream.getComplete());
+    }
+
+    /** Returns what witnesses have listed of the writes that the replica lacks. Not logged. */
+    public MissedChanges getMissedChanges() {
+        return missedChanges;
+    }
+
+    public void setMissedChanges(MissedChanges changes) {
+        missedChanges = changes;
+    }
+
+    /** Returns the highest limit of the stream's origin that the replica can serve for the partitions that have not changed. */
+    public long getListedPosition(OriginStream stream) {
+        return Math.max(getReadablePosition(stream), missedChanges.getEnd(stream.getOrigin()));
+    }
+
+    /** As {@link #findStreamBehind(Context)}, but ignores the writes that are known to be in other partitions. */
+    public @Nullable OriginStream findStreamBehindAt(Context context, long locator) {
+        OriginStream behind = findStreamBehind(context);
+        if (behind == null || missedChanges.containsLocator(locator)) {
+            return behind;
+        }
+        return streams.stream()
+                .filter(stream -> getListedPosition(stream) < context.getLimit(stream.getOrigin()))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns the fences that still have an effect. */
@@ -448,6 +475,7 @@ public final class Replica {
         suspended &= !isCollecting();
         if (!isInitialized()) {
             streams.forEach(OriginStream::resetFence);
+            missedChanges = MissedChanges.NONE;
             checkpointedPosition = 0;
             return;
         }

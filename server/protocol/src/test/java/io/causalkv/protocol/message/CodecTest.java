@@ -70,6 +70,8 @@ class CodecTest {
                 new PeerMessage.Acknowledge(1, 2, 3),
                 new PeerMessage.GapEnvelope(0, 5, GAPS, new PeerMessage.MapRequest()),
                 new PeerMessage.GapTableRequest(),
+                new PeerMessage.ChangeList(1, 2, -3, 4, List.of(new PeerMessage.StreamRange(5, 6, 7)), List.of(8L)),
+                new PeerMessage.ChangeListRequest(1, List.of(-2L)),
                 new PeerMessage.Status(
                         1,
                         6,

@@ -150,10 +150,10 @@ final class FaultGenerator {
         List<Member> pair =
                 random.drawSample(random.drawElement(map.getShards()).members(), 2);
         Scope origin = Scope.ofNodes(pair.getFirst().nodeId());
-        int witnessId = pair.getLast().nodeId();
+        int holderId = pair.getLast().nodeId();
         Scope others = Scope.ofNodes(map.getNodes().stream()
                 .mapToInt(Node::id)
-                .filter(id -> id != witnessId)
+                .filter(id -> id != holderId)
                 .toArray());
         long startMicros = drawStart();
         long leadMicros = random.drawBetween(100 * MILLISECOND, random.drawOne(300, 1000, 4000) * MILLISECOND);
@@ -167,14 +167,14 @@ final class FaultGenerator {
                         leadMicros),
                 new Fault(
                         cut.restrictToType(PeerMessage.TransferChunk.class),
-                        Scope.ofNodes(witnessId),
+                        Scope.ofNodes(holderId),
                         startMicros,
                         leadMicros),
                 new Fault(NodeAction.COPY_DISK, origin, startMicros + random.nextLong(leadMicros / 2), 1),
                 new Fault(NodeAction.OLD_DISK, origin, failureMicros, random.drawBetween(10 * MILLISECOND, 2 * SECOND)),
                 new Fault(
                         random.drawOne(NodeAction.KILL, NodeAction.PAUSE),
-                        Scope.ofNodes(witnessId),
+                        Scope.ofNodes(holderId),
                         failureMicros,
                         random.drawBetween(4 * SECOND, 8 * SECOND)));
     }

@@ -128,7 +128,7 @@ final class OutageGenerator {
     List<Fault> drawOverlappingOutage() {
         List<List<Site>> failed = random.drawSample(groups, 3);
         Fault first = drawOutage(failed.get(0), firstStartMicros, random.drawBetween(2 * SECOND, 5 * SECOND));
-        long startMicros = first.getEndMicros() + random.nextLong(2 * SECOND);
+        long startMicros = first.getEndMicros() + random.nextLong(random.drawOne(1L, SECOND / 2, 2 * SECOND));
         return List.of(
                 first,
                 drawOutage(failed.get(1), startMicros, 6 * SECOND),

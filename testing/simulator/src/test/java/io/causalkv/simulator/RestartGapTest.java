@@ -14,6 +14,7 @@ import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.simulator.scenario.Fault.Direction;
 import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
@@ -26,12 +27,12 @@ import org.junit.jupiter.api.Test;
  * Node 0 returns with an old disk while node 1, the only peer that has heard from it since the disk was copied, is down.
  * Node 2 is the third replica of shard 0. Nodes 3 and 4 complete the quorum that lets node 0 start.
  */
-class GapTest {
+class RestartGapTest {
     private static final ClusterMap MAP = ScriptedCluster.createMap(List.of(List.of(0, 1, 2), List.of(0, 3, 4)));
     private static final Key KEY = ScriptedCluster.getKeys(0).get(0);
     private static final Key UNCHANGED_KEY = ScriptedCluster.getKeys(0).get(1);
     private static final Key OTHER_SHARD_KEY = ScriptedCluster.getKeys(1).getFirst();
-    private static final long WITNESS_DOWN_MICROS = 60 * SECOND;
+    private static final long HOLDER_DOWN_MICROS = 60 * SECOND;
 
     private final ScriptedCluster cluster = ScriptedCluster.startCluster(MAP, ProtocolConfig.DEFAULT);
     private final ScriptedCluster.Session writer = cluster.openSession(0);
@@ -135,7 +136,7 @@ class GapTest {
     }
 
     @Test
-    void restoresLostWriteWhenWitnessReturns() {
+    void restoresLostWriteWhenItsHolderReturns() {
         Version lost = loseLastWrite();
         assertThat(cluster.sendRequest(0, cluster.createPut(UNCHANGED_KEY))).isInstanceOf(Reply.Done.class);
         assertRestoredAfterOutage(lost);
@@ -143,43 +144,61 @@ class GapTest {
 
     @Test
     void refusesAndRestoresWriteThatSettledOnOtherSideOfPartition() {
-        writer.putValue(KEY);
-        cluster.injectFault(LinkAction.dropMessages(Scope.ofNodes(2, 3, 4), Direction.BOTH), 9 * SECOND, 0, 1, 5);
-        cluster.runFor(4 * SECOND);
-        cluster.getNode(0).takeBackup();
-        Version lost = writer.putValue(KEY);
-        cluster.runFor(4 * SECOND);
-        writer.getValue(KEY);
-        assertThat(writer.checked.getState().getContext().getDots()).isEmpty();
-        cluster.injectFault(NodeAction.KILL, WITNESS_DOWN_MICROS, 1, 5);
-        cluster.injectFault(NodeAction.OLD_DISK, 2 * SECOND, 0);
-        cluster.runFor(7 * SECOND);
-        openSessionPastGap();
-        writer.getValue(OTHER_SHARD_KEY);
+        cluster.injectFault(LinkAction.dropMessages(Scope.ofNodes(2), Direction.OUTBOUND), 9 * SECOND, 1);
+        Version lost = loseSettledWrite();
         assertRefusedAtSurvivors(writer);
         assertRestoredAfterOutage(lost);
     }
 
     @Test
+    void refusesSettledWriteDespiteDelayedHeartbeatsOfItsHolder() {
+        cluster.injectFault(LinkAction.holdMessages(Scope.ofNodes(2), Direction.OUTBOUND), 20 * SECOND, 1);
+        loseSettledWrite();
+        cluster.runFor(10 * SECOND);
+        assertRefusedAtSurvivors(writer);
+    }
+
+    @Test
+    void showsNamedWriteAboveFrontierAfterGapCloses() {
+        cluster.injectFault(
+                LinkAction.dropMessages(Scope.EVERYTHING, Direction.BOTH)
+                        .restrictToType(PeerMessage.FrontierMessage.class),
+                10 * SECOND,
+                0,
+                1,
+                2);
+        var done = (Reply.Done) cluster.sendRequest(0, cluster.createPut(KEY));
+        cluster.injectFault(NodeAction.DISK_FULL, 500 * MILLISECOND, 1, 2);
+        Request.Write undecided = cluster.createPut(KEY);
+        cluster.getNode(0).runAction(protocol -> protocol.handleRequest(undecided, _ -> {}));
+        cluster.runFor(15 * MILLISECOND);
+        cluster.injectFault(NodeAction.KILL, SECOND, 0);
+        cluster.runFor(4 * SECOND);
+        var first = (Reply.Value) cluster.sendGet(1, KEY, done.context(), Request.ReadMode.LATEST);
+        var second = (Reply.Value) cluster.sendGet(2, KEY, first.context(), Request.ReadMode.SNAPSHOT_REPEAT);
+        assertThat(second.version()).isEqualTo(first.version()).isEqualTo(undecided.version());
+    }
+
+    @Test
     void keepsStreamSuspendedBelowFrontierOfPeer() {
         writer.putValue(KEY);
-        cluster.injectFault(NodeAction.KILL, WITNESS_DOWN_MICROS, 1);
+        cluster.injectFault(NodeAction.KILL, HOLDER_DOWN_MICROS, 1);
         cluster.injectFault(NodeAction.KILL, SECOND, 0);
         cluster.runFor(500 * MILLISECOND);
         Context evidence = Context.of(0, cluster.getCluster().getTrueTimeMicros());
         cluster.getNode(3).runAction(protocol -> protocol.raiseFrontier(evidence));
         cluster.runFor(10 * SECOND);
         assertThat(cluster.getCount("event.gap_opened")).isZero();
-        cluster.runFor(WITNESS_DOWN_MICROS);
+        cluster.runFor(HOLDER_DOWN_MICROS);
         cluster.awaitConvergence();
     }
 
     /** Makes {@link #writer} overwrite {@link #KEY} with a version that only node 1 keeps, and returns that version. */
     private Version loseLastWrite() {
-        return loseLastWrite(() -> cluster.injectFault(NodeAction.KILL, WITNESS_DOWN_MICROS, 1));
+        return loseLastWrite(() -> cluster.injectFault(NodeAction.KILL, HOLDER_DOWN_MICROS, 1));
     }
 
-    private Version loseLastWrite(Runnable witnessFault) {
+    private Version loseLastWrite(Runnable holderFault) {
         writer.putValue(KEY);
         writer.putValue(UNCHANGED_KEY);
         cluster.runFor(SECOND);
@@ -187,11 +206,30 @@ class GapTest {
         cluster.runFor(10 * MILLISECOND);
         cluster.getNode(0).takeBackup();
         Version lost = writer.putValue(KEY);
-        witnessFault.run();
+        holderFault.run();
         cluster.injectFault(NodeAction.OLD_DISK, SECOND, 0);
         cluster.runFor(5 * SECOND);
         assertThat(cluster.getCount("event.rollback_detected")).isZero();
         assertThat(cluster.getDiagnostics(0).available()).isTrue();
+        return lost;
+    }
+
+    /** As {@link #loseLastWrite}, but on one side of a partition, whose frontier replaces the dot. The caller cuts the link from node 1 to node 2. */
+    private Version loseSettledWrite() {
+        cluster.injectFault(LinkAction.dropMessages(Scope.ofNodes(2, 3, 4), Direction.BOTH), 9 * SECOND, 0, 5);
+        cluster.injectFault(LinkAction.dropMessages(Scope.ofNodes(2), Direction.INBOUND), 9 * SECOND, 1);
+        cluster.cutDirectLinks(9 * SECOND, 1, 3, 4);
+        cluster.runFor(4 * SECOND);
+        cluster.getNode(0).takeBackup();
+        Version lost = writer.putValue(KEY);
+        cluster.runFor(4 * SECOND);
+        writer.getValue(KEY);
+        assertThat(writer.checked.getState().getContext().getDots()).isEmpty();
+        cluster.injectFault(NodeAction.KILL, HOLDER_DOWN_MICROS, 1, 5);
+        cluster.injectFault(NodeAction.OLD_DISK, 2 * SECOND, 0);
+        cluster.runFor(7 * SECOND);
+        openSessionPastGap();
+        writer.getValue(OTHER_SHARD_KEY);
         return lost;
     }
 
@@ -216,7 +254,7 @@ class GapTest {
     }
 
     private void assertRestoredAfterOutage(Version lost) {
-        cluster.runUntil(() -> cluster.getNode(1).isRunning(), WITNESS_DOWN_MICROS);
+        cluster.runUntil(() -> cluster.getNode(1).isRunning(), HOLDER_DOWN_MICROS);
         cluster.runFor(4 * SECOND);
         for (int nodeId : List.of(0, 1, 2)) {
             Reply reply = cluster.sendGet(nodeId, KEY, writer.checked.getState().getContext(), Request.ReadMode.LATEST);

@@ -1,0 +1,92 @@
+package io.causalkv.protocol.witness;
+
+import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.map.Shard;
+import io.causalkv.protocol.host.NodeEvent;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.ReplicaStatus;
+import io.causalkv.protocol.message.Watermarks;
+import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.node.PeerMonitor;
+import io.causalkv.protocol.state.MissedChanges;
+import io.causalkv.protocol.state.OriginStream;
+import io.causalkv.protocol.state.Replica;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the witnesses what a replica has missed, if no peer can help it catch up. */
+final class ChangeFetcher {
+    private final LocalNode node;
+    private final PeerMonitor peers;
+
+    ChangeFetcher(LocalNode node, PeerMonitor peers) {
+        this.node = node;
+        this.peers = peers;
+    }
+
+    /** A node that {@code hasJustReturned} also asks if it is not behind, because sessions of the failed sites may be ahead of it. */
+    void requestLists(NodeSet reportingNodes, boolean hasJustReturned) {
+        for (Replica replica : node.state().getReplicas()) {
+            if (!hasJustReturned
+                    && replica.getMissedChanges().getListIds().isEmpty()
+                    && replica.findStreamBehind(node.state().getFrontier()) == null) {
+                continue;
+            }
+            if (!needsList(replica)) {
+                replica.setMissedChanges(MissedChanges.NONE);
+            } else if ((hasJustReturned && countResponsivePeers(replica) == 0)
+                    || replica.getStreams().stream()
+                            .anyMatch(stream -> replica.getListedPosition(stream) < getLimit(stream))) {
+                Shard shard = replica.getShard();
+                var request = new PeerMessage.ChangeListRequest(
+                        shard.id(), replica.getMissedChanges().getListIds());
+                WitnessSelection.listWitnessIds(node, shard, NodeSet.EMPTY, reportingNodes)
+                        .forEach(id -> node.sendMessage(id, request));
+            }
+        }
+    }
+
+    /** Adopts a whole list. It has an effect only if it starts at or below the replica's watermarks. */
+    void handleList(PeerMessage.ChangeList list) {
+        Replica replica = node.state().findReplica(list.shardId(), list.rangeEpoch());
+        if (replica != null && list.offset() == 0 && needsList(replica)) {
+            boolean isContiguous = list.ranges().stream().allMatch(range -> {
+                OriginStream stream = replica.findStream(range.origin());
+                return stream == null || range.start() <= stream.getGaplessComplete();
+            });
+            MissedChanges missed = replica.getMissedChanges();
+            replica.setMissedChanges(isContiguous ? missed.addList(list) : missed.skipList(list.listId()));
+            node.reportEvent(
+                    NodeEvent.Type.CHANGE_LIST_RECEIVED,
+                    "shard=" + list.shardId() + " partitions="
+                            + list.partitions().size() + " usable=" + isContiguous);
+        }
+    }
+
+    private boolean needsList(Replica replica) {
+        return replica.isInitialized()
+                && countResponsivePeers(replica) < replica.listPeers().size()
+                && replica.listPeers().stream()
+                        .noneMatch(peer -> peers.isResponsive(peer.nodeId())
+                                && isCloserToFrontier(replica, peers.findStatus(peer.nodeId(), replica)));
+    }
+
+    private long countResponsivePeers(Replica replica) {
+        return replica.listPeers().stream()
+                .filter(peer -> peers.isResponsive(peer.nodeId()))
+                .count();
+    }
+
+    private boolean isCloserToFrontier(Replica replica, @Nullable ReplicaStatus status) {
+        return status != null
+                && replica.getStreams().stream().anyMatch(stream -> {
+                    Watermarks theirs = status.findStream(stream.getOrigin());
+                    return theirs != null
+                            && Math.min(theirs.complete(), getLimit(stream))
+                                    > stream.getComplete() + node.getTimeoutMicros() / 2;
+                });
+    }
+
+    private long getLimit(OriginStream stream) {
+        return node.state().getFrontier().getLimit(stream.getOrigin());
+    }
+}

@@ -1,0 +1,78 @@
+package io.causalkv.protocol.witness;
+
+import io.causalkv.core.context.NodeSet;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.node.LocalNode;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Keeps the lists that {@link ChangeRecorder}s send, and passes them to a replica once their senders are down. */
+final class ChangeWitness {
+    private static final int MAX_LIST_COUNT = 32;
+    /** A sender that is up and has been silent for this many failure timeouts has ended its list. */
+    private static final int EXPIRY_TIMEOUTS = 3;
+
+    private record Source(int shardId, int senderId) {}
+
+    private static final class KeptList {
+        private final LongArrayList partitions = new LongArrayList();
+        private PeerMessage.ChangeList lastPart;
+        private long heardAtMicros;
+
+        KeptList(PeerMessage.ChangeList firstPart) {
+            lastPart = firstPart;
+        }
+    }
+
+    private final LocalNode node;
+    private final Map<Source, KeptList> listsBySource = new LinkedHashMap<>();
+    /** The sources that have been asked for a whole list since the last call of {@link #removeEndedLists}. */
+    private final Set<Source> askedSources = new HashSet<>();
+
+    ChangeWitness(LocalNode node) {
+        this.node = node;
+    }
+
+    void handlePart(int senderId, PeerMessage.ChangeList part) {
+        var source = new Source(part.shardId(), senderId);
+        KeptList list = listsBySource.get(source);
+        if (list == null && listsBySource.size() >= MAX_LIST_COUNT) {
+            return;
+        }
+        if (part.offset() == 0) {
+            list = new KeptList(part);
+            listsBySource.put(source, list);
+        }
+        if (list != null && list.lastPart.listId() == part.listId() && list.partitions.size() == part.offset()) {
+            list.partitions.addAll(part.partitions());
+            list.lastPart = part.withPartitions(List.of());
+            list.heardAtMicros = node.getMonotonicMicros();
+        } else if (askedSources.add(source)) {
+            node.sendMessage(senderId, new PeerMessage.ChangeListRequest(part.shardId(), List.of()));
+        }
+    }
+
+    void handleRequest(int senderId, PeerMessage.ChangeListRequest request) {
+        listsBySource.forEach((source, list) -> {
+            if (source.shardId == request.shardId()
+                    && !request.knownListIds().contains(list.lastPart.listId())
+                    && node.getMonotonicMicros() - list.heardAtMicros > node.getTimeoutMicros() / 2) {
+                node.sendMessage(senderId, list.lastPart.withPartitions(list.partitions.clone()));
+            }
+        });
+    }
+
+    /** Call about once a failure timeout. */
+    void removeEndedLists(NodeSet reportingNodes) {
+        askedSources.clear();
+        listsBySource
+                .entrySet()
+                .removeIf(entry -> reportingNodes.contains(entry.getKey().senderId)
+                        && node.getMonotonicMicros() - entry.getValue().heardAtMicros
+                                > EXPIRY_TIMEOUTS * node.getTimeoutMicros());
+    }
+}

@@ -1,0 +1,107 @@
+package io.causalkv.simulator;
+
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.core.Key;
+import io.causalkv.core.Version;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.map.Member;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.simulator.scenario.Fault.Direction;
+import io.causalkv.simulator.scenario.Fault.LinkAction;
+import io.causalkv.simulator.scenario.Fault.NodeAction;
+import io.causalkv.simulator.scenario.Scope;
+import org.junit.jupiter.api.Test;
+
+/** Node 2 returns at the instant at which nodes 0 and 1, the other replicas of shard 0, fail. */
+class WitnessTest {
+    private static final Key CHANGED_KEY = ScriptedCluster.getKeys(0).get(0);
+    private static final Key UNCHANGED_KEY = ScriptedCluster.getKeys(0).get(1);
+    private static final Key ABSENT_KEY = ScriptedCluster.getKeys(0).get(2);
+    private static final long FIRST_OUTAGE_MICROS = 10 * SECOND;
+    private static final long SECOND_OUTAGE_MICROS = 20 * SECOND;
+
+    private final ScriptedCluster cluster = ScriptedCluster.startCluster();
+    private final ScriptedCluster.Session writer = cluster.openSession(0);
+    private final Version oldVersion = writer.putValue(CHANGED_KEY);
+    private final Version unchangedVersion = writer.putValue(UNCHANGED_KEY);
+
+    @Test
+    void servesUnchangedKeysAfterPause() {
+        runOutages(NodeAction.PAUSE, () -> writer.putValue(CHANGED_KEY));
+        assertServesOnlyUnchangedKeys();
+    }
+
+    @Test
+    void servesUnchangedKeysAfterRestart() {
+        runOutages(NodeAction.KILL, () -> {
+            cluster.runFor(5 * SECOND);
+            writer.deleteValue(CHANGED_KEY);
+        });
+        assertServesOnlyUnchangedKeys();
+    }
+
+    @Test
+    void repeatsListAfterLostPart() {
+        runOutages(NodeAction.PAUSE, () -> {
+            cluster.runFor(3 * SECOND);
+            cluster.injectFault(
+                    LinkAction.dropMessages(Scope.EVERYTHING, Direction.OUTBOUND)
+                            .restrictToType(PeerMessage.ChangeList.class),
+                    SECOND,
+                    0,
+                    1);
+            writer.putValue(CHANGED_KEY);
+        });
+        assertServesOnlyUnchangedKeys();
+    }
+
+    /** Node 0 forgets its list, and starts another when node 1 fails. That one lacks the write. */
+    @Test
+    void ignoresListThatStartsAboveWatermarks() {
+        runOutages(NodeAction.PAUSE, () -> {
+            writer.putValue(CHANGED_KEY);
+            cluster.runFor(2 * SECOND);
+            cluster.changeMember(new Member(5, Member.Role.JOINING, 1, 0), 0);
+            cluster.injectFault(NodeAction.KILL, SECOND, 3, 4);
+            cluster.injectFault(
+                    LinkAction.dropMessages(Scope.EVERYTHING, Direction.BOTH)
+                            .restrictToType(PeerMessage.ShardMessage.class),
+                    SECOND_OUTAGE_MICROS,
+                    5);
+            cluster.runFor(3 * SECOND);
+            cluster.injectFault(NodeAction.PAUSE, SECOND_OUTAGE_MICROS, 1);
+        });
+        assertThat(cluster.getCount("event.change_list_received")).isPositive();
+        assertThat(readAtFrontier(CHANGED_KEY)).isInstanceOf(Reply.Failure.class);
+    }
+
+    private void runOutages(NodeAction action, Runnable duringFirstOutage) {
+        cluster.runFor(SECOND);
+        cluster.injectFault(action, FIRST_OUTAGE_MICROS, 2);
+        cluster.cutLinks(FIRST_OUTAGE_MICROS, 2, 0, 1);
+        long endMicros = cluster.getCluster().getTrueTimeMicros() + FIRST_OUTAGE_MICROS;
+        duringFirstOutage.run();
+        cluster.runFor(endMicros - cluster.getCluster().getTrueTimeMicros());
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND_OUTAGE_MICROS, 0, 1);
+        cluster.runFor(3 * SECOND);
+    }
+
+    private void assertServesOnlyUnchangedKeys() {
+        assertThat(((Reply.Value) readAtFrontier(UNCHANGED_KEY)).version()).isEqualTo(unchangedVersion);
+        assertThat(((Reply.Value) readAtFrontier(ABSENT_KEY)).version()).isNull();
+        assertThat(readAtFrontier(CHANGED_KEY)).isInstanceOf(Reply.Failure.class);
+        var newSessionReply = (Reply.Value) cluster.sendGet(2, CHANGED_KEY, Context.EMPTY, Request.ReadMode.LATEST);
+        assertThat(newSessionReply.version()).isEqualTo(oldVersion);
+        cluster.runFor(SECOND_OUTAGE_MICROS);
+        cluster.awaitConvergence();
+    }
+
+    private Reply readAtFrontier(Key key) {
+        assertThat(cluster.getFrontierLagMicros(5)).isLessThan(SECOND);
+        return cluster.sendGet(2, key, cluster.getDiagnostics(5).frontier(), Request.ReadMode.LATEST);
+    }
+}
