@@ -39,8 +39,12 @@ record SiteEnvironment(
     /** Returns a bound on the positions that existed at the given monotonic time, or none if there is no cluster time. */
     long getMaxPositionAt(long monotonicMicros) {
         long elapsedMicros = node.getMonotonicMicros() - monotonicMicros;
+        // After a restart of all nodes, cluster time resumes at the highest position only when it is established.
         return node.clock().isEstablished()
-                ? node.clock().getTimeMicros() - elapsedMicros + node.config().maxClockAheadMicros()
+                ? Math.max(
+                                node.clock().getTimeMicros() - elapsedMicros,
+                                node.clock().getEstablishedTimeMicros())
+                        + node.config().maxClockAheadMicros()
                 : Long.MAX_VALUE;
     }
 
