@@ -2,7 +2,6 @@ package io.causalkv.protocol.node;
 
 import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.Watermarks;
-import io.causalkv.protocol.state.OriginStream;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -162,7 +161,8 @@ final class ClockSynchronizer {
     private long findHighestPosition() {
         return node.state().getReplicas().stream()
                 .flatMap(replica -> replica.getStreams().stream())
-                .mapToLong(OriginStream::getReceived)
+                .flatMapToLong(stream ->
+                        LongStream.of(stream.getReceived(), stream.getFence().withheld()))
                 .filter(position -> position != Watermarks.SEALED)
                 .reduce(node.state().getFrontier().getTimestamp(), Math::max);
     }
