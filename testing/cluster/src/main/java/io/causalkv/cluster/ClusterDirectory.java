@@ -9,14 +9,17 @@ import io.causalkv.server.security.SecurityStore;
 import io.causalkv.storage.io.Disk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.locks.ReentrantLock;
 
 /** The files of a local cluster. They hold all its state, so any number of processes can operate on one cluster. */
 final class ClusterDirectory {
+    private static final int REPORTED_LOG_LINES = 15;
     static final String MAP_FILE_NAME = "cluster-map.bin";
     static final String CONFIG_FILE_NAME = "node.yaml";
 
@@ -70,6 +73,16 @@ final class ClusterDirectory {
 
     Path getLogFile(LocalNode local) {
         return getNodeDirectory(local).resolve("node.log");
+    }
+
+    /** The message has the end of the node's log, because a temporary cluster deletes the file. */
+    IOException createNodeFailure(LocalNode local, String problem) throws IOException {
+        List<String> lines = new String(Files.readAllBytes(getLogFile(local)), StandardCharsets.UTF_8)
+                .lines()
+                .toList();
+        String tail = String.join("\n", lines.subList(Math.max(0, lines.size() - REPORTED_LOG_LINES), lines.size()));
+        return new IOException(
+                "node %s %s. The end of %s:\n%s".formatted(local.getName(), problem, getLogFile(local), tail));
     }
 
     boolean containsCluster() {

@@ -55,8 +55,10 @@ final class ProcessController {
                 LocalNode local = state.getNode(nodeId);
                 ProcessIdentity identity = ProcessIdentity.findProcess(
                                 (int) forkProcess(local).pid())
-                        .orElseThrow(() -> new IOException("node %s exited at once; see %s"
-                                .formatted(local.getName(), directory.getLogFile(local))));
+                        .orElse(null);
+                if (identity == null) {
+                    throw directory.createNodeFailure(local, "exited");
+                }
                 NodeProcess previous = state.processes().get(nodeId);
                 long earlierCpuNanos = previous == null ? 0 : previous.getTotalCpuNanos();
                 state.processes().put(nodeId, new NodeProcess(identity, earlierCpuNanos, 0));

@@ -6,8 +6,6 @@ import io.causalkv.protocol.ShardCondition;
 import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.security.ClientCredentials;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -18,7 +16,6 @@ import java.util.Locale;
 final class ReadinessProbe {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration LOSS_TIMEOUT = Duration.ofSeconds(10);
-    private static final int REPORTED_LOG_LINES = 15;
 
     private final ClusterDirectory directory;
     private final ClusterState state;
@@ -40,7 +37,7 @@ final class ReadinessProbe {
         Polling.Condition allReady = () -> {
             for (LocalNode local : pending) {
                 if (!state.isRunning(local.node().id())) {
-                    throw createFailure(local, "exited");
+                    throw directory.createNodeFailure(local, "exited");
                 }
             }
             while (!pending.isEmpty() && isReady(pending.getFirst())) {
@@ -52,7 +49,7 @@ final class ReadinessProbe {
             return pending.isEmpty();
         };
         if (!Polling.waitUntil(allReady, timeout)) {
-            throw createFailure(
+            throw directory.createNodeFailure(
                     pending.getFirst(), String.format(Locale.ROOT, "is not ready after %d s", timeout.toSeconds()));
         }
     }
@@ -71,7 +68,7 @@ final class ReadinessProbe {
         if (lostIds.isEmpty()) {
             lossFreeAtNanos = System.nanoTime();
         } else if (System.nanoTime() - lossFreeAtNanos > LOSS_TIMEOUT.toNanos()) {
-            throw createFailure(
+            throw directory.createNodeFailure(
                     local, "is running, but refuses the lost shards " + lostIds + "; see 'causalkv status'");
         }
     }
@@ -90,14 +87,5 @@ final class ReadinessProbe {
     private AdminClient connectToNode(LocalNode local) throws IOException {
         return AdminClient.connect(
                 credentials.openConnection(Endpoint.ofNode(clusterId, local.node()), REQUEST_TIMEOUT));
-    }
-
-    private IOException createFailure(LocalNode local, String problem) throws IOException {
-        List<String> lines = new String(Files.readAllBytes(directory.getLogFile(local)), StandardCharsets.UTF_8)
-                .lines()
-                .toList();
-        String tail = String.join("\n", lines.subList(Math.max(0, lines.size() - REPORTED_LOG_LINES), lines.size()));
-        return new IOException("node %s %s. The end of %s:\n%s"
-                .formatted(local.getName(), problem, directory.getLogFile(local), tail));
     }
 }
