@@ -30,6 +30,8 @@ public enum Scenario {
     PARTIAL_PARTITION,
     TWO_HALVES,
     CLOCK_SKEW,
+    /** Most sites have the same wrong time. */
+    MAJORITY_CLOCK_SKEW,
     FLAPPING,
     /** Faults of all kinds that keep the disk, begun and ended at random, two at a time. */
     OVERLAPPING,

@@ -94,9 +94,10 @@ final class ScenarioRunner {
             case DISK_FULL -> holdFaults(createFaults(FaultAction.DISK_FULL, chooseGroups(2)));
             case DISK_FAILURE -> holdFaults(createFaults(FaultAction.DISK_FAILURE, chooseGroups(2)));
             case ONE_WAY_PARTITION -> runOneWayPartitions();
-            case PARTIAL_PARTITION -> holdFaults(createSplit(chooseElements(allSites, 4)));
+            case PARTIAL_PARTITION -> holdToleratedFaults(createSplit(chooseElements(allSites, 4)));
             case TWO_HALVES -> holdFaults(createSplit(chooseElements(allSites, allSites.size())));
             case CLOCK_SKEW -> runClockSkew();
+            case MAJORITY_CLOCK_SKEW -> runMajorityClockSkew();
             case FLAPPING -> runFlapping();
             case OVERLAPPING -> runOverlappingFaults();
             case OUTAGE_WITH_SECOND_FAULT -> runOutageWithSecondFault();
@@ -165,7 +166,7 @@ final class ScenarioRunner {
                 Fault.of(FaultAction.DISK_FAILURE, target),
                 Fault.of(FaultAction.PARTITION, target, groups.get(2)),
                 Fault.of(FaultAction.ONE_WAY_PARTITION, target, groups.get(2)),
-                createClockSkew(target)));
+                createClockSkew(target, chooseSkewMillis())));
         List<Fault> faults = List.of(Fault.of(chooseElement(OUTAGE_ACTIONS), groups.get(0)), secondFault);
         for (Fault fault : chooseElements(faults, 2)) {
             control.injectFaults(List.of(fault));
@@ -190,7 +191,7 @@ final class ScenarioRunner {
     /** The site restarts with the wrong clock half of the time. */
     private void runClockSkew() throws IOException, InterruptedException {
         String target = "site:" + chooseNode().site();
-        holdFaults(List.of(createClockSkew(target)));
+        holdToleratedFaults(List.of(createClockSkew(target, chooseSkewMillis())));
         if (random.nextBoolean()) {
             List<Fault> kill = List.of(Fault.of(FaultAction.KILL, target));
             control.injectFaults(kill);
@@ -199,8 +200,18 @@ final class ScenarioRunner {
         }
     }
 
-    private Fault createClockSkew(String target) {
-        long skewMillis = chooseElement(SKEW_MILLIS) * (random.nextBoolean() ? 1 : -1);
+    private void runMajorityClockSkew() throws IOException, InterruptedException {
+        long skewMillis = chooseSkewMillis();
+        holdToleratedFaults(chooseElements(allSites, allSites.size() / 2 + 1).stream()
+                .map(site -> createClockSkew("site:" + site, skewMillis))
+                .toList());
+    }
+
+    private long chooseSkewMillis() {
+        return chooseElement(SKEW_MILLIS) * (random.nextBoolean() ? 1 : -1);
+    }
+
+    private static Fault createClockSkew(String target, long skewMillis) {
         return new Fault(FaultAction.CLOCK_SKEW, FaultTarget.parseText(target), List.of(), skewMillis);
     }
 
@@ -296,6 +307,12 @@ final class ScenarioRunner {
     private void holdFaults(List<Fault> faults) throws IOException, InterruptedException {
         control.injectFaults(faults);
         sleepBetween(5000, 12_000);
+    }
+
+    /** Holds faults that take no site down, so that every request must still succeed. */
+    private void holdToleratedFaults(List<Fault> faults) throws IOException, InterruptedException {
+        control.injectFaults(faults);
+        checker.recordWindow(HistoryClock.readMicros(), Set.of(), true, () -> sleepBetween(5000, 12_000));
     }
 
     private void sleepBetween(int minMillis, int maxMillis) throws InterruptedException {
