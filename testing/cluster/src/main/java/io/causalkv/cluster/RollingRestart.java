@@ -1,11 +1,13 @@
 package io.causalkv.cluster;
 
 import io.causalkv.client.transport.NodeConnection;
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
-import io.causalkv.core.wire.Reply;
 import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.admin.AdminException;
+import io.causalkv.server.admin.Json;
+import io.causalkv.server.admin.NodeStatus;
 import io.causalkv.topology.placement.Availability;
 import io.causalkv.topology.placement.PlacementReport;
 import java.io.IOException;
@@ -14,10 +16,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -105,16 +107,12 @@ public final class RollingRestart {
     }
 
     private void restartAndWait(List<Node> nodes) throws IOException {
-        // Fails before anything is stopped if the user lacks the right that the wait needs.
-        for (Node node : nodes) {
-            fetchUptime(node);
-        }
         long startNanos = System.nanoTime();
         restarter.restartNodes(map, nodes);
         for (Node node : nodes) {
-            Polling.Condition restarted = () -> fetchUptime(node)
-                    .filter(uptime -> uptime.toNanos() < System.nanoTime() - startNanos)
-                    .isPresent();
+            Polling.Condition restarted = () -> fetchStatuses(List.of(node)).stream()
+                    .anyMatch(status ->
+                            TimeUnit.MILLISECONDS.toNanos(status.uptimeMillis()) < System.nanoTime() - startNanos);
             if (!Polling.waitUntil(restarted, stepTimeout)) {
                 throw createTimeout("%s has not restarted".formatted(formatNames(List.of(node))));
             }
@@ -128,36 +126,38 @@ public final class RollingRestart {
         } while (Polling.waitUntil(() -> !allServing.isMet(), STABLE_TIME));
     }
 
-    private Optional<Duration> fetchUptime(Node node) throws IOException {
-        try (NodeConnection connection = connector.apply(node);
-                AdminClient client = AdminClient.connect(connection)) {
-            return Optional.of(Duration.ofMillis(client.fetchStatus().uptimeMillis()));
-        } catch (IOException e) {
-            if (e instanceof AdminException refusal && !refusal.getCode().isRetryable()) {
-                throw e;
-            }
-            return Optional.empty();
-        }
-    }
-
-    private Set<Integer> findServingNodes(List<Node> nodes) throws IOException {
-        List<CompletableFuture<Optional<Reply.NodeState>>> states = new ArrayList<>();
+    /** Returns the statuses of the nodes that answer. Throws if one refuses permanently, as for a lack of rights. */
+    private List<NodeStatus> fetchStatuses(List<Node> nodes) throws IOException {
+        List<CompletableFuture<byte[]>> replies = new ArrayList<>();
         for (Node node : nodes) {
             NodeConnection connection = connector.apply(node);
-            states.add(connection.fetchState().handle((state, _) -> {
-                connection.close();
-                return Optional.ofNullable(state);
-            }));
+            replies.add(connection
+                    .runAdminCommand(NodeStatus.COMMAND, new byte[0])
+                    .whenComplete((_, _) -> connection.close()));
         }
-        List<Reply.NodeState> replies =
-                states.stream().flatMap(state -> state.join().stream()).toList();
-        if (replies.stream().anyMatch(state -> state.epoch() > map.getEpoch())) {
+        List<NodeStatus> statuses = new ArrayList<>();
+        for (CompletableFuture<byte[]> reply : replies) {
+            try {
+                statuses.add(Json.decode(AdminClient.awaitResult(reply), NodeStatus.class));
+            } catch (AdminException e) {
+                if (!e.getCode().isRetryable() && e.getCode() != ErrorCode.FOREIGN_CLUSTER) {
+                    throw e;
+                }
+            }
+        }
+        return statuses;
+    }
+
+    /** A ping would not do: it reports a node as available once any one of its replicas serves reads. */
+    private Set<Integer> findServingNodes(List<Node> nodes) throws IOException {
+        List<NodeStatus> statuses = fetchStatuses(nodes);
+        if (statuses.stream().anyMatch(status -> status.epoch() > map.getEpoch())) {
             throw new IOException(
                     "the cluster map has changed; restart the nodes when the topology change is complete");
         }
-        return replies.stream()
-                .filter(Reply.NodeState::available)
-                .map(Reply.NodeState::nodeId)
+        return statuses.stream()
+                .filter(NodeStatus::available)
+                .map(NodeStatus::nodeId)
                 .collect(Collectors.toSet());
     }
 

@@ -161,7 +161,8 @@ public final class AdminClient implements Closeable {
         }
     }
 
-    private static <T> T awaitResult(CompletableFuture<T> result) throws IOException {
+    /** Waits for a request of a {@link NodeConnection}, and throws its failure as an {@link AdminException}. */
+    public static <T> T awaitResult(CompletableFuture<T> result) throws IOException {
         try {
             return result.get();
         } catch (InterruptedException e) {
