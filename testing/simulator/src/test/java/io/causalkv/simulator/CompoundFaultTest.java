@@ -1,5 +1,7 @@
 package io.causalkv.simulator;
 
+import io.causalkv.simulator.scenario.Fault.ClockSkew;
+import io.causalkv.protocol.ProtocolConfig;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -108,8 +110,7 @@ class CompoundFaultTest {
         cluster.getNode(0).damageLog(0);
         cluster.getNode(0).startNode();
 
-        cluster.changeMember(
-                new Member(0, Member.Role.DEAD, 0, Member.createFounder(0).startPosition()), 0);
+        markDead(0, 0);
         cluster.runFor(3 * SECOND);
 
         assertThat(cluster.getNode(0).findRow(KEY)).extracting(Row::version).isEqualTo(write.version());
@@ -142,8 +143,7 @@ class CompoundFaultTest {
         Key otherKey = ScriptedCluster.getKeys(1).getFirst();
         cluster.openSession(0).putValue(otherKey);
         cluster.awaitConvergence();
-        var rows = new SettledRows(
-                Context.EMPTY, List.of(), List.copyOf(cluster.getNode(0).getRows()));
+        SettledRows rows = copyRows(0);
         cluster.cutLinks(OUTAGE_MICROS, 2, 1, 3, 4);
         cluster.runFor(2 * SECOND);
         cluster.getCluster().setFilter(new MessageFilter() {
@@ -158,16 +158,7 @@ class CompoundFaultTest {
                     lostTransferId = lostTransferId == 0 ? chunk.transferId() : lostTransferId;
                     return chunk.transferId() == lostTransferId ? null : chunk;
                 }
-                return new PeerMessage.TransferChunk(
-                        chunk.shardId(),
-                        chunk.rangeEpoch(),
-                        chunk.transferId(),
-                        chunk.sequence(),
-                        chunk.offer(),
-                        rows,
-                        chunk.entries(),
-                        chunk.omitted(),
-                        chunk.end());
+                return replaceRows(chunk, rows);
             }
         });
         Context context = ((Reply.Done) cluster.sendRequest(1, cluster.createPut(KEY))).context();
@@ -209,22 +200,100 @@ class CompoundFaultTest {
     void countsNoDivergenceForRowsThatARepairRestoresDuringTheComparison() {
         ScriptedCluster.getKeys(0).forEach(cluster.openSession(1)::putValue);
         cluster.runFor(8 * SECOND);
-        var rows = new SettledRows(
-                Context.EMPTY, List.of(), List.copyOf(cluster.getNode(1).getRows()));
-        var reply = new PeerMessage.DigestReply(0, 0, Long.MAX_VALUE, rows);
+        SettledRows rows = copyRows(1);
         cluster.injectFault(new SlowDisk(100 * MILLISECOND), 2 * SECOND, 1);
         cluster.getNode(1).damageBlocks(LocatorRanges.FULL, cluster.getCluster().getTrueTimeMicros());
         cluster.getNode(1).discoverDamage();
 
         cluster.runUntil(
                 () -> {
-                    cluster.getNode(1).runAction(protocol -> protocol.handleMessage(0, reply));
+                    long horizon = cluster.getDiagnostics(1).replicas().getFirst().purgeHorizon();
+                    cluster.getNode(1).runAction(protocol -> protocol.handleMessage(0, new PeerMessage.DigestReply(0, 0, horizon, rows)));
                     return cluster.getCount("event.ranges_restored") > 0;
                 },
                 OUTAGE_MICROS);
         cluster.runFor(SECOND);
 
         assertThat(cluster.getCount("event.divergence_repaired")).isZero();
+    }
+
+    @Test
+    void ignoresDigestReplyToEarlierProcessWithNewerDisk() {
+        cluster.getNode(0).takeBackup();
+        cluster.openSession(1).putValue(KEY);
+        cluster.runFor(8 * SECOND);
+        long horizon = cluster.getDiagnostics(0).replicas().getFirst().purgeHorizon();
+        var reply = new PeerMessage.DigestReply(0, 0, horizon, copyRows(1));
+        cluster.injectFault(NodeAction.OLD_DISK, MILLISECOND, 0);
+        cluster.runFor(2 * MILLISECOND);
+
+        cluster.getNode(0).runAction(protocol -> protocol.handleMessage(1, reply));
+        cluster.awaitConvergence();
+
+        assertThat(cluster.getCount("event.divergence_repaired")).isZero();
+    }
+
+    /** Node 0 gets no range, and each of its catch-ups gets a row that its watermarks already cover. */
+    @Test
+    void keepsWriteOfDamagedLogIfCatchUpSkipsItsRow() {
+        cluster.injectFault(NodeAction.KILL, OUTAGE_MICROS, 2);
+        assertThat(cluster.sendRequest(0, cluster.createPut(KEY))).isInstanceOf(Reply.Done.class);
+        cluster.runFor(100 * MILLISECOND);
+        dropMessages(PeerMessage.RangeRequest.class, OUTAGE_MICROS, 0);
+        cluster.getNode(0).killNode();
+        cluster.getNode(0).damageLog(0);
+        cluster.runUntil(() -> cluster.getNode(1).findRow(KEY) != null, 5 * SECOND);
+        cluster.getNode(0).startNode();
+        cluster.runFor(4 * SECOND);
+        SettledRows rows = copyRows(1);
+        cluster.getCluster().setFilter(new MessageFilter() {
+            @Override
+            public @Nullable PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
+                return senderId == 1 && message instanceof PeerMessage.TransferChunk chunk ? replaceRows(chunk, rows) : message;
+            }
+        });
+
+        dropMessages(PeerMessage.Append.class, SECOND, 1);
+        cluster.runFor(2 * SECOND);
+
+        assertThat(cluster.getNode(0).getProtocol().listUnsettled()).anyMatch(held -> held.entry().getLocator() == KEY.getLocator());
+    }
+
+    @Test
+    void reportsDamagedRangeAsLostIfAllOtherMembersAreDead() {
+        cluster.injectFault(NodeAction.POWER_LOSS, OUTAGE_MICROS, 0, 2);
+        markDead(0, 1);
+        markDead(2, 1);
+        cluster.getNode(1).damageBlocks(LocatorRanges.FULL, cluster.getCluster().getTrueTimeMicros());
+        cluster.getNode(1).discoverDamage();
+        cluster.runFor(2 * SECOND);
+
+        assertThat(cluster.getDiagnostics(1).replicas().getFirst().lostRangeCount()).isPositive();
+    }
+
+    /** Only node 6, which has no replica and is no aggregator, keeps a cluster time. It is ahead of the wall clocks. */
+    @Test
+    void takesTheTimeFromNodeWithoutPeers() {
+        var large = ScriptedCluster.startCluster(ScriptedCluster.createMap(List.of(List.of(0, 1, 2)), 2), ProtocolConfig.DEFAULT);
+        large.injectFault(new ClockSkew(-SECOND), OUTAGE_MICROS, 0, 1, 2);
+        large.injectFault(NodeAction.KILL, OUTAGE_MICROS, 3, 4, 5, 7, 8, 9, 10, 11);
+        large.injectFault(LinkAction.dropMessages(Scope.EVERYTHING, Direction.BOTH).restrictToType(PeerMessage.FrontierMessage.class), OUTAGE_MICROS, 6);
+        large.injectFault(NodeAction.KILL, SECOND, 0, 1, 2);
+        large.runFor(5 * SECOND);
+
+        assertThat(large.getDiagnostics(1).timeMicros()).isPositive();
+    }
+
+    private SettledRows copyRows(int nodeId) {
+        return new SettledRows(Context.EMPTY, List.of(), List.copyOf(cluster.getNode(nodeId).getRows()));
+    }
+
+    private static PeerMessage replaceRows(PeerMessage.TransferChunk chunk, SettledRows rows) {
+        return new PeerMessage.TransferChunk(chunk.shardId(), chunk.rangeEpoch(), chunk.transferId(), chunk.sequence(), chunk.offer(), rows, chunk.entries(), chunk.omitted(), chunk.end());
+    }
+
+    private void markDead(int nodeId, int informedNodeId) {
+        cluster.changeMember(new Member(nodeId, Member.Role.DEAD, 0, Member.createFounder(nodeId).startPosition()), informedNodeId);
     }
 
     private Context awaitHandoff(Context context) {

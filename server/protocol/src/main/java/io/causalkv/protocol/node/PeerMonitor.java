@@ -76,6 +76,9 @@ public final class PeerMonitor {
         }
         if (status.replicas().isEmpty() && status.echoedIncarnation() == 0) {
             sendEmptyStatus(senderId, status.incarnation());
+            if (status.clusterTimeMicros() > 0 && !node.clock().isEstablished()) {
+                sendEmptyStatus(senderId, 0); // Only a reply proves that the sender's time is recent.
+            }
         }
     }
 

@@ -110,6 +110,9 @@ final class ShardRepair {
         if (minAcceptanceMicros == 0 && node.clock().isEstablished()) {
             minAcceptanceMicros = node.clock().getTimeMicros();
         }
+        if (sourcesByNodeId.isEmpty()) {
+            updateLostRanges();
+        }
         IncomingRanges current = transfer;
         if (current != null) {
             if (!current.isObsolete() && !shouldAbandon(current)) {
