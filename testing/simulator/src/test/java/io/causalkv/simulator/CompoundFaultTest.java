@@ -1,5 +1,8 @@
 package io.causalkv.simulator;
 
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Shard;
 import io.causalkv.simulator.scenario.Fault.ClockSkew;
 import io.causalkv.protocol.ProtocolConfig;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
@@ -218,32 +221,53 @@ class CompoundFaultTest {
     }
 
     @Test
-    void ignoresDigestReplyToEarlierProcessWithNewerDisk() {
-        cluster.getNode(0).takeBackup();
-        cluster.openSession(1).putValue(KEY);
-        cluster.runFor(8 * SECOND);
-        long horizon = cluster.getDiagnostics(0).replicas().getFirst().purgeHorizon();
-        var reply = new PeerMessage.DigestReply(0, 0, horizon, copyRows(1));
-        cluster.injectFault(NodeAction.OLD_DISK, MILLISECOND, 0);
-        cluster.runFor(2 * MILLISECOND);
+    void ignoresDigestReplyAboveTheSettledPosition() {
+        Request.Write write = cluster.createPut(KEY);
+        long position = write.version().timestamp() + 1;
+        var row = new Row(KEY, write.version(), write.value(), position, List.of());
+        var reply = new PeerMessage.DigestReply(0, 0, position, new SettledRows(Context.EMPTY, List.of(), List.of(row)));
 
         cluster.getNode(0).runAction(protocol -> protocol.handleMessage(1, reply));
-        cluster.awaitConvergence();
+        cluster.runFor(SECOND);
 
         assertThat(cluster.getCount("event.divergence_repaired")).isZero();
+    }
+
+    /** No peer can expose the old disk of node 1, which lacks a write of the dropped node 0. */
+    @Test
+    void refusesShardOnOldDiskThatLacksTheStreamOfADroppedMember() {
+        cluster.getNode(1).takeBackup();
+        assertThat(cluster.sendRequest(0, cluster.createPut(KEY))).isInstanceOf(Reply.Done.class);
+        markDead(0, 1);
+        cluster.runFor(10 * SECOND);
+        ClusterMap map = cluster.getCluster().getMap();
+        var shard = new Shard(0, Shard.NO_PARENT, 0, List.of(Member.createFounder(1), Member.createFounder(2)));
+        ClusterMap next = map.createSuccessor(map.getSites(), map.getNodes(), map.getKeyspaces(), List.of(shard, map.getShards().get(1)), map.getRings());
+        cluster.getCluster().commitMap(next);
+        cluster.injectFault(NodeAction.KILL, OUTAGE_MICROS, 2);
+        cluster.getNode(1).killNode();
+        cluster.getNode(1).restoreBackup();
+        cluster.getNode(1).startNode();
+
+        cluster.getNode(1).runAction(protocol -> protocol.installMap(next));
+        cluster.runFor(8 * SECOND);
+
+        assertThat(cluster.sendGet(1, KEY, Context.EMPTY, Request.ReadMode.LATEST))
+                .isInstanceOfSatisfying(Reply.Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.RECOVERING));
+        cluster.runFor(OUTAGE_MICROS);
+        cluster.awaitConvergence();
     }
 
     /** Node 0 gets no range, and each of its catch-ups gets a row that its watermarks already cover. */
     @Test
     void keepsWriteOfDamagedLogIfCatchUpSkipsItsRow() {
-        cluster.injectFault(NodeAction.KILL, OUTAGE_MICROS, 2);
         assertThat(cluster.sendRequest(0, cluster.createPut(KEY))).isInstanceOf(Reply.Done.class);
-        cluster.runFor(100 * MILLISECOND);
+        cluster.runFor(SECOND);
         dropMessages(PeerMessage.RangeRequest.class, OUTAGE_MICROS, 0);
         cluster.getNode(0).killNode();
         cluster.getNode(0).damageLog(0);
-        cluster.runUntil(() -> cluster.getNode(1).findRow(KEY) != null, 5 * SECOND);
         cluster.getNode(0).startNode();
+        cluster.getNode(0).removeRow(KEY);
         cluster.runFor(4 * SECOND);
         SettledRows rows = copyRows(1);
         cluster.getCluster().setFilter(new MessageFilter() {

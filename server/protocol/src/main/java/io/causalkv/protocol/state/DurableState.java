@@ -1,5 +1,7 @@
 package io.causalkv.protocol.state;
 
+import io.causalkv.protocol.message.Watermarks;
+import java.util.stream.Stream;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.NodeSet;
@@ -209,12 +211,7 @@ public final class DurableState {
         }
         recordsLost = false;
         for (Replica old : replicas) {
-            Replica replica = resetReplica(old);
-            replica.addMissingRanges(LocatorRanges.FULL, 0);
-            replica.retainWrites(old.listRetainedWrites());
-            replica.retainWrites(old.listEntries(_ -> 0).stream()
-                    .filter(held -> held.entry() instanceof Entry.Write)
-                    .toList());
+            retainCopy(old, resetReplica(old), getLocators(old));
         }
         return true;
     }
@@ -356,15 +353,17 @@ public final class DurableState {
         SettledRows settled = received.settled();
         raiseFrontiers(settled.frontier(), settled.frontier());
         replica.raiseSettledBounds(settled.bounds());
-        replica.releaseRetainedWrites(settled.rows());
         // The replica has already had the entries up to knownThrough, and may have purged a tombstone that deleted one.
         long knownThrough = replica.isInitialized() && !received.repair() ? replica.getMinComplete() : 0;
+        var storedRows = new ArrayList<Row>();
         for (Row row : settled.rows()) {
             if (row.position() > knownThrough
                     || row.version().timestamp() > knownThrough - config.maxVersionAgeMicros()) {
                 mergeRow(row);
+                storedRows.add(row);
             }
         }
+        replica.releaseRetainedWrites(storedRows);
     }
 
     private void applyDamage(LogRecord.StoreDamaged damage) {
@@ -457,7 +456,11 @@ public final class DurableState {
                 successors[shard.id()] = old;
             } else if (self != null && self.isParticipant()) {
                 var replica = new Replica(shard, self);
-                if (old != null) {
+                if (old != null && lacksDroppedStream(old, shard)) {
+                    replica.changeLoss(old.getLoss());
+                    retainCopy(old, replica, newMap.getLocators(id -> id == shard.id()));
+                    sitePastsLost = true;
+                } else if (old != null) {
                     replica.inheritFrom(old, newMap.getLocators(id -> id == shard.id()));
                 } else if (firstStart && !mapLogged && newMap.getEpoch() == 0 && self.isFounder()) {
                     replica.changePhase(ReplicaPhase.NEW);
@@ -478,12 +481,36 @@ public final class DurableState {
         raiseFrontiers(epochOnly, epochOnly);
     }
 
+    /** A map drops a stream only after every serving member has settled all of it, so the contrary proves an old disk. */
+    private static boolean lacksDroppedStream(Replica old, Shard shard) {
+        return old.getSelf().isServing()
+                && old.isInitialized()
+                && old.getShard().members().stream().anyMatch(former -> {
+                    Member member = shard.findMember(former.nodeId());
+                    OriginStream stream = old.findStream(former.nodeId());
+                    return (member == null || member.joinEpoch() != former.joinEpoch())
+                            && stream != null
+                            && (stream.getComplete() != Watermarks.SEALED || stream.findNextWrite(0) != null);
+                });
+    }
+
+    /** Makes the empty {@code replica} lack all ranges, and keep the writes of {@code old} until it has copied them. */
+    private static void retainCopy(Replica old, Replica replica, LocatorSet locators) {
+        replica.addMissingRanges(LocatorRanges.FULL, 0);
+        replica.retainWrites(listWrites(old, locators));
+    }
+
+    /** Returns the retained and the unsettled writes of {@code locators}. */
+    private static List<HeldEntry> listWrites(Replica replica, LocatorSet locators) {
+        return Stream.concat(replica.listRetainedWrites().stream(), replica.listEntries(_ -> 0).stream())
+                .filter(held -> held.entry() instanceof Entry.Write write && locators.contains(write.getLocator()))
+                .toList();
+    }
+
     /** Keeps the whole copy of a member that was taken for dead. Its rows are never served, and stay until its drop. */
     private void storeUnsettledWrites(Replica replica, LocatorSet locators) {
-        var entries = new ArrayList<>(replica.listEntries(_ -> 0));
-        entries.addAll(replica.listRetainedWrites());
-        for (HeldEntry held : entries) {
-            if (held.entry() instanceof Entry.Write write && locators.contains(write.getLocator())) {
+        for (HeldEntry held : listWrites(replica, locators)) {
+            if (held.entry() instanceof Entry.Write write) {
                 mergeRow(new Row(write.key(), write.version(), write.value(), write.position(), List.of()));
             }
         }
