@@ -1,26 +1,26 @@
 package io.causalkv.simulator;
 
-import io.causalkv.core.ErrorCode;
-import io.causalkv.core.map.ClusterMap;
-import io.causalkv.core.map.Shard;
-import io.causalkv.simulator.scenario.Fault.ClockSkew;
-import io.causalkv.protocol.ProtocolConfig;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Cap;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.Member;
+import io.causalkv.core.map.Shard;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.protocol.message.SettledRows;
 import io.causalkv.simulator.host.MessageFilter;
+import io.causalkv.simulator.scenario.Fault.ClockSkew;
 import io.causalkv.simulator.scenario.Fault.Direction;
 import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
@@ -210,8 +210,11 @@ class CompoundFaultTest {
 
         cluster.runUntil(
                 () -> {
-                    long horizon = cluster.getDiagnostics(1).replicas().getFirst().purgeHorizon();
-                    cluster.getNode(1).runAction(protocol -> protocol.handleMessage(0, new PeerMessage.DigestReply(0, 0, horizon, rows)));
+                    long horizon =
+                            cluster.getDiagnostics(1).replicas().getFirst().purgeHorizon();
+                    cluster.getNode(1)
+                            .runAction(protocol ->
+                                    protocol.handleMessage(0, new PeerMessage.DigestReply(0, 0, horizon, rows)));
                     return cluster.getCount("event.ranges_restored") > 0;
                 },
                 OUTAGE_MICROS);
@@ -225,7 +228,8 @@ class CompoundFaultTest {
         Request.Write write = cluster.createPut(KEY);
         long position = write.version().timestamp() + 1;
         var row = new Row(KEY, write.version(), write.value(), position, List.of());
-        var reply = new PeerMessage.DigestReply(0, 0, position, new SettledRows(Context.EMPTY, List.of(), List.of(row)));
+        var reply =
+                new PeerMessage.DigestReply(0, 0, position, new SettledRows(Context.EMPTY, List.of(), List.of(row)));
 
         cluster.getNode(0).runAction(protocol -> protocol.handleMessage(1, reply));
         cluster.runFor(SECOND);
@@ -242,7 +246,12 @@ class CompoundFaultTest {
         cluster.runFor(10 * SECOND);
         ClusterMap map = cluster.getCluster().getMap();
         var shard = new Shard(0, Shard.NO_PARENT, 0, List.of(Member.createFounder(1), Member.createFounder(2)));
-        ClusterMap next = map.createSuccessor(map.getSites(), map.getNodes(), map.getKeyspaces(), List.of(shard, map.getShards().get(1)), map.getRings());
+        ClusterMap next = map.createSuccessor(
+                map.getSites(),
+                map.getNodes(),
+                map.getKeyspaces(),
+                List.of(shard, map.getShards().get(1)),
+                map.getRings());
         cluster.getCluster().commitMap(next);
         cluster.injectFault(NodeAction.KILL, OUTAGE_MICROS, 2);
         cluster.getNode(1).killNode();
@@ -253,7 +262,9 @@ class CompoundFaultTest {
         cluster.runFor(8 * SECOND);
 
         assertThat(cluster.sendGet(1, KEY, Context.EMPTY, Request.ReadMode.LATEST))
-                .isInstanceOfSatisfying(Reply.Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.RECOVERING));
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.RECOVERING));
         cluster.runFor(OUTAGE_MICROS);
         cluster.awaitConvergence();
     }
@@ -262,25 +273,33 @@ class CompoundFaultTest {
     @Test
     void keepsWriteOfDamagedLogIfCatchUpSkipsItsRow() {
         assertThat(cluster.sendRequest(0, cluster.createPut(KEY))).isInstanceOf(Reply.Done.class);
-        cluster.runFor(SECOND);
+        // Without a frontier, the write stays unsettled at node 0.
+        cluster.injectFault(
+                LinkAction.dropMessages(Scope.EVERYTHING, Direction.BOTH)
+                        .restrictToType(PeerMessage.FrontierMessage.class),
+                3 * SECOND,
+                0);
+        cluster.runFor(3 * SECOND);
         dropMessages(PeerMessage.RangeRequest.class, OUTAGE_MICROS, 0);
         cluster.getNode(0).killNode();
         cluster.getNode(0).damageLog(0);
         cluster.getNode(0).startNode();
-        cluster.getNode(0).removeRow(KEY);
         cluster.runFor(4 * SECOND);
         SettledRows rows = copyRows(1);
         cluster.getCluster().setFilter(new MessageFilter() {
             @Override
             public @Nullable PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
-                return senderId == 1 && message instanceof PeerMessage.TransferChunk chunk ? replaceRows(chunk, rows) : message;
+                return senderId == 1 && message instanceof PeerMessage.TransferChunk chunk
+                        ? replaceRows(chunk, rows)
+                        : message;
             }
         });
 
         dropMessages(PeerMessage.Append.class, SECOND, 1);
         cluster.runFor(2 * SECOND);
 
-        assertThat(cluster.getNode(0).getProtocol().listUnsettled()).anyMatch(held -> held.entry().getLocator() == KEY.getLocator());
+        assertThat(cluster.getNode(0).getProtocol().listUnsettled())
+                .anyMatch(held -> held.entry().getLocator() == KEY.getLocator());
     }
 
     @Test
@@ -292,16 +311,22 @@ class CompoundFaultTest {
         cluster.getNode(1).discoverDamage();
         cluster.runFor(2 * SECOND);
 
-        assertThat(cluster.getDiagnostics(1).replicas().getFirst().lostRangeCount()).isPositive();
+        assertThat(cluster.getDiagnostics(1).replicas().getFirst().lostRangeCount())
+                .isPositive();
     }
 
     /** Only node 6, which has no replica and is no aggregator, keeps a cluster time. It is ahead of the wall clocks. */
     @Test
     void takesTheTimeFromNodeWithoutPeers() {
-        var large = ScriptedCluster.startCluster(ScriptedCluster.createMap(List.of(List.of(0, 1, 2)), 2), ProtocolConfig.DEFAULT);
+        var large = ScriptedCluster.startCluster(
+                ScriptedCluster.createMap(List.of(List.of(0, 1, 2)), 2), ProtocolConfig.DEFAULT);
         large.injectFault(new ClockSkew(-SECOND), OUTAGE_MICROS, 0, 1, 2);
         large.injectFault(NodeAction.KILL, OUTAGE_MICROS, 3, 4, 5, 7, 8, 9, 10, 11);
-        large.injectFault(LinkAction.dropMessages(Scope.EVERYTHING, Direction.BOTH).restrictToType(PeerMessage.FrontierMessage.class), OUTAGE_MICROS, 6);
+        large.injectFault(
+                LinkAction.dropMessages(Scope.EVERYTHING, Direction.BOTH)
+                        .restrictToType(PeerMessage.FrontierMessage.class),
+                OUTAGE_MICROS,
+                6);
         large.injectFault(NodeAction.KILL, SECOND, 0, 1, 2);
         large.runFor(5 * SECOND);
 
@@ -309,15 +334,31 @@ class CompoundFaultTest {
     }
 
     private SettledRows copyRows(int nodeId) {
-        return new SettledRows(Context.EMPTY, List.of(), List.copyOf(cluster.getNode(nodeId).getRows()));
+        return new SettledRows(
+                Context.EMPTY, List.of(), List.copyOf(cluster.getNode(nodeId).getRows()));
     }
 
     private static PeerMessage replaceRows(PeerMessage.TransferChunk chunk, SettledRows rows) {
-        return new PeerMessage.TransferChunk(chunk.shardId(), chunk.rangeEpoch(), chunk.transferId(), chunk.sequence(), chunk.offer(), rows, chunk.entries(), chunk.omitted(), chunk.end());
+        return new PeerMessage.TransferChunk(
+                chunk.shardId(),
+                chunk.rangeEpoch(),
+                chunk.transferId(),
+                chunk.sequence(),
+                chunk.offer(),
+                rows,
+                chunk.entries(),
+                chunk.omitted(),
+                chunk.end());
     }
 
     private void markDead(int nodeId, int informedNodeId) {
-        cluster.changeMember(new Member(nodeId, Member.Role.DEAD, 0, Member.createFounder(nodeId).startPosition()), informedNodeId);
+        cluster.changeMember(
+                new Member(
+                        nodeId,
+                        Member.Role.DEAD,
+                        0,
+                        Member.createFounder(nodeId).startPosition()),
+                informedNodeId);
     }
 
     private Context awaitHandoff(Context context) {

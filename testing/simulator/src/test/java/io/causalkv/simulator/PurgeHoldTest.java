@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
+import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.PurgeHold;
@@ -132,22 +133,7 @@ class PurgeHoldTest {
 
     @Test
     void keepsTombstonesAtAReplicaThatHasNotHeardOfTheHold() {
-        cluster.getCluster().setFilter(new MessageFilter() {
-            @Override
-            public PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
-                return receiverId == 2 && message instanceof PeerMessage.Status status
-                        ? new PeerMessage.Status(
-                                status.epoch(),
-                                status.clusterTimeMicros(),
-                                status.wallClockMicros(),
-                                status.incarnation(),
-                                status.echoedIncarnation(),
-                                status.frontierLimit(),
-                                status.replicas(),
-                                List.of())
-                        : message;
-            }
-        });
+        hideHoldsFromNode2();
         sendHold(0, hold);
         cluster.runFor(SECOND);
         cluster.openSession(0).deleteValue(KEY);
@@ -172,6 +158,49 @@ class PurgeHoldTest {
         cluster.getNode(2).removeRow(OTHER_KEY);
 
         cluster.runUntil(() -> cluster.getNode(2).getRows().size() == 2, 60 * SECOND);
+    }
+
+    @Test
+    void keepsAnImportedRowInARepairFromAReplicaThatHasNeitherTheHoldNorTheRow() {
+        hideHoldsFromNode2();
+        sendHold(0, hold);
+        cluster.runFor(PURGE_MICROS);
+        cluster.injectFault(
+                new LinkAction(Scope.EVERYTHING, Direction.BOTH, PeerMessage.FrontierMessage.class, 1, 0),
+                10 * SECOND,
+                2);
+        cluster.injectFault(
+                new LinkAction(Scope.EVERYTHING, Direction.INBOUND, PeerMessage.RangeRequest.class, 1, 0),
+                10 * SECOND,
+                0);
+        assertThat(importKey(0, KEY)).isInstanceOf(Reply.Done.class);
+        cluster.runUntil(() -> cluster.getNode(1).findRow(KEY) != null, 5 * SECOND);
+
+        cluster.getNode(1).damageBlocks(LocatorRanges.FULL, startTimestamp);
+        cluster.getNode(1).discoverDamage();
+        cluster.runFor(10 * SECOND);
+
+        assertThat(listRows(KEY)).doesNotContainNull();
+        cluster.awaitConvergence();
+    }
+
+    private void hideHoldsFromNode2() {
+        cluster.getCluster().setFilter(new MessageFilter() {
+            @Override
+            public PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
+                return receiverId == 2 && message instanceof PeerMessage.Status status
+                        ? new PeerMessage.Status(
+                                status.epoch(),
+                                status.clusterTimeMicros(),
+                                status.wallClockMicros(),
+                                status.incarnation(),
+                                status.echoedIncarnation(),
+                                status.frontierLimit(),
+                                status.replicas(),
+                                List.of())
+                        : message;
+            }
+        });
     }
 
     private void sendHold(int nodeId, PurgeHold update) {

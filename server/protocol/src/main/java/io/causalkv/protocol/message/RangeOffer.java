@@ -15,20 +15,23 @@ import java.util.List;
  * @param unsettledDots its writes in {@code ranges} that are not rows yet, although the receiver may need them as rows
  * @param sincePosition if above 0, it sends only the rows above this position, and in no order
  * @param purgeHorizon otherwise, a key for which it sends no row has no version up to this timestamp, or has been deleted since
+ * @param settledThrough that holds only for the writes up to this position, because an import writes old timestamps
  */
 public record RangeOffer(
         LocatorRanges ranges,
         LocatorRanges lackedRanges,
         List<Dot> unsettledDots,
         long sincePosition,
-        long purgeHorizon) {
-    public static final RangeOffer NOTHING = new RangeOffer(LocatorRanges.EMPTY, LocatorRanges.EMPTY, List.of(), 0, 0);
+        long purgeHorizon,
+        long settledThrough) {
+    public static final RangeOffer NOTHING =
+            new RangeOffer(LocatorRanges.EMPTY, LocatorRanges.EMPTY, List.of(), 0, 0, 0);
 
     static void writeOffer(ByteBuf output, RangeOffer offer) {
         LocatorRanges.writeRanges(output, offer.ranges);
         LocatorRanges.writeRanges(output, offer.lackedRanges);
         Fields.writeList(output, offer.unsettledDots, ContextCodec::writeDot);
-        output.writeLong(offer.sincePosition).writeLong(offer.purgeHorizon);
+        output.writeLong(offer.sincePosition).writeLong(offer.purgeHorizon).writeLong(offer.settledThrough);
     }
 
     static RangeOffer readOffer(ByteBuf input) {
@@ -36,6 +39,7 @@ public record RangeOffer(
                 LocatorRanges.readRanges(input),
                 LocatorRanges.readRanges(input),
                 Fields.readList(input, ContextCodec::readDot),
+                input.readLong(),
                 input.readLong(),
                 input.readLong());
     }

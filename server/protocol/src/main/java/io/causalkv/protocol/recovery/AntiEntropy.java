@@ -155,7 +155,8 @@ public final class AntiEntropy {
                 own == null ? !theirs.isTombstone() : theirs.version().isNewerThan(own.version());
         // Under a newer horizon, the row may be absent because of a delete that the peer had not settled yet.
         // A reply above the settled position answers an earlier process, whose disk was newer.
-        boolean isRecent = replica.getPurgeHorizon() <= reply.maxTimestamp() && reply.maxTimestamp() <= replica.getCommonSettledPosition();
+        boolean isRecent = replica.getPurgeHorizon() <= reply.maxTimestamp()
+                && reply.maxTimestamp() <= replica.getCommonSettledPosition();
         if (isMissing && isRecent && replica.isInitialized() && replica.hasAllRows() && !replica.isReplaced()) {
             var settled = new SettledRows(reply.settled().frontier(), List.of(), List.of(theirs));
             node.commits().stageRecord(new LogRecord.RowsReceived(reply.shardId(), reply.rangeEpoch(), settled, true));

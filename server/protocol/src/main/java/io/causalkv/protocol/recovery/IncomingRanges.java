@@ -195,6 +195,11 @@ final class IncomingRanges extends IncomingTransfer {
                 newerRows.add(received);
             }
         } else if (own.version().timestamp() <= offer.purgeHorizon() && suppliedRanges.contains(locator)) {
+            if (own.position() > offer.settledThrough()) {
+                // It may be an imported row that the source has yet to settle, so a later transfer decides.
+                suppliedRanges = suppliedRanges.subtractRanges(LocatorRanges.ofPartitions(LongStream.of(locator)));
+                return;
+            }
             deletedKeys.add(own.key());
             if (deletedKeys.size() == MAX_REMOVAL_BATCH) {
                 stageRestoredRanges(LocatorRanges.EMPTY);

@@ -15,6 +15,7 @@ import io.causalkv.protocol.message.StreamGap;
 import io.causalkv.protocol.message.TransferEnd;
 import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -134,9 +135,18 @@ final class OutgoingRanges extends OutgoingTransfer {
                         && ranges.contains(dot.locator()))
                 .toList();
 
+        long settledThrough = replica.getStreams().stream()
+                .mapToLong(OriginStream::getSettledThrough)
+                .min()
+                .orElse(0);
         return unsettledDots.size() > MAX_UNSETTLED_DOT_COUNT
                 ? RangeOffer.NOTHING
                 : new RangeOffer(
-                        ranges, lacked, unsettledDots, requested.getSincePosition(), replica.getPurgeHorizon());
+                        ranges,
+                        lacked,
+                        unsettledDots,
+                        requested.getSincePosition(),
+                        replica.getPurgeHorizon(),
+                        Math.max(settledThrough, replica.getPurgeHorizon()));
     }
 }

@@ -202,7 +202,7 @@ public final class OriginStream {
     }
 
     /** Returns the position up to which every committed write is settled. */
-    long getSettledThrough() {
+    public long getSettledThrough() {
         long position = writes.size() == 0 ? complete : Math.min(complete, writes.getSortKey(0) - 1);
         for (UnsettledWrite write : blockedWrites) {
             position = Math.min(position, write.getPosition() - 1);

@@ -90,7 +90,7 @@ class CodecTest {
                         2,
                         -3,
                         4,
-                        new RangeOffer(MISSING.ranges(), LocatorRanges.FULL, List.of(new Dot(1, 2, 3)), 4, 5),
+                        new RangeOffer(MISSING.ranges(), LocatorRanges.FULL, List.of(new Dot(1, 2, 3)), 4, 5, 6),
                         SETTLED,
                         HELD_ENTRIES,
                         MISSING,
