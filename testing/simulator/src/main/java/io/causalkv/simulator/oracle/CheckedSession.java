@@ -221,7 +221,7 @@ public final class CheckedSession {
                 failure -> {
                     environment.traceOperation(() -> "%s %s %s fails: %s".formatted(name, type, keys, failure));
                     environment.counters().incrementSum("read.refused");
-                    listener.handleReadFailed(startMicros, keys, readPast, failure);
+                    listener.handleReadFailed(startMicros, keys, readPast, state.getContext(), failure);
                     callback.handleFailure(failure);
                 });
     }

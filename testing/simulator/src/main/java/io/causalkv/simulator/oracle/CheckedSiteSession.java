@@ -95,9 +95,10 @@ public final class CheckedSiteSession {
         }
 
         @Override
-        public void handleReadFailed(long readStartMicros, List<Key> keys, CausalPast readPast, Failure failure) {
+        public void handleReadFailed(
+                long readStartMicros, List<Key> keys, CausalPast readPast, Context token, Failure failure) {
             if (faults.isHealthy(node)) {
-                listener.handleReadFailed(readStartMicros, keys, readPast, failure);
+                listener.handleReadFailed(readStartMicros, keys, readPast, token, failure);
             }
         }
 

@@ -8,23 +8,24 @@ import io.causalkv.client.model.Failure;
 import io.causalkv.client.token.TokenCodec;
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.map.Site;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.HeldEntry;
-import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.protocol.node.GroupQuorum;
 import io.causalkv.simulator.host.SimulatedClock;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.runtime.Environment;
+import io.causalkv.topology.Topology;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 
 /**
- * Checks availability, visibility, and the size of tokens and unsettled tables during an outage. It applies only if
- * every fault takes its target down entirely, so that the healthy nodes reach each other.
+ * Checks availability, visibility, and the size of tokens and unsettled tables during an outage. It applies only if the healthy nodes reach each other, directly or through one relay.
  */
 public final class LivenessChecker implements OperationListener {
     /** The time that the cluster has to adapt to a fault or a heal. */
@@ -32,7 +33,7 @@ public final class LivenessChecker implements OperationListener {
 
     private static final long MAX_UNSETTLED_MICROS = 2 * TRANSITION_MICROS;
     private static final int MAX_TOKEN_BYTES = 4096;
-    private static final long CATCH_UP_MICROS = 700 * MILLISECOND;
+
     private static final long PROBE_INTERVAL_MICROS = 250 * MILLISECOND;
 
     private final SimulatedCluster cluster;
@@ -40,6 +41,7 @@ public final class LivenessChecker implements OperationListener {
     private final WriteLedger ledger;
     private final FaultHistory faults;
     private final TokenCodec tokenCodec;
+    private final RefusalClassifier classifier;
     private long quorumCheckedAtMicros;
     private boolean hasQuorum;
     /** Whether more than 5% of the nodes have ever been down at once. */
@@ -49,6 +51,7 @@ public final class LivenessChecker implements OperationListener {
         this.cluster = cluster;
         this.ledger = ledger;
         this.faults = faults;
+        classifier = new RefusalClassifier(cluster, ledger, faults);
         tokenCodec = new TokenCodec(cluster.getMap().getClusterId(), List.of());
         environment = cluster.getEnvironment();
         environment.events().scheduleRepeating(SECOND, this::checkUnsettledTables);
@@ -76,20 +79,16 @@ public final class LivenessChecker implements OperationListener {
     }
 
     @Override
-    public void handleReadFailed(long startMicros, List<Key> keys, CausalPast past, Failure failure) {
+    public void handleReadFailed(long startMicros, List<Key> keys, CausalPast past, Context token, Failure failure) {
         if (!isSteadySince(startMicros)) {
             return;
         }
-        if (!keys.stream().allMatch(key -> isReadable(key, past))) {
-            environment.counters().incrementSum("outage.necessary_refusals");
-        } else if (keys.stream().anyMatch(this::hasStrandedWriteInPartition)) {
-            environment.counters().incrementSum("outage.avoidable_refusals.stranded_write_in_partition");
-        } else if (keys.stream().anyMatch(this::hasOnlyRecentlyReturnedReplicas)) {
-            environment.counters().incrementSum("outage.avoidable_refusals.peers_failed_before_catch_up");
-        } else {
+        String cause = classifier.findCause(keys, past, token);
+        if (cause == null) {
             throw new Violation(
                     Violation.Kind.UNAVAILABLE, "the read of %s failed avoidably: %s".formatted(keys, failure));
         }
+        environment.counters().incrementSum("outage." + cause);
     }
 
     @Override
@@ -97,7 +96,7 @@ public final class LivenessChecker implements OperationListener {
         if (!isSteadySince(startMicros)) {
             return;
         }
-        if (getHealthyReplicas(write.getKey()).size() >= 2) {
+        if (classifier.getHealthyReplicas(write.getKey()).size() >= 2) {
             throw new Violation(Violation.Kind.UNAVAILABLE, write + " failed avoidably: " + failure);
         }
         environment.counters().incrementSum("outage.necessary_refusals");
@@ -122,55 +121,34 @@ public final class LivenessChecker implements OperationListener {
             hadMajorOutage |=
                     cluster.getNodes().stream().filter(faults::isHealthy).count()
                             < 0.95 * cluster.getNodes().size();
-            hasQuorum = new GroupQuorum(
-                            cluster.getMap(), cluster.getNodes().stream().mapToInt(SimulatedNode::getId))
-                    .isMetBy(cluster.getNodes().stream()
-                            .filter(faults::isHealthy)
-                            .mapToInt(SimulatedNode::getId));
+            hasQuorum = areFaultsWithinTwoGroups()
+                    || new GroupQuorum(
+                                    cluster.getMap(),
+                                    cluster.getNodes().stream().mapToInt(SimulatedNode::getId))
+                            .isMetBy(cluster.getNodes().stream()
+                                    .filter(faults::isHealthy)
+                                    .mapToInt(SimulatedNode::getId));
         }
         return hasQuorum ? faults.getLastChangeMicros() : environment.getNowMicros();
-    }
-
-    private List<SimulatedNode> getHealthyReplicas(Key key) {
-        return cluster.getReplicas(key).stream().filter(faults::isHealthy).toList();
-    }
-
-    private boolean isReadable(Key key, CausalPast past) {
-        WriteRecord required = past.findNewest(ledger.getKeyIndex(key));
-        return getHealthyReplicas(key).stream()
-                .anyMatch(replica -> required == null || ReplicaContents.holdsAtLeast(ledger, replica, required));
-    }
-
-    /** A dot names its key only by a hash, so a survivor cannot tell that an entry which it lacks is irrelevant. */
-    private boolean hasStrandedWriteInPartition(Key key) {
-        return ledger.getKeys().stream()
-                .filter(key::isInSamePartition)
-                .flatMap(other -> ledger.getWrites(other).stream())
-                .flatMap(write -> write.nodesByEntryPosition.values().stream())
-                .anyMatch(nodes -> nodes.stream().noneMatch(faults::isHealthy));
-    }
-
-    /** A replica that has missed writes, and has no peer to ask, cannot tell which keys they changed. */
-    private boolean hasOnlyRecentlyReturnedReplicas(Key key) {
-        return getHealthyReplicas(key).stream()
-                .allMatch(replica -> cluster.getReplicas(key).stream()
-                        .anyMatch(peer -> !faults.isHealthy(peer)
-                                && faults.computeLastOverlapMicros(replica, peer) < CATCH_UP_MICROS));
     }
 
     private void scheduleProbe(WriteRecord write, SimulatedNode replica, long acknowledgedMicros) {
         environment.events().scheduleAfter(PROBE_INTERVAL_MICROS, () -> {
             if (faults.isHealthy(replica)) {
                 var request = new Request.Get(0, write.getKey(), Context.EMPTY, Request.ReadMode.LATEST, true);
+                // A read selects its version before it waits for the disk.
+                boolean isDue = getDelayMicros(acknowledgedMicros) >= TRANSITION_MICROS - PROBE_INTERVAL_MICROS
+                        && mustBeVisible(write, replica);
                 replica.runAction(protocol -> protocol.handleRequest(
-                        request, reply -> checkProbe(write, replica, acknowledgedMicros, reply)));
+                        request, reply -> checkProbe(write, replica, acknowledgedMicros, isDue, reply)));
             }
         });
     }
 
     /** Checks that an unrelated session sees {@code write} at {@code replica} within the transition time. */
-    private void checkProbe(WriteRecord write, SimulatedNode replica, long acknowledgedMicros, Reply reply) {
-        long delayMicros = environment.getNowMicros() - Math.max(acknowledgedMicros, getSteadyStartMicros());
+    private void checkProbe(
+            WriteRecord write, SimulatedNode replica, long acknowledgedMicros, boolean wasDue, Reply reply) {
+        long delayMicros = getDelayMicros(acknowledgedMicros);
         if (!faults.isHealthy(replica)) {
             return;
         }
@@ -183,7 +161,7 @@ public final class LivenessChecker implements OperationListener {
                                 "minor_faults.visibility_delay_ms",
                                 (environment.getNowMicros() - acknowledgedMicros) / MILLISECOND);
             }
-        } else if (delayMicros < TRANSITION_MICROS) {
+        } else if (delayMicros < TRANSITION_MICROS || (!wasDue && mustBeVisible(write, replica))) {
             scheduleProbe(write, replica, acknowledgedMicros);
         } else if (mustBeVisible(write, replica)) {
             throw new Violation(
@@ -208,7 +186,7 @@ public final class LivenessChecker implements OperationListener {
 
     /** A sole survivor cannot decide an entry of a failed origin, and no replica can show what none of them holds. */
     private boolean mustBeVisible(WriteRecord write, SimulatedNode replica) {
-        List<SimulatedNode> survivors = getHealthyReplicas(write.getKey());
+        List<SimulatedNode> survivors = classifier.getHealthyReplicas(write.getKey());
         if (survivors.size() >= 2) {
             return survivors.stream().anyMatch(write.durableNodes::contains);
         }
@@ -219,12 +197,10 @@ public final class LivenessChecker implements OperationListener {
     }
 
     private static boolean isDecided(SimulatedNode node, int origin, Entry.Write write) {
-        ReplicaStatus status =
-                node.getProtocol().explainKey(write.key(), Context.EMPTY).replica();
-        Watermarks watermarks = status == null ? null : status.findStream(origin);
+        Watermarks watermarks = ReplicaContents.findWatermarks(node, origin, write.key());
         return watermarks != null
                 && write.position() <= watermarks.complete()
-                && watermarks.gaps().stream().noneMatch(gap -> gap.containsPosition(write.position()));
+                && !ReplicaContents.isInGap(node, origin, write);
     }
 
     /** The table is bounded for an outage of any length if only the last, undecided writes of failed origins stay. */
@@ -245,5 +221,23 @@ public final class LivenessChecker implements OperationListener {
                 }
             }
         }
+    }
+
+    /** The promises hold in this case whatever quorum the protocol requires. */
+    private boolean areFaultsWithinTwoGroups() {
+        List<Site> failedSites = cluster.getNodes().stream()
+                .filter(node -> !faults.isHealthy(node))
+                .map(node -> cluster.getMap().getSiteOf(node.getId()))
+                .toList();
+        Collection<List<Site>> groups =
+                Topology.fromMap(cluster.getMap()).getFailureGroups().values();
+        return groups.stream()
+                .anyMatch(first -> groups.stream()
+                        .anyMatch(second ->
+                                failedSites.stream().allMatch(site -> first.contains(site) || second.contains(site))));
+    }
+
+    private long getDelayMicros(long acknowledgedMicros) {
+        return environment.getNowMicros() - Math.max(acknowledgedMicros, getSteadyStartMicros());
     }
 }

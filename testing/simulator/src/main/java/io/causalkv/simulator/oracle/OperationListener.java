@@ -3,6 +3,7 @@ package io.causalkv.simulator.oracle;
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.client.model.Failure;
 import io.causalkv.core.Key;
+import io.causalkv.core.context.Context;
 import java.util.List;
 
 /** Receives the outcomes that the liveness checks judge. */
@@ -13,7 +14,7 @@ public interface OperationListener {
 
     default void handleTokenChanged(SessionState session) {}
 
-    default void handleReadFailed(long startMicros, List<Key> keys, CausalPast past, Failure failure) {}
+    default void handleReadFailed(long startMicros, List<Key> keys, CausalPast past, Context token, Failure failure) {}
 
     default void handleWriteFailed(long startMicros, WriteRecord write, Failure failure) {}
 

@@ -2,10 +2,14 @@ package io.causalkv.simulator.oracle;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
+import io.causalkv.core.context.Context;
 import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.HeldEntry;
+import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.Row;
+import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.simulator.host.SimulatedNode;
+import org.jspecify.annotations.Nullable;
 
 /** Inspects what a running node stores, whether or not it would show it. */
 final class ReplicaContents {
@@ -34,5 +38,15 @@ final class ReplicaContents {
             }
         }
         return false;
+    }
+
+    static boolean isInGap(SimulatedNode node, int origin, Entry.Write write) {
+        Watermarks watermarks = findWatermarks(node, origin, write.key());
+        return watermarks != null && watermarks.gaps().stream().anyMatch(gap -> gap.containsPosition(write.position()));
+    }
+
+    static @Nullable Watermarks findWatermarks(SimulatedNode node, int origin, Key key) {
+        ReplicaStatus status = node.getProtocol().explainKey(key, Context.EMPTY).replica();
+        return status == null ? null : status.findStream(origin);
     }
 }

@@ -1,0 +1,117 @@
+package io.causalkv.simulator.oracle;
+
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+
+import io.causalkv.core.Key;
+import io.causalkv.core.context.Context;
+import io.causalkv.protocol.message.Entry;
+import io.causalkv.simulator.host.SimulatedCluster;
+import io.causalkv.simulator.host.SimulatedNode;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Explains a refused read in an outage by what the healthy replicas hold. */
+record RefusalClassifier(SimulatedCluster cluster, WriteLedger ledger, FaultHistory faults) {
+    /** The time that a restarted replica needs to verify its disk and catch up. */
+    private static final long CATCH_UP_MICROS = SECOND;
+
+    /** Returns the name of the counter for the refusal, or null if nothing explains it. */
+    @Nullable
+    String findCause(List<Key> keys, CausalPast past, Context token) {
+        if (!keys.stream().allMatch(key -> isReadable(key, past))) {
+            return "necessary_refusals";
+        }
+        if (keys.stream().anyMatch(key -> listsStrandedWrite(token, key) || coversMissedWrite(token, key))) {
+            return "unavoidable_refusals.token_covers_stranded_write";
+        }
+        if (keys.stream().anyMatch(this::hasOnlyRecentlyReturnedReplicas)) {
+            return "unavoidable_refusals.peers_failed_before_catch_up";
+        }
+        if (keys.stream().anyMatch(key -> dependsOnWriteInPartition(token, key))) {
+            return "avoidable_refusals.stranded_write_in_partition";
+        }
+        return keys.stream().anyMatch(this::hasUndecidedWriteAtSoleSurvivor)
+                ? "avoidable_refusals.undecided_write_at_sole_survivor"
+                : null;
+    }
+
+    List<SimulatedNode> getHealthyReplicas(Key key) {
+        return cluster.getReplicas(key).stream().filter(faults::isHealthy).toList();
+    }
+
+    private boolean dependsOnWriteInPartition(Context token, Key key) {
+        return (hasStrandedWriteInPartition(key) && hasReplicaForLimits(key, token))
+                || ledger.getKeys().stream()
+                        .filter(key::isInSamePartition)
+                        .anyMatch(other -> coversMissedWrite(token, other));
+    }
+
+    private boolean isReadable(Key key, CausalPast past) {
+        WriteRecord required = past.findNewest(ledger.getKeyIndex(key));
+        return getHealthyReplicas(key).stream()
+                .anyMatch(replica -> required == null || ReplicaContents.holdsAtLeast(ledger, replica, required));
+    }
+
+    /** A dot names its key only by a hash, so a survivor cannot tell that an entry which it lacks is irrelevant. */
+    private boolean hasStrandedWriteInPartition(Key key) {
+        return ledger.getKeys().stream()
+                .filter(key::isInSamePartition)
+                .flatMap(this::streamStrandedPositions)
+                .findAny()
+                .isPresent();
+    }
+
+    /** Returns false if the frontier has passed all healthy replicas, which no stranded write explains. */
+    private boolean hasReplicaForLimits(Key key, Context token) {
+        return getHealthyReplicas(key).stream()
+                .map(replica -> replica.getProtocol().explainKey(key, token.removeDots()))
+                .anyMatch(diagnostics -> diagnostics.refusal() == null
+                        || diagnostics.unsettledEntries().stream()
+                                .anyMatch(held -> held.entry() instanceof Entry.Requirement));
+    }
+
+    /** A replica that has missed writes, and has no peer to ask, cannot tell which keys they changed. */
+    private boolean hasOnlyRecentlyReturnedReplicas(Key key) {
+        return getHealthyReplicas(key).stream()
+                .allMatch(replica -> cluster.getReplicas(key).stream()
+                        .anyMatch(peer -> !faults.isHealthy(peer)
+                                && faults.computeLastOverlapMicros(replica, peer) < CATCH_UP_MICROS));
+    }
+
+    private boolean listsStrandedWrite(Context token, Key key) {
+        return streamStrandedPositions(key)
+                .anyMatch(position -> token.getDots().stream().anyMatch(dot -> dot.position() == position));
+    }
+
+    private Stream<Long> streamStrandedPositions(Key key) {
+        return ledger.getWrites(key).stream()
+                .flatMap(write -> write.nodesByEntryPosition.entrySet().stream())
+                .filter(entry -> entry.getValue().stream().noneMatch(faults::isHealthy))
+                .map(Map.Entry::getKey);
+    }
+
+    /** Returns whether the token, or the frontier that any read adds to it, covers a write that no healthy replica has. */
+    private boolean coversMissedWrite(Context token, Key key) {
+        List<SimulatedNode> replicas = getHealthyReplicas(key);
+        Context view = token.uniteWith(
+                replicas.getFirst().getProtocol().getDiagnostics().frontier());
+        return ledger.getWrites(key).stream()
+                .filter(write -> write.wasAcknowledged() || write.wasRead)
+                .filter(write -> write.entryIds.stream().anyMatch(id -> id.position() <= view.getLimit(id.origin())))
+                .anyMatch(write ->
+                        replicas.stream().noneMatch(replica -> ReplicaContents.holdsAtLeast(ledger, replica, write)));
+    }
+
+    /** A replica that restarts alone neither shows a write that may have no second copy, nor hides it. */
+    private boolean hasUndecidedWriteAtSoleSurvivor(Key key) {
+        List<SimulatedNode> replicas = getHealthyReplicas(key);
+        return replicas.size() == 1
+                && replicas.getFirst().getProtocol().listUnsettled().stream()
+                        .anyMatch(held -> !held.committed()
+                                && held.entry() instanceof Entry.Write write
+                                && write.key().isInSamePartition(key)
+                                && ReplicaContents.isInGap(replicas.getFirst(), held.origin(), write));
+    }
+}
