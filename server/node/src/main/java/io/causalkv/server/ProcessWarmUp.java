@@ -17,7 +17,6 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Runs the slow, independent parts of a process's start in parallel with the rest. See journal/restart-time.md. */
 final class ProcessWarmUp {
-    /** The kernel holds a lock of the address space during each step. */
     private static final long COMMIT_STEP_BYTES = 2 << 20;
 
     private static final long MIN_LEAD_BYTES = 64 << 20;

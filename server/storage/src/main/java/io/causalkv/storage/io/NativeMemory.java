@@ -45,8 +45,15 @@ public final class NativeMemory {
     /** Commits the pages of {@code segment} without changing their contents. Other threads may use them meanwhile. */
     public static void commitPages(MemorySegment segment) {
         long misalignment = segment.address() & (HUGE_PAGE_BYTES - 1);
-        MemorySegment start = MemorySegment.ofAddress(segment.address() - misalignment);
-        callFunction(MADVISE, start, segment.byteSize() + misalignment, MADV_POPULATE_WRITE);
+        long endAddress = segment.address() + segment.byteSize();
+        // Each call holds a lock of the address space, which blocks every thread that maps memory or starts another.
+        for (long address = segment.address() - misalignment; address < endAddress; address += HUGE_PAGE_BYTES) {
+            callFunction(
+                    MADVISE,
+                    MemorySegment.ofAddress(address),
+                    Math.min(HUGE_PAGE_BYTES, endAddress - address),
+                    MADV_POPULATE_WRITE);
+        }
     }
 
     private static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {
