@@ -159,7 +159,7 @@ final class ClusterProbe {
 
     private Map<Key, Optional<DumpEntry>> fetchEntries(ClusterMap map, int nodeId, List<Key> keys) throws IOException {
         try (AdminClient client = access.connectAdminClient(Address.of(map.getNode(nodeId)))) {
-            if (!client.fetchState().available()) {
+            if (!client.fetchStatus().available()) {
                 throw new IOException(String.format(
                         Locale.ROOT,
                         "node %d at %s is not available",
