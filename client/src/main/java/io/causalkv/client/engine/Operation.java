@@ -88,8 +88,8 @@ abstract class Operation {
         return false;
     }
 
-    /** Returns whether a late reply of a responsive node is worth a hedge. */
-    boolean isLatencySensitive() {
+    /** Returns whether an overdue reply causes a hedge. If not, the next attempt waits until the current one fails. */
+    boolean allowsHedging() {
         return true;
     }
 
@@ -142,7 +142,7 @@ abstract class Operation {
         } else if (latestAttempt != null) {
             NodeLink link = latestAttempt.link;
             // A node that has stopped answering does no work, so replacing its attempt adds no load.
-            if (link.isSilent() || (isLatencySensitive() && dispatcher.hedgeBudget.tryAcquire())) {
+            if (allowsHedging() && (link.isSilent() || dispatcher.hedgeBudget.tryAcquire())) {
                 Router.routeAttempt(this, nowMicros);
             } else {
                 setTimer(nowMicros + RECHECK_MICROS);

@@ -56,8 +56,12 @@ final class WriteOperation extends Operation {
         return true;
     }
 
+    /**
+     * An import has thousands of writes in flight at each node, and hedges would repeat them at every garbage collection
+     * pause. If the node is dead, the connection timeout of {@link NodeLink} fails the attempts.
+     */
     @Override
-    boolean isLatencySensitive() {
+    boolean allowsHedging() {
         return !isImport;
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causalkv.client.engine.FakeCluster.Mode;
 import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.Mutation;
+import io.causalkv.client.model.VersionedValue;
 import io.causalkv.client.model.WriteOutcome;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
@@ -52,6 +53,34 @@ class WriteTest extends EngineFixture {
         assertThat(cluster.listReceivers(Request.Write.class)).containsExactly(0, 1);
         assertThat(cluster.listRequests(Request.Write.class))
                 .allMatch(write -> write.version().equals(version));
+    }
+
+    @Test
+    void sendsAnImportedWriteOnceIfAPauseEndsBeforeTheConnectionTimeout() {
+        restartEngine(CONFIG.withSite("s3"));
+        cluster.nodes.get(2).serviceMicros = 1_500_000;
+
+        runImport().getResult();
+
+        assertThat(cluster.listReceivers(Request.Write.class)).containsExactly(2);
+    }
+
+    @Test
+    void sendsAnImportedWriteOnceIfAPauseOfTheBoundSiteEndsBeforeARebind() {
+        cluster.nodes.get(0).serviceMicros = 400_000;
+
+        runImport().getResult();
+
+        assertThat(cluster.listReceivers(Request.Write.class)).containsExactly(0);
+    }
+
+    @Test
+    void retriesAnImportedWriteAtAnotherReplicaAfterTheConnectionTimeout() {
+        cluster.nodes.get(0).mode = Mode.SILENT;
+
+        runImport().getResult();
+
+        assertThat(cluster.listReceivers(Request.Write.class)).containsExactly(1);
     }
 
     @Test
@@ -228,5 +257,10 @@ class WriteTest extends EngineFixture {
         cluster.runFor(2 * CONFIG.timeoutMicros());
 
         assertThat(small.getFailure().isIndeterminate()).isTrue();
+    }
+
+    private Outcome<Version> runImport() {
+        var item = new VersionedValue(KEY, new Version(cluster.getClusterTime(), 1), VALUE);
+        return cluster.runOperation(callback -> engine.importValue(item, callback));
     }
 }
