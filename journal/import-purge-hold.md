@@ -58,7 +58,43 @@ writing it costs three or four a log write, so a resumed run reads the blocks in
 
 The idle runs wrote 190,000 to 255,000 records a second after the check and the ramp-up, which take about 7 s. That matches the
 window divided by the longest round trip, which is why the window was widened. The last run reached 298,000 in its best
-5 s. Its repeats are the client's retries; their cause was not examined.
+5 s.
+
+## Repeated writes
+
+With the wider window, 493b136 wrote 228,902 records a second on an idle machine, but repeated 6.39% with no interruption.
+Temporary counters in the client, on 1ba6f79, classified every further attempt. Each row is one run of 8 million records, in this
+order on one idle machine.
+
+| variant | records a second | repeated | hedges | attempts on a closed connection | shed attempts |
+| --- | --- | --- | --- | --- | --- |
+| unchanged | 219,309 | 7.44% | 614,153 | 5,610 | 81,457 |
+| no hedge at a silent node (chosen) | 349,160 | 0.00% | 0 | 0 | 1,269 |
+| window of 147,456 instead of 262,144 | 266,815 | 0.21% | 16,961 | 0 | 0 |
+
+"Without hedges" above was only half true. The client still hedged at a *silent* node, outside the hedge budget, and a node is
+silent 10 ms after a reply is due. A short pause thus repeated the overdue writes in flight there: 68% of the hedges came in the
+first 100 ms of a silence, and 99.7% in the first 500 ms. A narrower window leaves that cause, and limits the rate.
+
+An imported write now waits until its attempt fails. If a node dies without closing its connections, that takes up to 2 s.
+
+Wrong guesses:
+
+- The script miscounts, or counts shed attempts. The metric rises only when a write is appended, after all refusals.
+- Writes abort or time out in long queues. There was no `WRITE_ABORTED` and no `TIMEOUT`, and `BulkLoader` retried nothing.
+- Without hedges, no pause under 2 s repeats a write. The first version of the test disproved it: when the bound site is silent
+  for 500 ms, the client rebinds and sends those attempts again. That is its failover, and was kept.
+
+The final code (5be2b2f, measured on top of 50b3a3a), in this order on another idle machine; every export matched:
+
+| interruptions | records a second | repeated |
+| --- | --- | --- |
+| 0 | 235,708 | 0.00% |
+| 10 | 136,712 | 0.00% |
+| 0 | 323,830 | 0.00% |
+
+On both machines the first run was slow, and its virtual CPUs waited 23 to 36 s for the host, against 1 to 6 s later. The step from
+219,309 to 349,160 is therefore not the gain of this change. The comparable pair is the two first runs, 219,309 and 235,708.
 
 ## Restoring lost shards
 
