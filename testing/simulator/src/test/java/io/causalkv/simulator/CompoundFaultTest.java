@@ -16,6 +16,7 @@ import io.causalkv.core.map.Shard;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.protocol.message.SettledRows;
@@ -240,6 +241,8 @@ class CompoundFaultTest {
     /** No peer can expose the old disk of node 1, which lacks a write of the dropped node 0. */
     @Test
     void refusesShardOnOldDiskThatLacksTheStreamOfADroppedMember() {
+        cluster.openSession(1).putValue(KEY);
+        cluster.runFor(8 * SECOND);
         cluster.getNode(1).takeBackup();
         assertThat(cluster.sendRequest(0, cluster.createPut(KEY))).isInstanceOf(Reply.Done.class);
         markDead(0, 1);
@@ -253,7 +256,8 @@ class CompoundFaultTest {
                 List.of(shard, map.getShards().get(1)),
                 map.getRings());
         cluster.getCluster().commitMap(next);
-        cluster.injectFault(NodeAction.KILL, OUTAGE_MICROS, 2);
+        cluster.injectFault(NodeAction.KILL, OUTAGE_MICROS, 0, 2);
+        cluster.runFor(SECOND);
         cluster.getNode(1).killNode();
         cluster.getNode(1).restoreBackup();
         cluster.getNode(1).startNode();
@@ -331,6 +335,62 @@ class CompoundFaultTest {
         large.runFor(5 * SECOND);
 
         assertThat(large.getDiagnostics(1).timeMicros()).isPositive();
+    }
+
+    /** Node 5 copies its watermarks from node 1, the only member that knows of the last write of node 0. */
+    @Test
+    void suppliesRowsToJoiningMemberThatHasCopiedTheWitnessOfAnOldDisk() {
+        cluster.injectFault(LinkAction.dropMessages(Scope.ofNodes(2, 3, 4), Direction.BOTH), 9 * SECOND, 0, 1, 5);
+        cluster.runFor(4 * SECOND);
+        cluster.getNode(0).takeBackup();
+        cluster.openSession(0).putValue(KEY);
+        cluster.runFor(4 * SECOND);
+        cluster.injectFault(LinkAction.dropMessages(Scope.ofNodes(0, 2, 3, 4), Direction.BOTH), 8 * SECOND, 1, 5);
+        cluster.injectFault(NodeAction.OLD_DISK, 2 * SECOND, 0);
+        dropMessages(PeerMessage.RangeRequest.class, 12 * SECOND, 5);
+        cluster.changeMember(new Member(5, Member.Role.JOINING, 1, 0), 1);
+        cluster.runFor(12 * SECOND);
+
+        cluster.awaitConvergence();
+
+        assertThat(cluster.getCount("event.gap_opened")).isPositive();
+        assertThat(cluster.getNode(5).findRow(KEY)).isNotNull();
+    }
+
+    @Test
+    void keepsUndecidedWriteWhoseNewerVersionIsInADamagedRange() {
+        Request.Write older = cluster.createPut(KEY);
+        cluster.runFor(MILLISECOND);
+        assertThat(cluster.sendRequest(0, cluster.createPut(KEY))).isInstanceOf(Reply.Done.class);
+        cluster.runFor(200 * MILLISECOND);
+        cluster.injectFault(NodeAction.KILL, OUTAGE_MICROS, 2);
+        assertThat(cluster.sendRequest(0, older)).isInstanceOf(Reply.Done.class);
+        cluster.injectFault(NodeAction.KILL, 4 * SECOND, 1);
+        dropMessages(PeerMessage.RangeRequest.class, OUTAGE_MICROS, 1);
+        cluster.getNode(1).damageBlocks(LocatorRanges.FULL, cluster.getCluster().getTrueTimeMicros());
+        cluster.runUntil(cluster.getNode(1)::isRunning, OUTAGE_MICROS);
+        cluster.getNode(1).discoverDamage();
+
+        cluster.runUntil(() -> cluster.getCount("event.catch_up_finished") > 0, 5 * SECOND);
+
+        assertThat(cluster.getNode(1).getProtocol().listUnsettled())
+                .anyMatch(held -> held.entry() instanceof Entry.Write write
+                        && write.version().equals(older.version()));
+    }
+
+    @Test
+    void resubmitsUndecidedWriteSoonAfterASecondReplicaReturns() {
+        var defaults = ScriptedCluster.startCluster();
+        defaults.injectFault(NodeAction.PAUSE, 4500 * MILLISECOND, 2);
+        defaults.runFor(3 * SECOND);
+        Request.Write write = defaults.createPut(KEY);
+        assertThat(defaults.sendRequest(0, write)).isInstanceOf(Reply.Done.class);
+        defaults.injectFault(NodeAction.POWER_LOSS, OUTAGE_MICROS, 0);
+        defaults.runFor(3 * SECOND);
+
+        assertThat(defaults.sendGet(1, KEY, Context.EMPTY, Request.ReadMode.LATEST))
+                .isInstanceOfSatisfying(
+                        Reply.Value.class, value -> assertThat(value.version()).isEqualTo(write.version()));
     }
 
     private SettledRows copyRows(int nodeId) {

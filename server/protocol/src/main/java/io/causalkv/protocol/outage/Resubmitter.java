@@ -51,6 +51,8 @@ public final class Resubmitter {
             writes.handleResubmission(entry, reply -> {
                 if (!(reply instanceof Reply.Failure failure) || failure.code() == ErrorCode.VERSION_EXPIRED) {
                     retryAtMicros.replace(entry.version(), FINISHED);
+                } else {
+                    retryAtMicros.replace(entry.version(), node.getMonotonicMicros() + node.getTimeoutMicros() / 4);
                 }
             });
         }

@@ -81,9 +81,10 @@ final class OutgoingRanges extends OutgoingTransfer {
                         ? gap.deriveForMember(peerId, theirs)
                         : theirGap;
                 // A witness of the old disk may have had the only copy of a write, even if it is the peer itself.
+                // One that had answered the origin, or has joined since, has only copied its watermarks from another.
                 if (theirView != null
                         && request.missing().getBound(own.origin()) > gap.start()
-                        && !gap.witnessIds().containsAll(theirView.witnessIds())) {
+                        && !gap.witnessIds().containsAll(theirView.witnessIds().intersectWith(gap.unansweredIds()))) {
                     return true;
                 }
                 // Only a member that had not answered the origin can have entries that the origin did not know.

@@ -388,7 +388,8 @@ public final class Replica {
             OriginStream stream = findStream(adopted.origin());
             if (stream != null) {
                 if (!hasAllRows()) {
-                    retainUndecidedWrites(stream, Math.min(adopted.complete(), missingRows.getBound(adopted.origin())));
+                    // Even above the bounds, the source may have replaced a write by a row that is missing here.
+                    retainUndecidedWrites(stream, adopted.complete());
                 }
                 stream.advanceWatermarks(adopted, _ -> true);
             }

@@ -39,11 +39,15 @@ public final class ConvergenceChecker {
         });
     }
 
-    /** Finds an unsettled entry, or a key whose replicas hold different values. */
+    /** Finds an unsettled entry, a range under repair, or a key whose replicas hold different values. */
     public Optional<String> findDivergence() {
         return findInNodes(node -> node.getProtocol().listUnsettled().stream()
                         .findFirst()
                         .map(held -> node + " has not settled " + held))
+                .or(() -> findInNodes(node -> node.getProtocol().getDiagnostics().replicas().stream()
+                        .filter(replica -> replica.missingRangeCount() > 0)
+                        .findFirst()
+                        .map(replica -> node + " has not repaired " + replica)))
                 .or(() -> ledger.getKeys().stream()
                         .flatMap(key -> findDivergence(key).stream())
                         .findFirst());
