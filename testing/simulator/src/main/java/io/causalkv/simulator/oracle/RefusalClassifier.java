@@ -26,6 +26,9 @@ record RefusalClassifier(SimulatedCluster cluster, WriteLedger ledger, FaultHist
         if (keys.stream().anyMatch(key -> listsStrandedWrite(token, key) || coversMissedWrite(token, key))) {
             return "unavoidable_refusals.token_covers_stranded_write";
         }
+        if (keys.stream().anyMatch(key -> viewCoversMissedWrite(token, key))) {
+            return "avoidable_refusals.frontier_covers_stranded_write";
+        }
         if (keys.stream().anyMatch(this::hasOnlyRecentlyReturnedReplicas)) {
             return "unavoidable_refusals.peers_failed_before_catch_up";
         }
@@ -45,7 +48,7 @@ record RefusalClassifier(SimulatedCluster cluster, WriteLedger ledger, FaultHist
         return (hasStrandedWriteInPartition(key) && hasReplicaForLimits(key, token))
                 || ledger.getKeys().stream()
                         .filter(key::isInSamePartition)
-                        .anyMatch(other -> coversMissedWrite(token, other));
+                        .anyMatch(other -> viewCoversMissedWrite(token, other));
     }
 
     private boolean isReadable(Key key, CausalPast past) {
@@ -92,11 +95,19 @@ record RefusalClassifier(SimulatedCluster cluster, WriteLedger ledger, FaultHist
                 .map(Map.Entry::getKey);
     }
 
-    /** Returns whether the token, or the frontier that any read adds to it, covers a write that no healthy replica has. */
-    private boolean coversMissedWrite(Context token, Key key) {
+    private boolean viewCoversMissedWrite(Context token, Key key) {
+        Context frontier = getHealthyReplicas(key)
+                .getFirst()
+                .getProtocol()
+                .getDiagnostics()
+                .frontier();
+        return coversMissedWrite(token.uniteWith(frontier), key);
+    }
+
+    /** Returns whether the limits of {@code view} cover a write of {@code key} that no healthy replica has. */
+    private boolean coversMissedWrite(Context view, Key key) {
         List<SimulatedNode> replicas = getHealthyReplicas(key);
-        Context view = token.uniteWith(
-                replicas.getFirst().getProtocol().getDiagnostics().frontier());
+
         return ledger.getWrites(key).stream()
                 .filter(write -> write.wasAcknowledged() || write.wasRead)
                 .filter(write -> write.entryIds.stream().anyMatch(id -> id.position() <= view.getLimit(id.origin())))
