@@ -20,6 +20,7 @@ final class BatchingPolicy {
     private static final long MEASUREMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
     private static final long MAX_PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long RETRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
 
     /** The node batches if that keeps this fraction of the rate of arrivals. */
     private static final double MIN_RATE_RATIO = 0.75;
@@ -28,6 +29,10 @@ final class BatchingPolicy {
     private final long commitIntervalNanos;
     private boolean batching;
     private boolean probing;
+
+    /** Whether the last probe started the batching, which the next measurement must confirm. */
+    private boolean unconfirmed;
+
     private long lastBatchNanos;
     private long probeIntervalNanos = MEASUREMENT_NANOS;
     private long nextProbeNanos;
@@ -83,7 +88,17 @@ final class BatchingPolicy {
     }
 
     private void finishMeasurement(long periodNanos, long nowNanos) {
+        boolean rateHasFallen = periodArrivalCount < measuredRate * periodNanos * MIN_RATE_RATIO;
         measuredRate = (double) periodArrivalCount / periodNanos;
+        if (rateHasFallen && unconfirmed) {
+            // A probe is too short to see that it throttles a client whose requests take milliseconds.
+            batching = false;
+            probeIntervalNanos = MAX_PROBE_INTERVAL_NANOS;
+            nextProbeNanos = nowNanos + RETRY_INTERVAL_NANOS;
+        } else if (rateHasFallen && batching) {
+            nextProbeNanos = nowNanos;
+        }
+        unconfirmed = false;
         boolean busy = concurrent && measuredRate * 1e9 >= MIN_ARRIVALS_PER_SECOND;
         batching &= busy;
         probing = busy && nowNanos >= nextProbeNanos;
@@ -103,6 +118,7 @@ final class BatchingPolicy {
                 ? Math.min(2 * probeIntervalNanos, MAX_PROBE_INTERVAL_NANOS)
                 : MEASUREMENT_NANOS;
         nextProbeNanos = nowNanos + probeIntervalNanos;
+        unconfirmed = shouldBatch && !batching;
         batching = shouldBatch;
         probing = false;
     }

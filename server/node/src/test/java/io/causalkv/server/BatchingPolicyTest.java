@@ -12,12 +12,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Runs the policy against models of clients, in simulated time. */
 class BatchingPolicyTest {
     private static final long SECOND_NANOS = 1_000_000_000;
-    private static final long THINK_NANOS = 100_000;
     private static final long ITERATION_NANOS = 30_000;
 
     private final BatchingPolicy policy = new BatchingPolicy(ServerLimits.DEFAULT);
     private final SplittableRandom random = new SplittableRandom(1);
     private long nowNanos;
+    private long thinkNanos = 100_000;
+    private int requestsPerCall = 1;
+    private int pollsPerCall;
 
     @ParameterizedTest
     @ValueSource(ints = {1_500, 6_000, 100_000})
@@ -50,11 +52,20 @@ class BatchingPolicyTest {
         assertThat(measureBatchedFraction(0, clientCount, 10)).isLessThan(0.01);
     }
 
+    @Test
+    void rarelyDelaysOneSynchronousWriterOfBatches() {
+        thinkNanos = 4_000_000;
+        requestsPerCall = 10;
+        pollsPerCall = 1;
+
+        assertThat(measureBatchedFraction(0, 1, 30)).isLessThan(0.05);
+    }
+
     /** Returns the fraction of the time in which the policy batches. */
     private double measureBatchedFraction(int arrivalsPerSecond, int synchronousClientCount, int seconds) {
         var clientArrivals = new PriorityQueue<Long>();
         clientArrivals.add(Long.MAX_VALUE);
-        random.longs(synchronousClientCount, nowNanos, nowNanos + THINK_NANOS).forEach(clientArrivals::add);
+        random.longs(synchronousClientCount, nowNanos, nowNanos + thinkNanos).forEach(clientArrivals::add);
         long independentArrival = arrivalsPerSecond == 0 ? Long.MAX_VALUE : nowNanos;
         long batchedNanos = 0;
         for (long endNanos = nowNanos + seconds * SECOND_NANOS; nowNanos < endNanos; ) {
@@ -63,9 +74,9 @@ class BatchingPolicyTest {
                 independentArrival += (long) (random.nextExponential() * 1e9 / arrivalsPerSecond);
             }
             while (clientArrivals.element() <= nowNanos) {
-                policy.countArrivals(1);
+                policy.countArrivals(requestsPerCall);
                 clientArrivals.remove();
-                clientArrivals.add(nowNanos + THINK_NANOS);
+                clientArrivals.add(nowNanos + thinkNanos + pollsPerCall * policy.getPollIntervalNanos());
             }
             policy.finishIteration(nowNanos);
             long nextNanos = Math.max(
