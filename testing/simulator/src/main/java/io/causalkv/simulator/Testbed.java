@@ -45,7 +45,12 @@ record Testbed(
 
     void awaitRecovery(long timeoutMicros) {
         long startMicros = environment.getNowMicros();
-        awaitNoDefect(() -> convergence.findUnrecoveredNode(startMicros), timeoutMicros, Violation.Kind.NO_CONVERGENCE);
+        awaitNoDefect(convergence::findNodeWithoutTime, timeoutMicros, Violation.Kind.NO_CONVERGENCE);
+        long minTimestamp = cluster.getClusterTimeMicros();
+        awaitNoDefect(
+                () -> convergence.findUnrecoveredNode(startMicros, minTimestamp),
+                startMicros + timeoutMicros - environment.getNowMicros(),
+                Violation.Kind.NO_CONVERGENCE);
     }
 
     /** Runs until all writes are settled and the replicas agree, and checks that no write is lost. */

@@ -4,7 +4,6 @@ import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Cap;
 import io.causalkv.core.context.Context;
@@ -268,7 +267,7 @@ class CompoundFaultTest {
         assertThat(cluster.sendGet(1, KEY, Context.EMPTY, Request.ReadMode.LATEST))
                 .isInstanceOfSatisfying(
                         Reply.Failure.class,
-                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.RECOVERING));
+                        failure -> assertThat(failure.message()).contains("is recovering shard 0"));
         cluster.runFor(OUTAGE_MICROS);
         cluster.awaitConvergence();
     }
@@ -381,7 +380,7 @@ class CompoundFaultTest {
     @Test
     void resubmitsUndecidedWriteSoonAfterASecondReplicaReturns() {
         var defaults = ScriptedCluster.startCluster();
-        defaults.injectFault(NodeAction.PAUSE, 4500 * MILLISECOND, 2);
+        defaults.injectFault(NodeAction.PAUSE, 5200 * MILLISECOND, 2);
         defaults.runFor(3 * SECOND);
         Request.Write write = defaults.createPut(KEY);
         assertThat(defaults.sendRequest(0, write)).isInstanceOf(Reply.Done.class);

@@ -21,14 +21,24 @@ public final class ConvergenceChecker {
         this.ledger = ledger;
     }
 
-    /** Finds a node that is unavailable, rebuilds a replica, or has a frontier that is capped or before a time. */
-    public Optional<String> findUnrecoveredNode(long sinceMicros) {
+    public Optional<String> findNodeWithoutTime() {
+        return findInNodes(node -> node.getProtocol().getDiagnostics().timeMicros() > 0
+                ? Optional.empty()
+                : Optional.of(node + " has no cluster time"));
+    }
+
+    /**
+     * Finds a node that is unavailable or rebuilds a replica, or whose frontier is capped, or has not passed both the
+     * simulated time {@code sinceMicros} and the cluster time {@code minTimestamp}.
+     */
+    public Optional<String> findUnrecoveredNode(long sinceMicros, long minTimestamp) {
         return findInNodes(node -> {
             Context frontier = node.getProtocol().getDiagnostics().frontier();
             boolean recovered = node.getProtocol().getDiagnostics().available()
                     && node.hasRebuiltReplicas()
                     && node.getProtocol().listShardConditions().stream().noneMatch(ShardCondition::lost)
                     && frontier.getCapCount() == 0
+                    && frontier.getTimestamp() > minTimestamp
                     && frontier.getTimestamp()
                             >= cluster.getClusterTimeMicros()
                                     - (cluster.getEnvironment().getNowMicros() - sinceMicros);

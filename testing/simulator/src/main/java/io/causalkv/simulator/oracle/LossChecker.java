@@ -7,6 +7,7 @@ import io.causalkv.core.wire.Request;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Checks that the key of an acknowledged write which no disk holds is refused, even to a new session. That the other
@@ -20,7 +21,9 @@ public record LossChecker(SimulatedCluster cluster, WriteLedger ledger) {
         for (WriteRecord write : listLostWrites()) {
             if (write.wasAcknowledged() && !isPurged(write)) {
                 cluster.getEnvironment().counters().incrementSum("oracle.lost_writes_probed");
-                cluster.getReplicas(write.getKey()).forEach(replica -> probeReplica(replica, write));
+                cluster.getReplicas(write.getKey()).stream()
+                        .filter(replica -> knowsOfRemovals(replica, write.getKey()))
+                        .forEach(replica -> probeReplica(replica, write));
             }
         }
     }
@@ -28,10 +31,25 @@ public record LossChecker(SimulatedCluster cluster, WriteLedger ledger) {
     /** Exempts the writes that are lost by now from the final check, because the operator accepts their loss. */
     public void excuseLostWrites() {
         // A range that is damaged on every replica can bring back a value whose tombstone was purged.
-        boolean hasLostRanges = cluster.getEnvironment().counters().getSum("event.ranges_lost") > 0;
         listLostWrites().stream()
-                .filter(write -> hasLostRanges || !isPurged(write))
+                .filter(write -> !isPurged(write) || hasLostRanges(write.getKey()))
                 .forEach(write -> write.lossAccepted = true);
+    }
+
+    /** Until its map marks a removed member as dead, a replica cannot tell it from one that is down with its disk. */
+    private boolean knowsOfRemovals(SimulatedNode replica, Key key) {
+        return replica.isRunning()
+                && Objects.requireNonNull(replica.getProtocol().getMap().findShard(key.getLocator())).members().stream()
+                        .allMatch(member -> !member.isParticipant()
+                                || cluster.getNode(member.nodeId()).isRunning());
+    }
+
+    private boolean hasLostRanges(Key key) {
+        return cluster.getReplicas(key).stream()
+                .filter(SimulatedNode::isRunning)
+                .flatMap(node -> node.getProtocol().getDiagnostics().replicas().stream())
+                .anyMatch(replica ->
+                        replica.status().shardId() == cluster.getShard(key).id() && replica.lostRangeCount() > 0);
     }
 
     private void probeReplica(SimulatedNode replica, WriteRecord write) {
