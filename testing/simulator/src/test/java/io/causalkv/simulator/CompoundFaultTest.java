@@ -17,6 +17,7 @@ import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.PurgeHold;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.protocol.message.SettledRows;
 import io.causalkv.simulator.host.MessageFilter;
@@ -244,17 +245,7 @@ class CompoundFaultTest {
         cluster.runFor(8 * SECOND);
         cluster.getNode(1).takeBackup();
         assertThat(cluster.sendRequest(0, cluster.createPut(KEY))).isInstanceOf(Reply.Done.class);
-        markDead(0, 1);
-        cluster.runFor(10 * SECOND);
-        ClusterMap map = cluster.getCluster().getMap();
-        var shard = new Shard(0, Shard.NO_PARENT, 0, List.of(Member.createFounder(1), Member.createFounder(2)));
-        ClusterMap next = map.createSuccessor(
-                map.getSites(),
-                map.getNodes(),
-                map.getKeyspaces(),
-                List.of(shard, map.getShards().get(1)),
-                map.getRings());
-        cluster.getCluster().commitMap(next);
+        ClusterMap next = dropNode0();
         cluster.injectFault(NodeAction.KILL, OUTAGE_MICROS, 0, 2);
         cluster.runFor(SECOND);
         cluster.getNode(1).killNode();
@@ -390,6 +381,41 @@ class CompoundFaultTest {
         assertThat(defaults.sendGet(1, KEY, Context.EMPTY, Request.ReadMode.LATEST))
                 .isInstanceOfSatisfying(
                         Reply.Value.class, value -> assertThat(value.version()).isEqualTo(write.version()));
+    }
+
+    /** The hold keeps the purge horizon at 0, which would otherwise show that the shard has rows. */
+    @Test
+    void rebuildsRowsThatOnlyADroppedMemberWrote() {
+        cluster.getNode(1)
+                .runAction(
+                        protocol -> protocol.getPurgeHolds().mergeHold(PurgeHold.createActive("import", "", 1, 1, 1)));
+        assertThat(cluster.sendRequest(0, cluster.createPut(KEY))).isInstanceOf(Reply.Done.class);
+        ClusterMap next = dropNode0();
+        cluster.getNode(1).runAction(protocol -> protocol.installMap(next));
+        cluster.runFor(2 * SECOND);
+
+        cluster.getNode(2).killNode();
+        cluster.getNode(2).wipeDisk();
+        cluster.getNode(2).startNode();
+        cluster.runFor(5 * SECOND);
+
+        assertThat(cluster.getNode(2).findRow(KEY)).isNotNull();
+    }
+
+    /** Commits a map without node 0 in shard 0, and tells no node. */
+    private ClusterMap dropNode0() {
+        markDead(0, 1);
+        cluster.runFor(10 * SECOND);
+        ClusterMap map = cluster.getCluster().getMap();
+        var shard = new Shard(0, Shard.NO_PARENT, 0, List.of(Member.createFounder(1), Member.createFounder(2)));
+        ClusterMap next = map.createSuccessor(
+                map.getSites(),
+                map.getNodes(),
+                map.getKeyspaces(),
+                List.of(shard, map.getShards().get(1)),
+                map.getRings());
+        cluster.getCluster().commitMap(next);
+        return next;
     }
 
     private SettledRows copyRows(int nodeId) {

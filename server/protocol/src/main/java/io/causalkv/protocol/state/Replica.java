@@ -576,6 +576,12 @@ public final class Replica {
                                 && locators.contains(held.entry().getLocator()))
                         .toList());
         raiseSettledBounds(old.listSettledBounds());
+        // The rows of a dropped stream stay, and a transfer learns only from the bounds that they exist.
+        for (OriginStream former : old.streams) {
+            if (!hasSameStream.test(former.getOrigin())) {
+                streams.forEach(stream -> stream.raiseSettledBound(former.getSettledBound()));
+            }
+        }
         restorePhase(old.phase);
         loss = old.loss;
         suspended = old.suspended;
