@@ -64,6 +64,20 @@ nodes, a restart every 10 s and a pause every second.
 | avoidable refusals | | 0 of 55,052 |
 | takeovers, with two cold starts | | 38 |
 
+A second seed, with everything above, had tokens of 54 / 115 B and 54 / 409 B, visibility of at most 759 ms at p99, no avoidable
+refusal in 55,473 operations, and 25 takeovers.
+
+## Random failed links
+
+On 12 node processes, 200 sets of 2 to 20 failed links, half of them one-way, followed each other with no heal. From 3 s after each change,
+every site read and wrote each replica set that it could reach. None of the 114,996 requests was refused. There was no other load.
+
+## Open
+
+Rolling outages still fail rare seeds. A returned replica lacks the last milliseconds of a failed site's
+stream, and a write above that cap stays hidden; or a shard is refused although a list arrived. Letting lists continue across gaps
+fixed none of four such seeds.
+
 ## Not built: wider dots
 
 In 1,485,460 judged operations of 1,200 outage seeds, 680 reads were refused because the token listed a stranded write of a key that was

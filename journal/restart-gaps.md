@@ -42,5 +42,6 @@ member's appends each fails `RestartGapTest`.
 
 A context can cover a lost write by its limits alone, if a frontier passed that write. It is refused because it is also past the
 replicas' watermark for the member that acknowledged the write, or because a peer still knows that frontier. Neither holds if
-every node that knew the frontier is down, and that member's stream reached the others while the origin's did not. Closing
+every node that knew the frontier is down, and that member was capped in it, or its stream reached the others while the origin's did not.
+The simulator found the first variant once in about 600,000 seeds. Closing
 this needs one of the first two options. The 0.1.0 client still drops covered dots when it decodes a reply.
