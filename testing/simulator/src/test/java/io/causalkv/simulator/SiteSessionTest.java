@@ -18,10 +18,12 @@ import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.site.Registrars;
 import io.causalkv.simulator.host.MessageFilter;
 import io.causalkv.simulator.host.SimulatedClient;
+import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.oracle.CheckedSession;
 import io.causalkv.simulator.oracle.CheckedSiteSession;
 import io.causalkv.simulator.oracle.OperationListener;
 import io.causalkv.simulator.runtime.Trace;
+import io.causalkv.simulator.scenario.Fault.ClockSkew;
 import io.causalkv.simulator.scenario.Fault.Direction;
 import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
@@ -301,6 +303,28 @@ class SiteSessionTest {
 
         cluster.runFor(40 * SECOND);
         assertThat(getVersion(FIRST_NODE, MESSAGE)).isPresent();
+    }
+
+    @Test
+    void refusesAfterAllRunningNodesHaveStartedWithoutDisksAndWithSlowClocks() {
+        startSite(1);
+        readListingWithStrandedDependency();
+        cluster.injectFault(new ClockSkew(-60 * SECOND), 60 * SECOND, 2, 3, 4, FIRST_NODE);
+        List<SimulatedNode> nodes =
+                IntStream.of(2, 3, 4, FIRST_NODE).mapToObj(cluster::getNode).toList();
+        nodes.forEach(SimulatedNode::killNode);
+        nodes.forEach(SimulatedNode::unmountVolume);
+        cluster.runFor(SECOND);
+        nodes.forEach(SimulatedNode::startNode);
+        cluster.runFor(4 * SECOND);
+        for (SimulatedNode node : nodes.subList(0, 3)) {
+            node.killNode();
+            node.remountVolume();
+            node.startNode();
+        }
+        cluster.runFor(8 * SECOND);
+
+        assertThat(getValue(FIRST_NODE, MESSAGE)).isEmpty();
     }
 
     @Test

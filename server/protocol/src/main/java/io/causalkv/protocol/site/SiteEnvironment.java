@@ -48,9 +48,14 @@ record SiteEnvironment(
                 : Long.MAX_VALUE;
     }
 
-    /** Returns whether the frontier covers the writes of all origins up to {@code position}. */
+    /**
+     * Returns whether the frontier covers the writes of all origins up to {@code position}. If the pasts are lost, it must
+     * have no cap at all: nodes that all start without their disks can take a time below the positions on those disks.
+     */
     boolean isCoveredByFrontier(long position) {
-        return node.state().getFrontier().containsLimits(Context.of(0, position));
+        Context frontier = node.state().getFrontier();
+        return frontier.containsLimits(Context.of(0, position))
+                && (frontier.getCapCount() == 0 || !node.state().areSitePastsLost());
     }
 
     /** Returns for how long after it sent a report a holder may use the lease. */
