@@ -124,11 +124,7 @@ class CompoundFaultTest {
     void refusesShardWithTwoWipedMembersWhileTheyHaveAnOlderMap() {
         dropMessages(PeerMessage.MapUpdate.class, OUTAGE_MICROS, 2);
         cluster.changeMember(Member.createFounder(2), 2);
-        for (int nodeId : List.of(0, 1)) {
-            cluster.getNode(nodeId).killNode();
-            cluster.getNode(nodeId).wipeDisk();
-            cluster.getNode(nodeId).startNode();
-        }
+        wipeNodes(0, 1);
         cluster.runFor(2 * SECOND);
 
         assertThat(cluster.getDiagnostics(0).epoch())
@@ -394,12 +390,51 @@ class CompoundFaultTest {
         cluster.getNode(1).runAction(protocol -> protocol.installMap(next));
         cluster.runFor(2 * SECOND);
 
-        cluster.getNode(2).killNode();
-        cluster.getNode(2).wipeDisk();
-        cluster.getNode(2).startNode();
+        wipeNodes(2);
         cluster.runFor(5 * SECOND);
 
         assertThat(cluster.getNode(2).findRow(KEY)).isNotNull();
+    }
+
+    /** The wrong clock makes node 4 learn of the loss before it has a cluster time. */
+    @Test
+    void refusesVersionsFromItsDowntimeAtReplicaThatReturnsToTwoWipedMembers() {
+        Key key = ScriptedCluster.getKeys(1).getFirst();
+        cluster.injectFault(NodeAction.KILL, 6 * SECOND, 4);
+        cluster.injectFault(new ClockSkew(-5 * SECOND), OUTAGE_MICROS, 4);
+        dropMessages(PeerMessage.class, 6500 * MILLISECOND, 4);
+        cluster.runFor(3 * SECOND);
+        assertThat(cluster.sendRequest(3, cluster.createPut(key))).isInstanceOf(Reply.Done.class);
+        wipeNodes(0, 2);
+        cluster.runFor(8 * SECOND);
+
+        assertThat(cluster.sendGet(4, key, Context.EMPTY, Request.ReadMode.LATEST))
+                .isInstanceOf(Reply.Failure.class);
+    }
+
+    @Test
+    void countsNoDivergenceForKeyWithANewerUnsettledWrite() {
+        cluster.openSession(1).putValue(KEY);
+        cluster.runFor(8 * SECOND);
+        long horizon = cluster.getDiagnostics(1).replicas().getFirst().purgeHorizon();
+        var reply = new PeerMessage.DigestReply(0, 0, horizon, copyRows(1));
+        cluster.injectFault(NodeAction.KILL, OUTAGE_MICROS, 2);
+        assertThat(cluster.sendRequest(1, cluster.createPut(KEY))).isInstanceOf(Reply.Done.class);
+        cluster.runFor(20 * MILLISECOND);
+        cluster.getNode(1).removeRow(KEY);
+
+        cluster.getNode(1).runAction(protocol -> protocol.handleMessage(0, reply));
+        cluster.runFor(SECOND);
+
+        assertThat(cluster.getCount("event.divergence_repaired")).isZero();
+    }
+
+    private void wipeNodes(int... nodeIds) {
+        for (int nodeId : nodeIds) {
+            cluster.getNode(nodeId).killNode();
+            cluster.getNode(nodeId).wipeDisk();
+            cluster.getNode(nodeId).startNode();
+        }
     }
 
     /** Commits a map without node 0 in shard 0, and tells no node. */

@@ -157,7 +157,14 @@ public final class AntiEntropy {
         // A reply above the settled position answers an earlier process, whose disk was newer.
         boolean isRecent = replica.getPurgeHorizon() <= reply.maxTimestamp()
                 && reply.maxTimestamp() <= replica.getCommonSettledPosition();
-        if (isMissing && isRecent && replica.isInitialized() && replica.hasAllRows() && !replica.isReplaced()) {
+        // A newer write that is still unsettled may have superseded the row before it was stored.
+        boolean isSettled = replica.getTable().findVersions(theirs.key().getLocator()) == null;
+        if (isMissing
+                && isRecent
+                && isSettled
+                && replica.isInitialized()
+                && replica.hasAllRows()
+                && !replica.isReplaced()) {
             var settled = new SettledRows(reply.settled().frontier(), List.of(), List.of(theirs));
             node.commits().stageRecord(new LogRecord.RowsReceived(reply.shardId(), reply.rangeEpoch(), settled, true));
             node.reportEvent(

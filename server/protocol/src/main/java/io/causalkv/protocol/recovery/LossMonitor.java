@@ -127,10 +127,16 @@ public final class LossMonitor {
         long position = previous > 0
                 ? previous
                 : Math.max(node.clock().getTimeMicros(), replica.getStatus().getMaxReceived());
-        // An acceptance must reach this bound before the replica's own stream can continue.
-        return replica.isCollecting() && node.clock().isEstablished()
-                ? Math.max(position, StreamCollector.computeOwnPositionBound(node))
-                : position;
+        if (!node.clock().isEstablished()) {
+            return position;
+        }
+        // A catch-up brings versions from the node's downtime, which a lost write may supersede too. An acceptance must
+        // reach the higher bound before the replica's own stream can continue.
+        return Math.max(
+                position,
+                replica.isCollecting()
+                        ? StreamCollector.computeOwnPositionBound(node)
+                        : node.clock().getEstablishedTimeMicros());
     }
 
     private void stageLoss(Replica replica, ShardLoss loss) {
