@@ -1,5 +1,6 @@
 package io.causalkv.simulator.oracle;
 
+import io.causalkv.core.map.Member;
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.Reply;
@@ -23,7 +24,7 @@ public record LossChecker(SimulatedCluster cluster, WriteLedger ledger) {
                 cluster.getEnvironment().counters().incrementSum("oracle.lost_writes_probed");
                 cluster.getReplicas(write.getKey()).stream()
                         .filter(replica -> knowsOfRemovals(replica, write.getKey()))
-                        .forEach(replica -> probeReplica(replica, write));
+                        .forEach(replica -> scheduleProbe(replica, write));
             }
         }
     }
@@ -50,6 +51,15 @@ public record LossChecker(SimulatedCluster cluster, WriteLedger ledger) {
                 .flatMap(node -> node.getProtocol().getDiagnostics().replicas().stream())
                 .anyMatch(replica ->
                         replica.status().shardId() == cluster.getShard(key).id() && replica.lostRangeCount() > 0);
+    }
+
+    /** The map that marks a member as dead may have just arrived. The replica refuses once it has logged the loss. */
+    private void scheduleProbe(SimulatedNode replica, WriteRecord write) {
+        if (cluster.getShard(write.getKey()).members().stream().allMatch(Member::isParticipant)) {
+            probeReplica(replica, write);
+        } else {
+            cluster.getEnvironment().events().scheduleAfter(cluster.getConfig().failureTimeoutMicros(), () -> probeReplica(replica, write));
+        }
     }
 
     private void probeReplica(SimulatedNode replica, WriteRecord write) {
