@@ -155,3 +155,64 @@ append, joined the frontier, and so put the cap 5 ms below the last frontier of 
 there is refused every write until the heal. The merged timestamp takes no part in it; it only shifts the seed's timing.
 Both alternatives are worse: a higher cap would make the shard unreadable for most sessions, and accepting the write would
 hide it from all others. The guarantees now state the limit, and the oracle is unchanged, so that seed still fails.
+
+## After gaps, fences, damaged ranges and the site session
+
+These features were written at the same time, and each passed a few thousand seeds. Together, at b6ef9db, they failed about 1 seed
+in 3,000. Nearly every cause was an interaction of two of them. `TOPOLOGY_CHANGE` found most wrong answers, also those that need
+no topology change, so each batch ran it and `DISK_LOSSES` beside the default mix. A seed below belongs to the build before its fix, and
+to `--scenario TOPOLOGY_CHANGE` unless another kind is named. `CompoundFaultTest` has a script for each cause, unless another test is
+named. Each script was seen to fail without its fix.
+
+### Wrong answers and lost rows
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 11000180 and four more | A met requirement leaves only its target's committed flag. A restarted origin had that write undecided in its gap, below its own watermark, so a catch-up passed the requirement and skipped the flag. | A transfer lists the committed writes inside the requester's gaps. |
+| 10912842 | A multi-get united the limits under which a result was read with those up to which the replica had nothing newer. The first covered a hidden version, and the second its dependencies. | Either set must suffice alone (`ReadValidityTest`). |
+| 11127326 | A requirement arrived before the map that activated its target's origin. A replica takes any origin without a stream for a former member, whose writes it holds. | A joining member's dot meets no requirement. |
+| 10967521 | All rows of a shard came from a member that had been dropped. No remaining stream had settled anything, so an empty replica was told that it lacked no row. | The other streams inherit a dropped stream's settled bound. |
+| 10843097 | An old disk got a map that had dropped a member, and discarded that member's stream before it had all of it. | Such a map proves the old disk, and the replica is rebuilt. |
+| 10413548, default mix | An old disk resumed with a gap. The answering peer had the failed member's stream beyond the lost write, so limits that covered the write were served. | A peer passes on what the failed member's last status showed. This narrows the case; see below. |
+| 10444584, `REPLICA_FLAPPING` | A repair removes the rows below the source's purge horizon that the source lacks. That source had no purge hold yet, and had not settled an imported row. | The offer says how far the source has settled, and later rows wait (`PurgeHoldTest`). |
+| 10814451, `DISK_LOSSES` | Maps changed faster than statuses arrived, so a survivor never counted an empty peer. | A status of any map raises the suspicion. |
+| 11081326, `DISK_LOSSES` | A replica with no cluster time suspected a loss only up to its own watermarks, and then served the newer versions that it caught up on. | The suspicion reaches at least the node's start. |
+| 11037902 | Registrars that had started after a change did not know the former ones, and formed a majority without their past. | They take over only from known registrars (`SiteSessionTest`). |
+| 10143344, `RANDOM_FAULTS`; 10174174, `DISK_LOSSES` | After all nodes had restarted with slow clocks, a wiped registrar's bound on earlier positions was too low, and a cap was above it. | A lost past is replaced only by a frontier without caps (`SiteSessionTest`). |
+
+Three more causes deleted a second copy while a third was damaged or down. Each dropped a retained or undecided write too early: at a
+member that was taken for dead (11001141), when a catch-up skipped its row (10544816, `ADVERSARIAL_FRONTIER`), and when the newer
+version that had replaced it was in a damaged range (12251855, default mix).
+
+### Lost availability
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 10102712, default mix | Chunks of any transfer counted as progress of the others from that peer. A repeating repair so kept a lost catch-up alive for 20 timeouts, and waited for it. | Transfers that were requested later do not count. |
+| 10610849, default mix | Damage in one range erased the floors of the deferred rows of another, which then counted as lost. | The two kinds are kept apart. |
+| 10752363 | A joining member copied watermarks from the witness of an old disk, and counted as a witness itself. Its peers would send no rows before merging from it, and merge nothing before it had its rows. | Only a member that had not answered counts. |
+| 10442325, `REPLICA_FLAPPING` | A node without peers kept sending its time with no proof that it was recent, and the restarted nodes kept waiting for that proof. | They ask it. |
+| 12054108, default mix | A refused resubmission was repeated only after two timeouts. | It is repeated after a quarter. |
+
+Anti-entropy also reported three differences that were none: a row that a repair restored during the lookup, a reply to a process with a
+newer disk, and a row that a newer unsettled write had superseded.
+
+### False alarms
+
+- The end of a pause runs many tasks in one event, so rows that a fault removed were blamed on a log batch (11103665). The batch is now
+  judged before the blocks are dropped.
+- The replicas were compared while one was repairing a damaged tombstone (10850698). Convergence now waits for repairs.
+- Lost writes were probed before a map had marked the removed members as dead, or before the replica had logged the loss (10262202 and
+  10986990, `DISK_LOSSES`). The probe now comes one failure timeout after that map.
+
+### Not fixed
+
+- **An old disk that nothing reachable exposes** gives a stale read to a token that covers the lost write by its limits
+  ([restart gaps](restart-gaps.md#what-remains)). In 10064364 (`RANDOM_FAULTS`) the acknowledging member was capped. In 11285633 the
+  third member had restarted. Waiting for all members would close it, and would break P4 after any restart in an outage.
+- **A rolling outage** can cut a site off just after its frontier has passed an origin, while a returning replica caps that origin lower.
+  Writes from that site's sessions stay hidden until the heal.
+- **A first transfer request to a peer that only sends** is repeated elsewhere after 1.5 s. If the last good peer fails meanwhile, the
+  replica refuses reads that it could have served.
+- **A rollback marks all replicas of a node as empty,** also one that it has only just joined. If another member of that shard is
+  rebuilding, the shard waits for an operator although nothing is lost (10653104).

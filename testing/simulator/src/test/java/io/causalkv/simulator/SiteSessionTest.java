@@ -308,8 +308,11 @@ class SiteSessionTest {
     @Test
     void refusesAfterAllRunningNodesHaveStartedWithoutDisksAndWithSlowClocks() {
         startSite(1);
-        readListingWithStrandedDependency();
-        cluster.injectFault(new ClockSkew(-60 * SECOND), 60 * SECOND, 2, 3, 4, FIRST_NODE);
+        assertThat(getValue(FIRST_NODE, MESSAGE)).isPresent();
+        cluster.cutLinks(60 * SECOND, 2, 0, 1);
+        assertThat(putValue(FIRST_NODE, MESSAGE)).isPresent();
+        cluster.injectFault(NodeAction.POWER_LOSS, 60 * SECOND, 0, 1);
+        cluster.injectFault(new ClockSkew(-4 * SECOND), 60 * SECOND, 2, 3, 4, FIRST_NODE);
         List<SimulatedNode> nodes =
                 IntStream.of(2, 3, 4, FIRST_NODE).mapToObj(cluster::getNode).toList();
         nodes.forEach(SimulatedNode::killNode);

@@ -1,8 +1,8 @@
 package io.causalkv.simulator.oracle;
 
-import io.causalkv.core.map.Member;
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.map.Member;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.simulator.host.SimulatedCluster;
@@ -58,7 +58,9 @@ public record LossChecker(SimulatedCluster cluster, WriteLedger ledger) {
         if (cluster.getShard(write.getKey()).members().stream().allMatch(Member::isParticipant)) {
             probeReplica(replica, write);
         } else {
-            cluster.getEnvironment().events().scheduleAfter(cluster.getConfig().failureTimeoutMicros(), () -> probeReplica(replica, write));
+            cluster.getEnvironment()
+                    .events()
+                    .scheduleAfter(cluster.getConfig().failureTimeoutMicros(), () -> probeReplica(replica, write));
         }
     }
 
