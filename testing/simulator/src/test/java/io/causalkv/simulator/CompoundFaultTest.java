@@ -27,6 +27,7 @@ import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.Fault.SlowDisk;
 import io.causalkv.simulator.scenario.Scope;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,53 @@ class CompoundFaultTest {
         cluster.runFor(5 * SECOND);
 
         assertThat(cluster.getCount("event.gap_opened")).isPositive();
+        assertThat(cluster.sendGet(0, KEY, context, Request.ReadMode.LATEST))
+                .isInstanceOfSatisfying(
+                        Reply.Value.class, value -> assertThat(value.version()).isEqualTo(write.version()));
+    }
+
+    /** Node 0 keeps its gap open, because it gets no status after it has requested a transfer. */
+    @Test
+    void showsHandedOffWriteAtOriginThatCatchesUpFromPeersThatHaveClosedItsGap() {
+        Request.Write write = cluster.createPut(KEY);
+        Context written = ((Reply.Done) cluster.sendRequest(0, write)).context();
+        cluster.injectFault(NodeAction.POWER_LOSS, 2500 * MILLISECOND, 0);
+        Context context = awaitHandoff(written);
+        var deliveries = new ArrayList<Runnable>();
+        cluster.getCluster().setFilter(new MessageFilter() {
+            @Override
+            public @Nullable PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
+                if (senderId == 0 && message instanceof PeerMessage.TransferRequest request && request.shardId() == 0) {
+                    deliveries.add(() -> cluster.getNode(receiverId)
+                            .runAction(protocol -> protocol.handleMessage(
+                                    0,
+                                    new PeerMessage.TransferRequest(
+                                            0,
+                                            0,
+                                            request.transferId(),
+                                            0,
+                                            true,
+                                            false,
+                                            cluster.getDiagnostics(0)
+                                                    .replicas()
+                                                    .getFirst()
+                                                    .status()
+                                                    .streams()))));
+                    return null;
+                }
+                return receiverId == 0 && message instanceof PeerMessage.Status && !deliveries.isEmpty()
+                        ? null
+                        : message;
+            }
+        });
+        cluster.runUntil(
+                () -> cluster.getNode(1).findRow(KEY) != null
+                        && cluster.getNode(2).findRow(KEY) != null,
+                OUTAGE_MICROS);
+
+        deliveries.forEach(Runnable::run);
+        cluster.runFor(200 * MILLISECOND);
+
         assertThat(cluster.sendGet(0, KEY, context, Request.ReadMode.LATEST))
                 .isInstanceOfSatisfying(
                         Reply.Value.class, value -> assertThat(value.version()).isEqualTo(write.version()));

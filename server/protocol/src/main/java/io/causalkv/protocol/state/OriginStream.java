@@ -138,6 +138,18 @@ public final class OriginStream {
         return undecidedGapWrites;
     }
 
+    /**
+     * Commits the writes inside each gap that the source of a transfer has closed. It may have settled them since, and
+     * then sends neither them nor the requirements that named them.
+     */
+    void commitClosedGaps(Watermarks source) {
+        getUndecidedGapWrites().stream()
+                .filter(write -> gaps.getGaps().stream()
+                        .anyMatch(gap -> gap.containsPosition(write.getPosition()) && hasPassed(source, gap)))
+                .filter(write -> !source.isInsideGap(write.getPosition()))
+                .forEach(table::commitWrite);
+    }
+
     void closeGap(long end) {
         gaps.removeGap(end);
         undecidedGapWrites.stream()
@@ -148,7 +160,7 @@ public final class OriginStream {
     /** See {@link Replica#discardPassedGaps}. Returns the undecided writes that it drops. */
     List<HeldEntry> discardPassedGaps(Watermarks source) {
         for (StreamGap gap : gaps.getGaps()) {
-            if (gap.end() <= source.complete() && source.findGap(gap.end()) == null) {
+            if (hasPassed(source, gap)) {
                 gaps.removeGap(gap.end());
             }
         }
@@ -312,6 +324,10 @@ public final class OriginStream {
 
     void settleBlockedWrites(Predicate<UnsettledWrite> settler) {
         blockedWrites.removeIf(write -> trySettle(write, settler));
+    }
+
+    private static boolean hasPassed(Watermarks source, StreamGap gap) {
+        return gap.end() <= source.complete() && source.findGap(gap.end()) == null;
     }
 
     private void addGapWrite(Entry.Write entry, boolean committed) {

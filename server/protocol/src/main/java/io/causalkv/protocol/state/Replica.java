@@ -376,6 +376,9 @@ public final class Replica {
             if (stream != null) {
                 stream.enterGaps(adopted, self.nodeId());
                 stream.mergeGaps(adopted);
+                if (isInitialized()) {
+                    stream.commitClosedGaps(adopted);
+                }
             }
         }
         for (HeldEntry held : entries) {
