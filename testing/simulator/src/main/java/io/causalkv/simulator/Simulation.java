@@ -99,9 +99,7 @@ public final class Simulation {
         if (hasSiteUsers) {
             workload.addSiteUsers(testbed.faults());
         }
-        if (scenario.kind() != ScenarioKind.DISK_LOSSES) {
-            scheduleClockErrors();
-        }
+        scheduleClockErrors();
         if (hasTinyChunks()) {
             events.scheduleAfter(scenario.getHealMicros() + TINY_CHUNK_LOAD_MICROS, workload::stopUsers);
         }
@@ -166,11 +164,6 @@ public final class Simulation {
     private boolean runDiskLosses(Workload workload) {
         scenario.faults().forEach(testbed.faults()::scheduleFault);
         var losses = new DiskLosses(cluster, testbed.faults(), scenario.getHealMicros());
-        // With wrong clocks, and the only disks that logged the latest time destroyed, no node could continue above
-        // that time.
-        if (!losses.canLoseWrites()) {
-            scheduleClockErrors();
-        }
         events.runFor(Math.max(scenario.getHealMicros(), losses.getEndMicros() - events.getNowMicros()));
         // A damaged block can be the only other copy of a write that a node acknowledged without its volume.
         if (!losses.canLoseWrites() && counters.getSum("fault.damaged_blocks") == 0) {
