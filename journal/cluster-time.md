@@ -36,7 +36,9 @@ That minute is a margin, not a proof. An old disk is still unprotected if all no
 and every peer that it hears had stopped over a minute before it did.
 
 Nor can any node continue above a time that only destroyed disks had logged, if all others restart with wrong clocks. A key
-that is rewritten then can get a lower version than its lost write. The simulator does not combine those two faults.
+that is rewritten then can get a lower version than its lost write. This fault is open. The simulator combines both
+faults, and reports that result as `STALE_READ`. No fixed margin covers it, because the surviving disks can have been offline
+for any duration.
 
 Two more findings: a status that was sent before a node started left the cluster 3 s behind, so a start now needs a status
 that echoes it, or one that agrees with the wall clock. And a cluster that had not formed gave clients a time that its next

@@ -60,4 +60,7 @@ Each rule was removed in turn, and 100 seeds of `DISK_LOSSES` were run:
 - A survivor that has heard nothing of the loss cannot tell it from an outage, and answers as in one.
 - A member that acknowledges writes without its volume forgets them at the remount, as after an undetected rollback. They
   are lost without a record if their origin loses its disk before any replica has caught up.
+  While the third replica is down, the member cannot open its stream, so the remount is not detected as a rollback. The three
+  disks then equal those of an execution with one wiped disk and no such write, which must be served. A fix needs a record
+  outside the data volume, or must refuse these writes.
 - A wiped member remembers only in memory that a dead member had sealed its own stream while leaving.
