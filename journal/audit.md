@@ -182,8 +182,64 @@ between 63974b9 and c8acfe8.
 The runs up to 204 did not find two bugs that some of them contained: a replica that accepted a backlog from an origin that had lost its
 disk (`StreamGapTest`), and a transfer that spun after a map change (`RegressionTest`). Reading the code and the simulator found them.
 
-Seeds 601 to 604 ran at da3a580, and [verification](../docs/verification.md#current-result) has their figures.
-
 Of the simulator's seeds 3,000,000 to 3,099,999 at cadbed0, 3,097,764 failed with `NO_CONVERGENCE`. A node that was
 paused while it started took a cluster time that was 1 s slow. No majority of the wall clocks agreed, so it never corrected
 that, and another node stayed unavailable. 275ff4f is the fix. The audit skews one site at a time, so it could not have found this.
+
+## Results at da3a580
+
+At commit da3a580, four runs broke no rule and had no avoidable refusal. Each was run once, on AMD EPYC virtual machines. A
+fifth of the reads and writes used the Redis protocol.
+
+| `bin/audit` with | machines | ahead-of-time cache | episodes | reads and writes | slowest convergence |
+| --- | --- | --- | --- | --- | --- |
+| `--seed 601 --minutes 30 --aot-cache` | one of 8 cores | yes | 72 | 5.1 million | 10.5 s |
+| `--seed 602 --minutes 15 --topology audit/six-sites.yaml --nodes-per-site 2` | one of 8 cores | no | 29 | 3.8 million | 18.4 s |
+| `--seed 603 --minutes 15 --secure` | one of 8 cores | no | 31 | 2.6 million | 19.1 s |
+| `--seed 604 --address ... --secrets ... --schedule ...` | 12 of 2 cores, and one of 4 for the audit | yes | 8 | 1.3 million | 18.5 s |
+
+The first three ran all 27 scenarios. The fourth ran for 9 minutes with TLS, emulated WAN delays and real faults. Two groups
+lost power, were paused, and were cut off in both directions and in each one alone. The cluster was split in halves, and all
+sites lost power twice, once during a partition. A power loss there drops the writes that were not fsynced. Its convergence
+counts from 2.7 s before the actual heal.
+
+| highest use of any node in the 30-minute run | first third | second | last |
+| --- | --- | --- | --- |
+| resident memory, MiB | 434 | 446 | 460 |
+| file handles | 238 | 247 | 244 |
+| disk, MiB | 106 | 104 | 109 |
+
+File handles and disk use level off. **Resident memory is within the rule, but not flat:** it rose by 3% in each third. In the
+second half, the oldest node gained 14 MiB of touched heap and 8 MiB of compiled code, which are both bounded, and 23 MiB of
+other native memory, 16 of them in one step whose cause is not known. [Memory](#memory) breaks down this
+run, and one of 56 minutes. With the heap touched at start, and only partitions and pauses as faults, three nodes grew by 1 MiB in
+all from minute 12 to minute 18 of a run at 40,000 ops/s.
+
+## Additions after 0.1.0
+
+The record did not cover several new promises: the site session, missing volumes, damaged tables, replies before the decision is
+logged, and availability with failed links or wrong clocks.
+
+- **The site session** needed no rule of its own. A connection merges its site's vector clock when a command starts, and adds to
+  it when the command ends.
+- **A plain power loss hardly tests an unlogged decision.** The window is one log batch, and a follower has the write.
+  `ORIGIN_POWER_LOSS` cuts the links between a shard's origins, stalls their disks half of the time, and wipes the only follower as
+  they lose power. With nodes whose restart did not keep undecided writes in a gap, its first episode gave 32 `STALE_READ`, 37
+  `FALSE_NOT_FOUND` and 1 `NO_CONVERGENCE`.
+- **The log uses asynchronous I/O only while a node polls.** `causalkv_poll_interval_seconds` was positive in 37 of 200 samples of
+  the default audit. On six sites it was in 222 of 334 with 18 cohorts, and in 947 of 1,127 with 24.
+- **The probe had become weaker without any change to it.** The `available` of a ping came to mean only that a node reports. The
+  probe now takes it from the status, which also requires resumed streams. Seeds up to 70105 had the weaker probe.
+
+| seed | commit | cluster | episodes | reads and writes | had to succeed | slowest convergence | load average on 32 cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 70101 | b6ef9db | 12 sites, the 27 earlier scenarios | 37 | 2.9 million | 236,665 | 10.5 s | 64 to 191 |
+| 70102 | b6ef9db | 6 sites, 18 cohorts, 6 new scenarios | 21 | 2.2 million | 253,247 | 13.0 s | 103 to 191 |
+| 70104 | 493b136 | 6 sites, 2 nodes each, TLS, 33 scenarios | 36 | 4.0 million | 240,420 | 21.7 s | 63 to 203 |
+| 70105 | da40cd8 | 12 sites; links, clocks and outages | 19 | 1.3 million | 411,826 | 6.7 s | 81 to 143 |
+| 70106 | f0b5958 | 6 sites, 24 cohorts; disks and power losses | 29 | 4.4 million | 259,841 | 6.9 s | 20 to 59 |
+
+All passed. Seed 70103 was the run with the altered nodes, and [verification](../docs/verification.md#current-result) has the later ones.
+
+No rule judges how fast a request fails. In run 70101, 46 of 667 single-key writes that had to fail took more than 250 ms: 37 up to
+301 ms, and 9 indeterminate Redis writes up to 1.1 s. The share of the overload in that was not determined.
