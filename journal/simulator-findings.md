@@ -203,7 +203,8 @@ newer disk, and a row that a newer unsettled write had superseded.
   judged before the blocks are dropped.
 - The replicas were compared while one was repairing a damaged tombstone (10850698). Convergence now waits for repairs.
 - Lost writes were probed before a map had marked the removed members as dead, or before the replica had logged the loss (10262202 and
-  10986990, `DISK_LOSSES`). The probe now comes one failure timeout after that map.
+  10986990, `DISK_LOSSES`). Delaying the probe by one failure timeout was less strict, and was undone. The second
+  case is therefore open: for a few milliseconds after that map, a replica still answers a new session.
 
 ### Not fixed
 

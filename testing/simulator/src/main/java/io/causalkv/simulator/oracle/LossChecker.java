@@ -24,7 +24,7 @@ public record LossChecker(SimulatedCluster cluster, WriteLedger ledger) {
                 cluster.getEnvironment().counters().incrementSum("oracle.lost_writes_probed");
                 cluster.getReplicas(write.getKey()).stream()
                         .filter(replica -> knowsOfRemovals(replica, write.getKey()))
-                        .forEach(replica -> scheduleProbe(replica, write));
+                        .forEach(replica -> probeReplica(replica, write));
             }
         }
     }
@@ -51,17 +51,6 @@ public record LossChecker(SimulatedCluster cluster, WriteLedger ledger) {
                 .flatMap(node -> node.getProtocol().getDiagnostics().replicas().stream())
                 .anyMatch(replica ->
                         replica.status().shardId() == cluster.getShard(key).id() && replica.lostRangeCount() > 0);
-    }
-
-    /** The map that marks a member as dead may have just arrived. The replica refuses once it has logged the loss. */
-    private void scheduleProbe(SimulatedNode replica, WriteRecord write) {
-        if (cluster.getShard(write.getKey()).members().stream().allMatch(Member::isParticipant)) {
-            probeReplica(replica, write);
-        } else {
-            cluster.getEnvironment()
-                    .events()
-                    .scheduleAfter(cluster.getConfig().failureTimeoutMicros(), () -> probeReplica(replica, write));
-        }
     }
 
     private void probeReplica(SimulatedNode replica, WriteRecord write) {
