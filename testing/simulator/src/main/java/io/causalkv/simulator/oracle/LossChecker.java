@@ -2,7 +2,6 @@ package io.causalkv.simulator.oracle;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
-import io.causalkv.core.map.Member;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.simulator.host.SimulatedCluster;
