@@ -30,7 +30,7 @@ final class DataDirectory implements AutoCloseable {
     DataDirectory(Path root) throws IOException {
         this.root = root;
         OwnerOnlyFiles.restrictNewFiles();
-        createDirectories(root.toAbsolutePath());
+        Disk.createDirectories(root);
         this.lockFile = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
             if (lockFile.tryLock() == null) {
@@ -85,22 +85,6 @@ final class DataDirectory implements AutoCloseable {
         checkIdentity(expected);
     }
 
-    /**
-     * Replaces a log that cannot be replayed with an empty one, and returns the new path of the old one. The store stays,
-     * so the node recovers as from an empty disk, but keeps its rows.
-     */
-    Path replaceLog(StorageConfig config) throws IOException {
-        Path parent = root.resolve(Disk.REMAINS_DIRECTORY);
-        createDirectories(parent.toAbsolutePath());
-        Path target = Files.createTempDirectory(parent, "log-");
-        if (Files.exists(getLogPath())) {
-            Disk.renameFile(getLogPath(), target);
-        }
-        SegmentedLog.createLog(getLogPath(), config);
-        Disk.syncDirectory(root);
-        return target;
-    }
-
     void deleteTemporaryFiles() throws IOException {
         for (Path directory : List.of(getLogPath(), getStorePath())) {
             if (Files.isDirectory(directory)) {
@@ -142,15 +126,17 @@ final class DataDirectory implements AutoCloseable {
                             expected.strip().replace('\n', ' ')));
         }
         if (original == null) {
-            Disk.copyFile(getIdentityCopyPath(), getIdentityPath());
-        } else if (!original.equals(copy)) {
+            // A copy would pass through the temporary file that marks the directory as empty.
+            Disk.renameFile(getIdentityCopyPath(), getIdentityPath());
+        }
+        if (original == null || !original.equals(copy)) {
             Disk.copyFile(getIdentityPath(), getIdentityCopyPath());
         }
     }
 
     /** Returns the fields of {@code file}, or null if it is missing or damaged. */
     private static @Nullable String readIdentity(Path file) throws IOException {
-        String text = Files.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
+        String text = new String(Disk.readFileOrEmpty(file), StandardCharsets.ISO_8859_1);
         String fields = text.substring(0, Math.max(0, text.lastIndexOf(CHECKSUM_FIELD)));
         return text.equals(appendChecksum(fields)) ? fields : null;
     }
@@ -167,14 +153,5 @@ final class DataDirectory implements AutoCloseable {
         var checksum = new CRC32C();
         checksum.update(fields.getBytes(StandardCharsets.ISO_8859_1));
         return fields + CHECKSUM_FIELD + Long.toHexString(checksum.getValue()) + "\n";
-    }
-
-    private static void createDirectories(Path directory) throws IOException {
-        Path parent = directory.getParent();
-        if (parent != null && !Files.isDirectory(directory)) {
-            createDirectories(parent);
-            Files.createDirectories(directory);
-            Disk.syncDirectory(parent);
-        }
     }
 }

@@ -5,8 +5,9 @@ import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.storage.engine.Engine;
 import io.causalkv.storage.io.Disk;
-import io.causalkv.storage.io.Metrics;
 import io.causalkv.storage.io.StorageRuntime;
+import io.causalkv.storage.log.BlockReader;
+import io.causalkv.storage.log.LogRecovery;
 import io.causalkv.storage.log.SegmentedLog;
 import io.causalkv.storage.store.CachedStore;
 import java.io.IOException;
@@ -57,7 +58,8 @@ public final class NodeStorage implements AutoCloseable {
         runtime.getMetrics().setValue(StorageMetric.LEVELED_COMPACTION, leveled ? 1 : 0);
         this.engine = new Engine(
                 directory.getStorePath(),
-                prepareLog(directory, config, runtime.getMetrics()),
+                new LogRecovery(directory.getLogPath(), config, runtime.getMetrics(), BlockReader.DEVICE)
+                        .prepareCheckpoint(),
                 config.withLeveledCompaction(leveled),
                 runtime.getDisk(),
                 runtime.getMetrics());
@@ -117,17 +119,6 @@ public final class NodeStorage implements AutoCloseable {
         } catch (IOException | RuntimeException e) {
             dataDirectory.close();
             throw e;
-        }
-    }
-
-    /** Makes the log replayable, and returns the number of writes of the store that its checkpoint depends on. */
-    private static long prepareLog(DataDirectory directory, StorageConfig config, Metrics metrics) throws IOException {
-        try {
-            return SegmentedLog.prepareCheckpoint(directory.getLogPath(), metrics);
-        } catch (CorruptStorageException e) {
-            metrics.addValue(StorageMetric.DAMAGED_FILES, 1);
-            LOGGER.error("event=log_replaced old_log={} cause=\"{}\"", directory.replaceLog(config), e.getMessage());
-            return 0;
         }
     }
 

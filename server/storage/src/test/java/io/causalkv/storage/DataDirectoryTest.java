@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causalkv.core.Key;
+import io.causalkv.protocol.message.LogRecord;
+import io.causalkv.storage.io.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -83,13 +85,15 @@ final class DataDirectoryTest {
     @Test
     void keepsTheStoreWhenTheWholeLogIsLost() throws IOException {
         writeCheckpointedRow();
-        Files.delete(directory.resolve("log/checkpoint"));
-        Files.delete(directory.resolve("log/checkpoint.copy"));
-
+        Disk.deleteRecursively(directory.resolve("log"));
         try (var node = new TestNode(directory)) {
+            assertThat(node.replayedRecords).containsOnly(new LogRecord.RecordsLost());
             assertThat(node.readRow(KEY)).isNotNull();
+            node.appendRecords(LogRecoveryTest.createRecords(0, 1));
         }
-        assertThat(directory.resolve("damaged")).isDirectoryRecursivelyContaining("glob:**.log");
+        try (var node = new TestNode(directory)) {
+            assertThat(node.replayedRecords).containsAll(LogRecoveryTest.createRecords(0, 1));
+        }
     }
 
     @Test

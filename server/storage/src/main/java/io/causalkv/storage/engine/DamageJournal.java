@@ -23,7 +23,7 @@ final class DamageJournal {
     DamageJournal(Path file) throws IOException {
         this.file = file;
         if (Files.exists(file)) {
-            ByteBuf input = Unpooled.wrappedBuffer(Files.readAllBytes(file));
+            ByteBuf input = Unpooled.wrappedBuffer(Disk.readFileOrEmpty(file));
             boolean intact = input.readableBytes() > Integer.BYTES && input.readInt() == computeChecksum(input);
             metadataLost = !intact || input.readBoolean();
             ranges = intact ? LocatorRanges.readRanges(input) : LocatorRanges.FULL;

@@ -301,7 +301,8 @@ final class Database implements AutoCloseable {
         String message = "RocksDB: " + error.getMessage();
         boolean damaged = (status != null && status.getCode() == Status.Code.Corruption)
                 || message.contains("No such file or directory")
-                || (message.contains("While pread") && message.contains("Input/output error"));
+                || ((message.contains("While pread") || message.contains("While reading"))
+                        && Disk.isUnreadableSector(error));
         return damaged ? new CorruptStorageException(message, error) : new IOException(message, error);
     }
 

@@ -49,10 +49,11 @@ final class ManifestCopy {
 
     /** Makes the copy the current manifest, and returns false if there is none. */
     synchronized boolean restoreManifest() throws IOException {
-        if (!Files.exists(file)) {
+        byte[] contents = Disk.readFileOrEmpty(file);
+        if (contents.length == 0) {
             return false;
         }
-        Disk.replaceFile(directory.resolve(RESTORED_NAME), Files.readAllBytes(file));
+        Disk.replaceFile(directory.resolve(RESTORED_NAME), contents);
         Disk.replaceFile(directory.resolve("CURRENT"), (RESTORED_NAME + "\n").getBytes(StandardCharsets.US_ASCII));
         copiedName = "";
         return true;

@@ -5,12 +5,16 @@ import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -29,6 +33,14 @@ public final class Disk {
     private static final Logger LOGGER = LoggerFactory.getLogger(Disk.class);
     private static final String NO_SPACE_MESSAGE = "No space left on device";
     private static final String QUOTA_MESSAGE = "Disk quota exceeded";
+    /** EIO, ENODATA, EILSEQ, EBADMSG and EUCLEAN, with which Linux reports a bad sector or a wrong checksum. */
+    private static final List<String> UNREADABLE_MESSAGES = List.of(
+            "Input/output error",
+            "No data available",
+            "Invalid or incomplete multibyte or wide character",
+            "Bad message",
+            "Structure needs cleaning");
+
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final int POLLS_PER_RETRY = 100;
 
@@ -87,6 +99,49 @@ public final class Disk {
             channel.force(true);
         }
         renameFile(temporaryFile, target);
+    }
+
+    /** Creates {@code directory} and its parents durably, unless they exist. */
+    public static void createDirectories(Path directory) throws IOException {
+        Path parent = directory.toAbsolutePath().getParent();
+        if (parent != null && !Files.isDirectory(directory)) {
+            createDirectories(parent);
+            Files.createDirectories(directory);
+            syncDirectory(parent);
+        }
+    }
+
+    /**
+     * Links {@code file} into the {@link #REMAINS_DIRECTORY} beside its directory, so that it outlives its deletion or
+     * replacement. This reads nothing, and keeps a bad sector from being allocated again.
+     */
+    public static void preserveFile(Path file) throws IOException {
+        Path remains = Objects.requireNonNull(file.toRealPath().getParent()).resolveSibling(REMAINS_DIRECTORY);
+        try {
+            createDirectories(remains);
+            Files.createLink(remains.resolve(UUID.randomUUID() + "-" + file.getFileName()), file);
+            syncDirectory(remains);
+        } catch (FileSystemException e) {
+            // The caller has read every intact frame, so the node does not need the file.
+            LOGGER.warn("event=damaged_file_not_preserved file={} cause=\"{}\"", file, e.getMessage());
+        }
+    }
+
+    /** Returns the contents of {@code file}, or no bytes if it is missing or has an unreadable sector. */
+    public static byte[] readFileOrEmpty(Path file) throws IOException {
+        try {
+            return Files.readAllBytes(file);
+        } catch (IOException e) {
+            if (e instanceof NoSuchFileException || isUnreadableSector(e)) {
+                return new byte[0];
+            }
+            throw e;
+        }
+    }
+
+    /** Returns whether {@code readError} means damaged data, and not a fault of the process or its configuration. */
+    public static boolean isUnreadableSector(Exception readError) {
+        return UNREADABLE_MESSAGES.stream().anyMatch(String.valueOf(readError.getMessage())::contains);
     }
 
     public static Path getTemporaryPath(Path file) {

@@ -30,8 +30,10 @@ final class CheckpointFile {
 
     private final Path file;
     private final Path copy;
+    private final BlockReader blockReader;
 
-    CheckpointFile(Path directory) {
+    CheckpointFile(Path directory, BlockReader blockReader) {
+        this.blockReader = blockReader;
         this.file = directory.resolve("checkpoint");
         this.copy = directory.resolve("checkpoint.copy");
     }
@@ -89,22 +91,35 @@ final class CheckpointFile {
     }
 
     Header readHeader(ByteBuffer window) throws IOException {
-        try (var reader = new FrameReader(file, SALT, window)) {
-            ByteBuf input = reader.readFrame(0, 0).payload();
-            return new Header(
-                    input.readLong(),
-                    new LogPosition(input.readLong(), input.readLong(), input.readLong()),
-                    input.readLong());
+        try (FrameReader reader = openReader(file, window)) {
+            return decodeHeader(reader.readFrame(0, 0));
         }
+    }
+
+    static Header decodeHeader(FrameReader.ValidFrame frame) {
+        ByteBuf input = frame.payload();
+        return new Header(
+                input.readLong(),
+                new LogPosition(input.readLong(), input.readLong(), input.readLong()),
+                input.readLong());
+    }
+
+    /** Returns the two files in the order in which a commit replaces them. */
+    List<Path> listFiles() {
+        return List.of(file, copy);
+    }
+
+    FrameReader openReader(Path path, ByteBuffer window) throws IOException {
+        return new FrameReader(path, SALT, window, blockReader);
     }
 
     void replaySnapshot(ByteBuffer window, Consumer<LogRecord> consumer) throws IOException {
         readFrames(file, window, frame -> frame.replayRecords(consumer));
     }
 
-    private static void readFrames(Path file, ByteBuffer window, Consumer<FrameReader.ValidFrame> consumer)
+    private void readFrames(Path file, ByteBuffer window, Consumer<FrameReader.ValidFrame> consumer)
             throws IOException {
-        try (var reader = new FrameReader(file, SALT, window)) {
+        try (FrameReader reader = openReader(file, window)) {
             FrameReader.ValidFrame frame =
                     reader.readFrame(reader.readFrame(0, 0).endOffset(), 1);
             while (frame.payload().isReadable()) {

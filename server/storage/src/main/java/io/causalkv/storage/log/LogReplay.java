@@ -3,16 +3,18 @@ package io.causalkv.storage.log;
 import io.causalkv.protocol.message.LogRecord;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Iterator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the frames that follow a checkpoint. A frame is durable before the next is written, so only the last can be
  * torn: an invalid frame with a successor is damage. Replay continues at that successor, whose writes may have no
- * other copy.
+ * other copy. An unreadable frame is damage even if it is the last.
  */
 final class LogReplay {
+    /** Exceeds the number of frames that any log holds. */
+    private static final long SKIPPED_FRAME_COUNT = 1L << 32;
+
     private final Segments segments;
     private final ByteBuffer window;
     private final Consumer<LogRecord> consumer;
@@ -40,19 +42,30 @@ final class LogReplay {
         LogPosition position = replayConsecutiveFrames(start);
         for (LogPosition next; (next = findLaterFrame(position)) != null; position = replayConsecutiveFrames(next)) {
             if (next.frameNumber() > position.frameNumber()) {
-                reportLoss(position);
+                reportLoss(position, next);
             }
         }
-        if (!segments.isWhole(position.segmentIndex())) {
-            reportLoss(position);
-            // The skipped frame number shows the loss to later replays too.
-            return new LogPosition(position.segmentIndex() + 1, LogPosition.FIRST_OFFSET, position.frameNumber() + 1);
+        if (!segments.isWhole(position.segmentIndex()) || isFrameUnreadable(position)) {
+            // The skipped numbers show the loss to later replays too, even if the lost frames become readable again.
+            var end = new LogPosition(
+                    position.segmentIndex() + 1,
+                    LogPosition.FIRST_OFFSET,
+                    position.frameNumber() + SKIPPED_FRAME_COUNT);
+            reportLoss(position, end);
+            return end;
         }
-
         return position;
     }
 
-    private void reportLoss(LogPosition position) {
+    private boolean isFrameUnreadable(LogPosition position) throws IOException {
+        try (FrameReader reader = segments.openReader(position.segmentIndex(), window)) {
+            return reader.isFrameUnreadable(position.offset());
+        }
+    }
+
+    private void reportLoss(LogPosition position, LogPosition next) {
+        long lastIndex = next.segmentIndex() - (next.offset() == LogPosition.FIRST_OFFSET ? 1 : 0);
+        segments.markDamaged(position.segmentIndex(), Math.max(position.segmentIndex(), lastIndex));
         firstLoss = firstLoss == null ? position : firstLoss;
         consumer.accept(new LogRecord.RecordsLost());
     }
@@ -77,30 +90,35 @@ final class LogReplay {
     }
 
     private @Nullable LogPosition findLaterFrame(LogPosition end) throws IOException {
-        LogPosition found = segments.hasSegment(end.segmentIndex())
-                ? searchSegment(end.segmentIndex(), end.offset(), Long.MAX_VALUE, end.frameNumber())
-                : null;
-        for (Iterator<Long> indexes =
-                        segments.listIndexesAfter(end.segmentIndex()).iterator();
-                found == null && indexes.hasNext(); ) {
-            found = searchSegment(
-                    indexes.next(), LogPosition.FIRST_OFFSET, LogPosition.FIRST_OFFSET, end.frameNumber());
+        for (long index : segments.listIndexesFrom(end.segmentIndex())) {
+            LogPosition found = searchSegment(index, end);
+            if (found != null) {
+                return found;
+            }
         }
-        return found;
+        return null;
     }
 
-    private @Nullable LogPosition searchSegment(long index, long firstOffset, long lastOffset, long minFrameNumber)
-            throws IOException {
+    /** In a segment after that of {@code end}, a frame of its previous use proves that the log has not reached it. */
+    private @Nullable LogPosition searchSegment(long index, LogPosition end) throws IOException {
+        boolean isLaterSegment = index > end.segmentIndex();
+        long firstOffset = isLaterSegment ? LogPosition.FIRST_OFFSET : end.offset();
         try (FrameReader reader = segments.openReader(index, window)) {
+            LogPosition found = null;
             for (long offset = firstOffset;
-                    offset <= Math.min(lastOffset, reader.getFileSize());
+                    found == null && offset < reader.getFileSize();
                     offset += Frame.BLOCK_BYTES) {
                 FrameReader.ValidFrame frame = reader.findFrame(offset);
-                if (frame != null && frame.number() >= minFrameNumber) {
-                    return new LogPosition(index, offset, frame.number());
+                if (frame != null && frame.number() >= end.frameNumber()) {
+                    found = new LogPosition(index, offset, frame.number());
+                } else if (frame != null && isLaterSegment) {
+                    break;
                 }
             }
-            return null;
+            if (reader.hasUnreadableBlock()) {
+                segments.markDamaged(index, index);
+            }
+            return found;
         }
     }
 }

@@ -2,19 +2,15 @@ package io.causalkv.storage.log;
 
 import io.causalkv.protocol.host.DurableLog;
 import io.causalkv.protocol.message.LogRecord;
-import io.causalkv.storage.CorruptStorageException;
 import io.causalkv.storage.StorageConfig;
 import io.causalkv.storage.StorageMetric;
 import io.causalkv.storage.io.Disk;
 import io.causalkv.storage.io.Metrics;
-import io.causalkv.storage.io.NativeMemory;
 import io.causalkv.storage.io.StorageRuntime;
 import io.causalkv.storage.io.WriteListener;
 import io.causalkv.storage.io.WritePacer;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -24,14 +20,11 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The log as the event loop sees it. It hands batches to the {@link LogAppender}'s thread, and checkpoints to another.
  */
 public final class SegmentedLog implements DurableLog, AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(SegmentedLog.class);
     private static final long IDLE = Long.MIN_VALUE;
 
     private record Batch(List<LogRecord> records, Runnable onDurable) {}
@@ -71,7 +64,7 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
         this.storeSequence = storeSequence;
         this.appendWorker = runtime.createWorker("log-append", 1);
         this.checkpointWorker = runtime.createWorker("log-checkpoint", 1);
-        this.checkpointFile = new CheckpointFile(directory);
+        this.checkpointFile = new CheckpointFile(directory, BlockReader.DEVICE);
     }
 
     /** Creates an empty log. */
@@ -80,9 +73,9 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
         long salt = new SecureRandom().nextLong();
         try (Arena arena = Arena.ofConfined()) {
             var writer = new FrameWriter(arena);
-            new Segments(directory, salt)
+            new Segments(directory, salt, BlockReader.DEVICE)
                     .createSegment(LogPosition.START.segmentIndex(), config.segmentBytes(), writer, WriteListener.NONE);
-            new CheckpointFile(directory)
+            new CheckpointFile(directory, BlockReader.DEVICE)
                     .writeCheckpoint(
                             new CheckpointFile.Header(salt, LogPosition.START, 0),
                             List.of(),
@@ -91,58 +84,15 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
         }
     }
 
-    /**
-     * Repairs the checkpoint in {@code directory} if necessary, and returns the store's write count at its commit.
-     *
-     * @throws CorruptStorageException if neither the checkpoint nor its copy is intact
-     */
-    public static long prepareCheckpoint(Path directory, Metrics metrics) throws IOException {
-        try (Arena arena = Arena.ofConfined()) {
-            ByteBuffer window =
-                    NativeMemory.allocateSegment(arena, Frame.MAX_BYTES).asByteBuffer();
-            var file = new CheckpointFile(directory);
-            if (file.repairFile(window)) {
-                metrics.addValue(StorageMetric.DAMAGED_FILES, 1);
-                LOGGER.error("event=checkpoint_restored_from_copy directory={}", directory);
-            }
-            return file.readHeader(window).storeSequence();
-        }
-    }
-
     /** Passes the snapshot and the later records to {@code consumer}, and prepares for appends. */
     public void replayLog(Consumer<LogRecord> consumer) throws IOException {
         if (appender != null) {
             throw new IllegalStateException("the log in " + directory + " has been replayed already");
         }
-        try (Arena replayArena = Arena.ofConfined()) {
-            ByteBuffer window =
-                    NativeMemory.allocateSegment(replayArena, Frame.MAX_BYTES).asByteBuffer();
-            CheckpointFile.Header header = checkpointFile.readHeader(window);
-
-            var segments = new Segments(directory, header.logSalt());
-            segments.loadSegments(window, config.segmentBytes());
-            checkpointFile.replaySnapshot(window, consumer);
-            var replay = new LogReplay(segments, window, consumer);
-            LogPosition end = replay.replayFrames(header.position());
-            LogPosition loss = replay.getFirstLoss();
-            if (loss != null) {
-                hasLostFrames = true;
-                metrics.addValue(StorageMetric.DAMAGED_FILES, 1);
-                LOGGER.error(
-                        "event=log_damaged file={} offset={}", segments.getPath(loss.segmentIndex()), loss.offset());
-            }
-            var writer = new FrameWriter(replayArena);
-            if (!segments.isWhole(end.segmentIndex())) {
-                segments.createSegment(end.segmentIndex(), config.segmentBytes(), writer, WriteListener.NONE);
-            }
-            segments.replaceUnusedSegments(end.segmentIndex() + 1, config.segmentBytes(), writer);
-            // The process may have died between the write of the last frame and the flush of the device's cache.
-            try (FileChannel channel = FrameWriter.openFile(segments.getPath(end.segmentIndex()))) {
-                channel.force(true);
-            }
-            metrics.setValue(StorageMetric.LOG_REPLAY_BYTES, replay.getByteCount());
-            appender = new LogAppender(segments, header.logSalt(), end, config, runtime, arena);
-        }
+        LogRecovery.ReplayedLog replayed =
+                new LogRecovery(directory, config, metrics, BlockReader.DEVICE).replayLog(consumer);
+        hasLostFrames = replayed.hasLostFrames();
+        appender = new LogAppender(replayed.segments(), replayed.salt(), replayed.end(), config, runtime, arena);
     }
 
     @Override

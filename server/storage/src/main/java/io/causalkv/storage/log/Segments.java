@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Pattern;
@@ -26,13 +27,15 @@ final class Segments {
 
     private final Path directory;
     private final long salt;
+    private final BlockReader blockReader;
     /** The sizes in the headers of the segments whose names are durable. */
     private final NavigableMap<Long, Long> sizeByIndex = new ConcurrentSkipListMap<>();
 
-    /** These are deleted instead of reused. */
+    /** These are moved to {@link Disk#REMAINS_DIRECTORY} instead of reused. */
     private final Set<Long> damagedIndexes = ConcurrentHashMap.newKeySet();
 
-    Segments(Path directory, long salt) {
+    Segments(Path directory, long salt, BlockReader blockReader) {
+        this.blockReader = blockReader;
         this.directory = directory;
         this.salt = salt;
     }
@@ -40,15 +43,29 @@ final class Segments {
     /** Finds the existing segments. One whose header is damaged should have at least {@code defaultBytes}. */
     void loadSegments(ByteBuffer window, long defaultBytes) throws IOException {
         Disk.syncDirectory(directory);
+        for (long index : listFiles(directory).keySet()) {
+            loadSegment(index, window, defaultBytes);
+        }
+    }
+
+    /** Returns the segment files of {@code directory} by index. */
+    static NavigableMap<Long, Path> listFiles(Path directory) throws IOException {
+        var filesByIndex = new TreeMap<Long, Path>();
         try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
             for (Path file : files) {
                 String name = file.getFileName().toString();
                 if (FILE_NAME.matcher(name).matches()) {
-                    long index = Long.parseLong(name.substring(0, INDEX_DIGIT_COUNT));
-                    loadSegment(index, window, defaultBytes);
+                    filesByIndex.put(Long.parseLong(name.substring(0, INDEX_DIGIT_COUNT)), file);
                 }
             }
         }
+        return filesByIndex;
+    }
+
+    /** Excludes the existing segments from {@code firstIndex} to {@code lastIndex}, inclusive, from reuse. */
+    void markDamaged(long firstIndex, long lastIndex) {
+        damagedIndexes.addAll(
+                sizeByIndex.subMap(firstIndex, true, lastIndex, true).keySet());
     }
 
     Path getPath(long index) {
@@ -57,7 +74,7 @@ final class Segments {
     }
 
     FrameReader openReader(long index, ByteBuffer window) throws IOException {
-        return new FrameReader(getPath(index), salt, window);
+        return new FrameReader(getPath(index), salt, window, blockReader);
     }
 
     boolean hasSegment(long index) {
@@ -83,8 +100,8 @@ final class Segments {
         }
     }
 
-    Iterable<Long> listIndexesAfter(long index) {
-        return sizeByIndex.tailMap(index, false).keySet();
+    Iterable<Long> listIndexesFrom(long index) {
+        return sizeByIndex.tailMap(index, true).keySet();
     }
 
     void createSegment(long index, long byteCount, FrameWriter writer, WriteListener listener) throws IOException {
@@ -96,6 +113,7 @@ final class Segments {
             writer.writeZeros(channel, writer.writeFrame(channel, 0, salt, HEADER_FRAME_NUMBER), size, listener);
             channel.force(true);
         }
+        preserveIfDamaged(index);
         Disk.renameFile(temporaryFile, getPath(index));
         sizeByIndex.put(index, size);
         damagedIndexes.remove(index);
@@ -107,6 +125,7 @@ final class Segments {
         NavigableMap<Long, Long> renamed = new ConcurrentSkipListMap<>();
         for (var segment : sizeByIndex.headMap(firstIndex, false).entrySet()) {
             Path file = getPath(segment.getKey());
+            preserveIfDamaged(segment.getKey());
             if (!damagedIndexes.remove(segment.getKey()) && nextIndex - firstIndex < maxCount) {
                 Path target = getPath(nextIndex);
                 disk.performWrite(() -> Files.move(file, target));
@@ -119,6 +138,12 @@ final class Segments {
         if (!renamed.isEmpty()) {
             Disk.syncDirectory(directory);
             sizeByIndex.putAll(renamed);
+        }
+    }
+
+    private void preserveIfDamaged(long index) throws IOException {
+        if (damagedIndexes.contains(index)) {
+            Disk.preserveFile(getPath(index));
         }
     }
 
