@@ -45,7 +45,7 @@ record NodeCondition(NodeDiagnostics diagnostics) {
     long countDamagedRanges() {
         return diagnostics.replicas().stream()
                 .filter(NodeCondition::isDamaged)
-                .mapToLong(ReplicaDiagnostics::missingRangeCount)
+                .mapToLong(ReplicaDiagnostics::countMissingRanges)
                 .sum();
     }
 
@@ -70,7 +70,7 @@ record NodeCondition(NodeDiagnostics diagnostics) {
 
     /** A replica that is joining or rebuilding lacks rows too, but has not opened its stream yet. */
     private static boolean isDamaged(ReplicaDiagnostics replica) {
-        return replica.missingRangeCount() > 0 && !replica.status().collecting();
+        return replica.countMissingRanges() > 0 && !replica.status().collecting();
     }
 
     private boolean isBehind(ReplicaDiagnostics replica) {

@@ -1,5 +1,8 @@
 package io.causalkv.monitoring;
 
+import io.causalkv.core.map.LocatorRanges;
+import java.util.stream.LongStream;
+import io.causalkv.protocol.message.MissingRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.context.Context;
@@ -19,8 +22,9 @@ final class NodeConditionTest {
     void reportsDamageButNotDeferredRowsOrAJoiningReplica(
             ReplicaPhase phase, int missingRangeCount, NodeState expectedState, int expectedRangeCount) {
         var status = new ReplicaStatus(0, 0, phase, ShardLoss.NONE, false, 0, List.of(), 0, List.of());
+        LocatorRanges ranges = LocatorRanges.ofPartitions(LongStream.range(0, missingRangeCount).map(index -> index << 16));
         var replica = new NodeDiagnostics.ReplicaDiagnostics(
-                status, Member.Role.ACTIVE, 0, 0, 0, 0, false, -1, 0, missingRangeCount, 0);
+                status, Member.Role.ACTIVE, 0, 0, 0, 0, false, -1, 0, List.of(new MissingRows(ranges, List.of())), 0);
         var condition = new NodeCondition(new NodeDiagnostics(
                 0, 0, 1, true, true, true, false, Context.EMPTY, NodeSet.of(0), 0, 0, 0, List.of(replica)));
 

@@ -1,5 +1,6 @@
 package io.causalkv.protocol;
 
+import io.causalkv.protocol.message.MissingRows;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.Member;
@@ -43,7 +44,7 @@ public record NodeDiagnostics(
      * @param awaitsCheckpoint whether a sealed stream has an entry that is not yet durable in the version store
      * @param transferSourceId the peer from which it is catching up, or -1
      * @param transferredRowCount the rows that the current transfer has received
-     * @param missingRangeCount the key ranges that it refuses, because they are damaged or a rebuild has not copied them
+     * @param missingParts the rows that it lacks although its watermarks cover them
      * @param lostRangeCount the ranges that every replica lacks
      */
     public record ReplicaDiagnostics(
@@ -56,6 +57,12 @@ public record NodeDiagnostics(
             boolean awaitsCheckpoint,
             int transferSourceId,
             long transferredRowCount,
-            int missingRangeCount,
-            int lostRangeCount) {}
+            List<MissingRows> missingParts,
+            int lostRangeCount) {
+        /** Returns the number of key ranges that the replica refuses, or 0 if a catch-up has only deferred their rows. */
+        public int countMissingRanges() {
+            MissingRows missing = missingParts.stream().reduce(MissingRows.NONE, MissingRows::uniteWith);
+            return missing.getSincePosition() > 0 ? 0 : missing.ranges().getRangeCount();
+        }
+    }
 }

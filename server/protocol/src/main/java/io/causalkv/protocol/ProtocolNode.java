@@ -578,9 +578,7 @@ public final class ProtocolNode {
                 Checkpointer.awaitsCheckpoint(replica),
                 catchUp.getSourceId(shardId),
                 catchUp.getRowCount(shardId),
-                replica.getMissingRows().getSincePosition() > 0
-                        ? 0
-                        : replica.getMissingRows().ranges().getRangeCount(),
+                replica.getMissingParts(),
                 repair.getLostRanges(shardId).getRangeCount());
     }
 }

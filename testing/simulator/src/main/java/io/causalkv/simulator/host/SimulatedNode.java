@@ -1,5 +1,6 @@
 package io.causalkv.simulator.host;
 
+import io.causalkv.protocol.message.MissingRows;
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
@@ -214,14 +215,16 @@ public final class SimulatedNode {
         replaceDisk(disk);
     }
 
-    /** Returns the lowest {@code complete} watermark of the node's initialized replicas, now or when it stopped. It is 0 while rows are deferred. */
+    /** Returns the position up to which the node's initialized replicas have received all rows, now or when it stopped. */
     public long getMinCompletePosition() {
         if (process != null) {
             minCompletePosition = getProtocol().getDiagnostics().replicas().stream()
                     .filter(replica -> replica.status().initialized())
-                    .flatMapToLong(replica -> replica.status().hasAllRows() || replica.missingRangeCount() > 0
-                            ? replica.status().streams().stream().mapToLong(Watermarks::getGaplessComplete)
-                            : LongStream.of(0))
+                    .flatMapToLong(replica -> LongStream.concat(
+                            replica.status().streams().stream().mapToLong(Watermarks::getGaplessComplete),
+                            replica.missingParts().stream()
+                                    .filter(part -> !part.floors().isEmpty())
+                                    .mapToLong(MissingRows::getSincePosition)))
                     .min()
                     .orElse(Long.MAX_VALUE);
         }

@@ -55,7 +55,7 @@ public final class ConvergenceChecker {
                         .findFirst()
                         .map(held -> node + " has not settled " + held))
                 .or(() -> findInNodes(node -> node.getProtocol().getDiagnostics().replicas().stream()
-                        .filter(replica -> replica.missingRangeCount() > 0)
+                        .filter(replica -> replica.countMissingRanges() > 0)
                         .findFirst()
                         .map(replica -> node + " has not repaired " + replica)))
                 .or(() -> ledger.getKeys().stream()
