@@ -1,18 +1,18 @@
 package io.causalkv.monitoring;
 
-import io.causalkv.core.map.LocatorRanges;
-import java.util.stream.LongStream;
-import io.causalkv.protocol.message.MissingRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.Member;
 import io.causalkv.protocol.NodeDiagnostics;
+import io.causalkv.protocol.message.MissingRows;
 import io.causalkv.protocol.message.ReplicaPhase;
 import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.ShardLoss;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,7 +22,8 @@ final class NodeConditionTest {
     void reportsDamageButNotDeferredRowsOrAJoiningReplica(
             ReplicaPhase phase, int missingRangeCount, NodeState expectedState, int expectedRangeCount) {
         var status = new ReplicaStatus(0, 0, phase, ShardLoss.NONE, false, 0, List.of(), 0, List.of());
-        LocatorRanges ranges = LocatorRanges.ofPartitions(LongStream.range(0, missingRangeCount).map(index -> index << 16));
+        LocatorRanges ranges = LocatorRanges.ofPartitions(
+                LongStream.range(0, missingRangeCount).map(index -> index << 16));
         var replica = new NodeDiagnostics.ReplicaDiagnostics(
                 status, Member.Role.ACTIVE, 0, 0, 0, 0, false, -1, 0, List.of(new MissingRows(ranges, List.of())), 0);
         var condition = new NodeCondition(new NodeDiagnostics(

@@ -1,9 +1,9 @@
 package io.causalkv.protocol;
 
-import io.causalkv.protocol.message.MissingRows;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.Member;
+import io.causalkv.protocol.message.MissingRows;
 import io.causalkv.protocol.message.ReplicaStatus;
 import java.util.List;
 

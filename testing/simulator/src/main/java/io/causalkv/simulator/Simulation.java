@@ -103,7 +103,7 @@ public final class Simulation {
         if (hasTinyChunks()) {
             events.scheduleAfter(scenario.getHealMicros() + TINY_CHUNK_LOAD_MICROS, workload::stopUsers);
         }
-        if (hasImports
+        if ((hasImports || scenario.kind() == ScenarioKind.REPEATED_DAMAGE)
                 && !scenario.kind().isOutage()
                 && scenario.kind() != ScenarioKind.DISK_LOSSES
                 && !hasTinyChunks()) {
@@ -150,7 +150,7 @@ public final class Simulation {
         if (scenario.kind() == ScenarioKind.ADVERSARIAL_FRONTIER) {
             new FrontierAdversary(cluster).runUntil(events.getNowMicros() + durationMicros);
         }
-        TopologyChanger changer = scenario.kind() == ScenarioKind.TOPOLOGY_CHANGE
+        TopologyChanger changer = scenario.kind().changesTopology()
                 ? new TopologyChanger(cluster, testbed.faults()).scheduleRandomChanges(durationMicros)
                 : null;
         events.runFor(durationMicros);

@@ -1,6 +1,5 @@
 package io.causalkv.simulator.host;
 
-import io.causalkv.protocol.message.MissingRows;
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
@@ -11,11 +10,13 @@ import io.causalkv.protocol.NodeDiagnostics;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.LogRecord;
+import io.causalkv.protocol.message.MissingRows;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.simulator.runtime.Environment;
+import io.causalkv.simulator.runtime.SeededRandom;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -208,9 +210,33 @@ public final class SimulatedNode {
 
     /** Damages up to {@code maxCount} consecutive records in the log of the stopped node. */
     public void damageLog(int maxCount) {
-        List<LogRecord> records = disk.logRecords();
-        int index = environment.random().nextInt(records.size() + 1);
-        records.subList(index, Math.min(records.size(), index + maxCount)).clear();
+        damageRecords(
+                disk.logRecords(),
+                environment.random().nextInt(disk.logRecords().size() + 1),
+                maxCount);
+    }
+
+    /** Damages the records that {@code filter} accepts, in the checkpoint and the log of the stopped node. */
+    public void damageLog(Predicate<LogRecord> filter) {
+        for (List<LogRecord> records : List.of(disk.snapshot(), disk.logRecords())) {
+            records.replaceAll(record -> filter.test(record) ? new LogRecord.RecordsLost() : record);
+        }
+        replaceDisk(disk);
+    }
+
+    /** Damages up to {@code maxCount} consecutive records in the checkpoint of the stopped node, often with its map. */
+    public void damageCheckpoint(int maxCount) {
+        SeededRandom random = environment.random();
+        damageRecords(
+                disk.snapshot(),
+                random.nextBoolean() ? 0 : random.nextInt(disk.snapshot().size() + 1),
+                maxCount);
+    }
+
+    private void damageRecords(List<LogRecord> records, int index, int maxCount) {
+        List<LogRecord> damaged = records.subList(index, index + Math.min(records.size() - index, maxCount));
+        environment.traceOperation(() -> this + " gets a log with " + damaged.size() + " damaged records");
+        damaged.clear();
         records.add(index, new LogRecord.RecordsLost());
         replaceDisk(disk);
     }

@@ -46,6 +46,8 @@ public record Fault(Action action, Scope target, long startMicros, long duration
         DAMAGED_BLOCKS,
         /** Restarts the node without some records from the middle of its log. */
         DAMAGED_LOG,
+        /** Restarts the node without some or all records of its checkpoint. */
+        DAMAGED_CHECKPOINT,
         DISK_STALL,
         DISK_FULL
     }

@@ -18,6 +18,10 @@ import java.util.List;
 
 /** Draws the faults of a scenario. */
 final class FaultGenerator {
+    /** The actions after which a node recovers as from an empty disk. */
+    static final List<NodeAction> DISK_ACTIONS =
+            List.of(NodeAction.WIPE, NodeAction.OLD_DISK, NodeAction.DAMAGED_LOG, NodeAction.DAMAGED_CHECKPOINT);
+
     private static final long YEAR_MICROS = 365 * 86_400 * SECOND;
     private static final long FAULT_WINDOW_MICROS = 7 * SECOND;
 
@@ -90,6 +94,28 @@ final class FaultGenerator {
                         drawNode(),
                         startMicros + random.nextLong(SECOND),
                         random.drawBetween(MILLISECOND, SECOND)));
+    }
+
+    /** In each round a replica returns from an outage, while blocks are damaged and a peer loses its disk or its log. */
+    private List<Fault> drawRepeatedDamage() {
+        List<Fault> faults = drawRandomFaults(3);
+        long startMicros = drawStart();
+        for (int remaining = random.nextInt(1, 4); remaining > 0; remaining--) {
+            List<Member> pair =
+                    random.drawSample(random.drawElement(map.getShards()).members(), 2);
+            long outageMicros = random.drawBetween(100 * MILLISECOND, 4 * SECOND);
+            faults.add(new Fault(NodeAction.KILL, Scope.ofNodes(pair.getFirst().nodeId()), startMicros, outageMicros));
+            long windowMicros = outageMicros + 3 * SECOND;
+            for (int index = 0; index < 4; index++) {
+                faults.add(new Fault(
+                        index == 0 ? random.drawElement(DISK_ACTIONS) : NodeAction.DAMAGED_BLOCKS,
+                        index == 0 ? Scope.ofNodes(pair.getLast().nodeId()) : Scope.EVERYTHING,
+                        startMicros + random.nextLong(windowMicros),
+                        random.drawBetween(MILLISECOND, 2 * SECOND)));
+            }
+            startMicros += windowMicros;
+        }
+        return faults;
     }
 
     private Fault stretchFault(Fault fault) {
@@ -194,6 +220,7 @@ final class FaultGenerator {
         return switch (kind) {
             case RANDOM_FAULTS -> drawRandomFaults(14);
             case ADVERSARIAL_FRONTIER, TOPOLOGY_CHANGE, DISK_LOSSES -> drawRandomFaults(8);
+            case REPEATED_DAMAGE -> drawRepeatedDamage();
             case REPLICA_FLAPPING -> drawReplicaFlapping();
             case SIMULTANEOUS_OUTAGE -> outages.drawTwoGroupOutage(0);
             case STAGGERED_OUTAGE ->

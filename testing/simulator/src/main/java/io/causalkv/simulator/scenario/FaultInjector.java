@@ -171,6 +171,12 @@ public final class FaultInjector implements FaultHistory {
                     node.damageLog(environment.random().drawOne(1, 5, 50));
                 }
             }
+            case DAMAGED_CHECKPOINT -> {
+                killUntil(node, endMicros);
+                if (canLoseDisk(node)) {
+                    node.damageCheckpoint(environment.random().drawOne(1, 5, Integer.MAX_VALUE));
+                }
+            }
             case COPY_DISK -> node.takeBackup();
             case DISK_STALL -> node.getDiskTiming().stallUntil(endMicros);
             case DISK_FULL -> node.getDiskTiming().fillUntil(endMicros);

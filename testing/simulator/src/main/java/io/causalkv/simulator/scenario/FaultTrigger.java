@@ -47,6 +47,7 @@ public final class FaultTrigger implements ClusterObserver {
     private final Environment environment;
     private final SeededRandom random;
     private final List<Event> armedEvents = new ArrayList<>();
+    private final List<NodeAction> diskActions;
     private final long firstStartMicros;
     private long healMicros;
 
@@ -56,12 +57,13 @@ public final class FaultTrigger implements ClusterObserver {
         environment = cluster.getEnvironment();
         random = environment.random().splitSource();
         firstStartMicros = environment.getNowMicros() + Scenario.FIRST_FAULT_MICROS;
-        List<Event> events = kind == ScenarioKind.TOPOLOGY_CHANGE
+        diskActions = kind == ScenarioKind.REPEATED_DAMAGE
+                ? FaultGenerator.DISK_ACTIONS
+                : List.of(NodeAction.WIPE, NodeAction.OLD_DISK);
+        List<Event> events = kind.changesTopology()
                 ? List.of(Event.values())
                 : List.of(Event.TRANSFER_ROWS, Event.TRANSFER_END, Event.REPLICA_MARK);
-        int triggerCount = kind == ScenarioKind.TOPOLOGY_CHANGE || random.nextBoolean()
-                ? random.nextInt(MAX_TRIGGER_COUNT + 1)
-                : 0;
+        int triggerCount = kind.changesTopology() || random.nextBoolean() ? random.nextInt(MAX_TRIGGER_COUNT + 1) : 0;
         while (armedEvents.size() < triggerCount) {
             armedEvents.add(random.drawElement(events));
         }
@@ -158,7 +160,7 @@ public final class FaultTrigger implements ClusterObserver {
         scheduleFault(new Fault(action, toScope(failedIds), delayMicros, durationMicros));
         if (random.nextBoolean()) {
             scheduleFault(new Fault(
-                    random.drawOne(NodeAction.WIPE, NodeAction.OLD_DISK),
+                    random.drawElement(diskActions),
                     Scope.ofNodes(random.drawElement(memberIds)),
                     delayMicros + (random.nextBoolean() ? 0 : random.nextLong(durationMicros)),
                     random.drawBetween(20 * MILLISECOND, SECOND)));

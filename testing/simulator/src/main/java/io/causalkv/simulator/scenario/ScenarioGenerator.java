@@ -81,7 +81,7 @@ public final class ScenarioGenerator {
 
     private ClusterMap drawMap(ScenarioKind kind) {
         var maps = new MapGenerator(random);
-        if (kind == ScenarioKind.TOPOLOGY_CHANGE || kind == ScenarioKind.DISK_LOSSES) {
+        if (kind.changesTopology() || kind == ScenarioKind.DISK_LOSSES) {
             return MapGenerator.createProductionMap(
                     maps.drawTopology(random.nextInt(3, 6), random.nextInt(2), 1), random.drawOne(1, 1, 2));
         }

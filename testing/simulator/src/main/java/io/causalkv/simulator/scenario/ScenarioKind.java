@@ -12,6 +12,8 @@ public enum ScenarioKind {
     ADVERSARIAL_FRONTIER(18),
     /** Random faults while nodes are added, replaced and removed. */
     TOPOLOGY_CHANGE(10),
+    /** Repeated damage to blocks, logs and checkpoints during imports, rollbacks, catch-ups and topology changes. */
+    REPEATED_DAMAGE(0),
     /** Two failure groups go down together. */
     SIMULTANEOUS_OUTAGE(4),
     /** The second group goes down up to 5 s after the first. */
@@ -42,6 +44,10 @@ public enum ScenarioKind {
         return weight;
     }
 
+    public boolean changesTopology() {
+        return this == TOPOLOGY_CHANGE || this == REPEATED_DAMAGE;
+    }
+
     public boolean isLarge() {
         return this == LARGE_CLUSTER || this == AGED_CLUSTER;
     }
@@ -49,7 +55,8 @@ public enum ScenarioKind {
     /** Returns whether availability and visibility are checked during the faults. */
     public boolean isOutage() {
         return switch (this) {
-            case RANDOM_FAULTS, DISK_LOSSES, REPLICA_FLAPPING, ADVERSARIAL_FRONTIER, TOPOLOGY_CHANGE -> false;
+            case RANDOM_FAULTS, DISK_LOSSES, REPLICA_FLAPPING, ADVERSARIAL_FRONTIER, TOPOLOGY_CHANGE, REPEATED_DAMAGE ->
+                false;
             case SIMULTANEOUS_OUTAGE,
                     STAGGERED_OUTAGE,
                     ROLLING_OUTAGE,
