@@ -5,6 +5,7 @@ import io.causalkv.bench.ProgressPrinter;
 import io.causalkv.bench.admin.EmulatedFaults;
 import io.causalkv.bench.admin.FaultApplier;
 import io.causalkv.bench.load.GeneratorOptions;
+import io.causalkv.bench.load.IdleClients;
 import io.causalkv.bench.load.LoadGenerator;
 import io.causalkv.bench.plan.GeneratorShare;
 import io.causalkv.bench.plan.RunPlan;
@@ -68,6 +69,12 @@ final class BenchCommand implements Callable<Integer> {
                     "Operations in progress for each thread and site; more are refused (default: ${DEFAULT-VALUE}).")
     private int maxOperations = GeneratorOptions.DEFAULT.maxOperations();
 
+    @Option(
+            names = "--idle-clients",
+            paramLabel = "N",
+            description = "Clients that this process keeps connected, and that send no operation (default: 0).")
+    private int idleClientCount;
+
     @Option(names = "--generators", paramLabel = "COUNT", description = "Collect the load of this many generators.")
     private @Nullable Integer generatorCount;
 
@@ -119,8 +126,10 @@ final class BenchCommand implements Callable<Integer> {
             return ExitStatus.SUCCESS;
         }
         try (OpenCluster cluster = clusterOptions.openCluster(output);
+                var idleClients = new IdleClients();
                 var history = new History()) {
             RunPlan plan = workloadOptions.createPlan(cluster.target().getMap());
+            idleClients.startClients(cluster.target().getAccess(), plan.map(), idleClientCount);
             if (generatorShare != null) {
                 try (var generator = new LoadGenerator(plan, cluster.target().getAccess(), options, history)) {
                     new RemoteGenerator(plan, share, output::printProgress).executeShare(generator, history, collector);
@@ -177,6 +186,7 @@ final class BenchCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "--generator and --generators need a running cluster: give --seed or --directory");
         }
+        IdleClients.checkClientCount(idleClientCount);
         checkOutputFile(historyFile);
         checkOutputFile(htmlFile);
     }

@@ -9,6 +9,7 @@ import io.causalkv.bench.admin.FaultApplier;
 import io.causalkv.bench.admin.NodeUsage;
 import io.causalkv.bench.admin.TargetCluster;
 import io.causalkv.bench.load.GeneratorOptions;
+import io.causalkv.bench.load.IdleClients;
 import io.causalkv.bench.load.LoadGenerator;
 import io.causalkv.bench.matrix.MatrixCell;
 import io.causalkv.bench.matrix.OperationMatrix;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -103,6 +105,19 @@ final class BenchRunTest {
         assertThat(HtmlReport.renderPage(report))
                 .contains("<rect class=\"fault\"", "&lt;script&gt;")
                 .doesNotContain("<script", "NaN", "Infinity");
+    }
+
+    @Test
+    void keepsIdleClientsConnectedToEveryNodeUntilTheyAreClosed() throws Exception {
+        try (var idleClients = new IdleClients()) {
+            idleClients.startClients(cluster.getAccess(), cluster.getMap(), 120);
+
+            waitForConnectionCounts(count -> count >= 40);
+        }
+        waitForConnectionCounts(count -> count < 20);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> IdleClients.checkClientCount(-1))
+                .withMessageContaining("idle client count is -1");
     }
 
     @Test
@@ -234,5 +249,14 @@ final class BenchRunTest {
                     .executeShare(generator, history, new Address(LOOPBACK.getHostAddress(), port));
         }
         return share;
+    }
+
+    private static void waitForConnectionCounts(Predicate<Long> isExpected) throws IOException, InterruptedException {
+        TargetCluster.NodeCall<Long> fetchCount =
+                (_, client) -> client.fetchStatus().metrics().getOrDefault("client_connections", 0L);
+        while (!cluster.callAllNodes("read the status", Duration.ofSeconds(20), fetchCount).stream()
+                .allMatch(isExpected)) {
+            Thread.sleep(50);
+        }
     }
 }
