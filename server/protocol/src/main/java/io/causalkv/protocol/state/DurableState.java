@@ -222,9 +222,9 @@ public final class DurableState {
                 Replica replica = findReplica(append.shardId(), append.rangeEpoch());
                 if (replica != null) {
                     if (recordsLost) {
-                        replica.skipTo(append.from());
+                        replica.getMerger().skipTo(append.from());
                     }
-                    replica.applyAppend(append);
+                    replica.getMerger().applyAppend(append);
                 }
             }
             case PeerMessage.MapUpdate update -> applyMap(update.map());
@@ -241,7 +241,7 @@ public final class DurableState {
             case LogRecord.GapClosed closed -> {
                 Replica replica = findReplica(closed.shardId());
                 if (replica != null) {
-                    replica.closeGap(closed.origin(), closed.end());
+                    replica.getMerger().closeGap(closed.origin(), closed.end());
                 }
             }
             case LogRecord.RowsReceived received -> applyRows(received);
@@ -257,8 +257,8 @@ public final class DurableState {
             case LogRecord.RowsOmitted rows -> {
                 Replica replica = findReplica(rows.shardId(), rows.rangeEpoch());
                 if (replica != null) {
-                    replica.addMissingRows(rows.omitted());
-                    replica.retainWrites(takeEntries(SNAPSHOT_TRANSFER_ID));
+                    replica.getMissingData().addMissingRows(rows.omitted());
+                    replica.getMissingData().retainWrites(takeEntries(SNAPSHOT_TRANSFER_ID));
                 }
             }
             case LogRecord.RangesRestored ranges -> restoreRanges(ranges);
@@ -352,7 +352,7 @@ public final class DurableState {
         }
         SettledRows settled = received.settled();
         raiseFrontiers(settled.frontier(), settled.frontier());
-        replica.raiseSettledBounds(settled.bounds());
+        replica.getMerger().raiseSettledBounds(settled.bounds());
         // The replica has already had the entries up to knownThrough, and may have purged a tombstone that deleted one.
         long knownThrough = replica.isInitialized() && !received.repair() ? replica.getMinComplete() : 0;
         var storedRows = new ArrayList<Row>();
@@ -363,14 +363,15 @@ public final class DurableState {
                 storedRows.add(row);
             }
         }
-        replica.releaseRetainedWrites(storedRows);
+        replica.getMissingData().releaseRetainedWrites(storedRows);
     }
 
     private void applyDamage(LogRecord.StoreDamaged damage) {
         for (Replica replica : replicas) {
-            replica.addMissingRanges(
-                    damage.ranges().selectOverlapping(getLocators(replica)),
-                    Math.min(damage.maxPosition(), settleFrontier.getTimestamp()));
+            replica.getMissingData()
+                    .addMissingRanges(
+                            damage.ranges().selectOverlapping(getLocators(replica)),
+                            Math.min(damage.maxPosition(), settleFrontier.getTimestamp()));
         }
     }
 
@@ -383,7 +384,7 @@ public final class DurableState {
         if (!ranges.deletedKeys().isEmpty()) {
             store.removeRows(ranges.deletedKeys(), ranges.purgeHorizon());
         }
-        replica.removeMissingRows(ranges.restored());
+        replica.getMissingData().removeMissingRows(ranges.restored());
         unloggedDamage.forEach(this::applyDamage);
     }
 
@@ -394,11 +395,11 @@ public final class DurableState {
             return;
         }
         replica.adoptLoss(finished.end().loss());
-        replica.adoptStreams(finished.end().watermarks(), entries);
+        replica.getMerger().adoptStreams(finished.end().watermarks(), entries);
         if (!replica.isInitialized()) {
             replica.raisePurgeHorizon(finished.end().purgeHorizon());
             if (finished.end().initialized()) {
-                replica.discardPassedGaps(finished.end().watermarks());
+                replica.getMerger().discardPassedGaps(finished.end().watermarks());
                 replica.changePhase(replica.getPhaseAfterCopy());
             }
         }
@@ -408,8 +409,8 @@ public final class DurableState {
         ReplicaStatus status = restored.status();
         Replica replica = Objects.requireNonNull(
                 findReplica(status.shardId(), status.rangeEpoch()), "the snapshot's map has no such replica");
-        replica.adoptStreams(status.streams(), takeEntries(SNAPSHOT_TRANSFER_ID));
-        replica.raiseSettledBounds(restored.bounds());
+        replica.getMerger().adoptStreams(status.streams(), takeEntries(SNAPSHOT_TRANSFER_ID));
+        replica.getMerger().raiseSettledBounds(restored.bounds());
         replica.restorePhase(status.phase());
         replica.changeLoss(status.loss());
         replica.raisePurgeHorizon(status.purgeHorizon());
@@ -496,8 +497,8 @@ public final class DurableState {
 
     /** Makes the empty {@code replica} lack all ranges, and keep the writes of {@code old} until it has copied them. */
     private static void retainCopy(Replica old, Replica replica, LocatorSet locators) {
-        replica.addMissingRanges(LocatorRanges.FULL, 0);
-        replica.retainWrites(listWrites(old, locators));
+        replica.getMissingData().addMissingRanges(LocatorRanges.FULL, 0);
+        replica.getMissingData().retainWrites(listWrites(old, locators));
     }
 
     /** Returns the retained and the unsettled writes of {@code locators}. */

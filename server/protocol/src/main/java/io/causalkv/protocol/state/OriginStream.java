@@ -157,7 +157,7 @@ public final class OriginStream {
                 .forEach(table::commitWrite);
     }
 
-    /** See {@link Replica#discardPassedGaps}. Returns the undecided writes that it drops. */
+    /** See {@link StreamMerger#discardPassedGaps}. Returns the undecided writes that it drops. */
     List<HeldEntry> discardPassedGaps(Watermarks source) {
         for (StreamGap gap : gaps.getGaps()) {
             if (hasPassed(source, gap)) {

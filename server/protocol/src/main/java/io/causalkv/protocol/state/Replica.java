@@ -1,39 +1,25 @@
 package io.causalkv.protocol.state;
 
-import static io.causalkv.core.Invariants.checkInvariant;
-
 import io.causalkv.core.Invariants;
-import io.causalkv.core.Key;
-import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
-import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.LocatorSet;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
-import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.Fence;
 import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.MissingRows;
-import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.ReplicaPhase;
 import io.causalkv.protocol.message.ReplicaStatus;
-import io.causalkv.protocol.message.Row;
 import io.causalkv.protocol.message.SettledBound;
 import io.causalkv.protocol.message.ShardLoss;
 import io.causalkv.protocol.message.Watermarks;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,24 +36,14 @@ public final class Replica {
     /** Requirements whose targets the replica does not hold. A met one leaves only the target's committed flag. */
     private final Set<HeldEntry> unmetRequirements = new LinkedHashSet<>();
 
-    /**
-     * The writes from a damaged log, and undecided ones that the watermarks have passed while their rows are missing.
-     * Each may be the last copy of a missing row, or may have been aborted. No read sees them.
-     */
-    private final Set<HeldEntry> retainedWrites = new LinkedHashSet<>();
+    private final StreamMerger merger = new StreamMerger(this);
+    private final MissingData missingData = new MissingData(this);
 
     private @Nullable Shard predecessorShard;
     private ReplicaPhase phase = ReplicaPhase.EMPTY;
     private boolean suspended;
     private MissedChanges missedChanges = MissedChanges.NONE;
     private ShardLoss loss = ShardLoss.NONE;
-    /** At most one part with floors and one without, because their union would have none. */
-    private List<MissingRows> missingParts = List.of();
-
-    /** The union of {@link #missingParts}. */
-    private MissingRows missingRows = MissingRows.NONE;
-
-    private long missingRowChangeCount;
     private long purgeHorizon;
     private long commonSettledPosition;
     private long checkpointedPosition;
@@ -173,25 +149,25 @@ public final class Replica {
     }
 
     public List<HeldEntry> listRetainedWrites() {
-        return List.copyOf(retainedWrites);
+        return missingData.listRetainedWrites();
     }
 
     public MissingRows getMissingRows() {
-        return missingRows;
+        return missingData.getMissingRows();
     }
 
     public List<MissingRows> getMissingParts() {
-        return missingParts;
+        return missingData.getMissingParts();
     }
 
     /** Returns a number that changes with {@link #getMissingRows}. */
     public long getMissingRowChangeCount() {
-        return missingRowChangeCount;
+        return missingData.getChangeCount();
     }
 
     /** Returns whether the store has every row that the watermarks cover. */
     public boolean hasAllRows() {
-        return missingRows.isEmpty();
+        return getMissingRows().isEmpty();
     }
 
     public long getPurgeHorizon() {
@@ -339,133 +315,12 @@ public final class Replica {
                 listFences());
     }
 
-    /** Applies the next section of a stream. */
-    void applyAppend(PeerMessage.Append append) {
-        OriginStream stream = findStream(append.to().origin());
-        if (stream == null) {
-            return;
-        }
-        if (!stream.getWatermarks().includes(append.from())) {
-            // The append was staged for an instance whose clearing was not applied yet. Its successor has not reopened.
-            checkInvariant(
-                    isCollecting(),
-                    "shard=%d logged an append from received=%d, but has only received=%d",
-                    shard.id(),
-                    append.from().received(),
-                    stream.getReceived());
-            return;
-        }
-        for (Entry entry : append.entries()) {
-            addEntry(stream, entry, false);
-        }
-        List<Long> aborted = append.abortedPositions();
-        stream.enterGaps(append.to(), self.nodeId());
-
-        stream.advanceWatermarks(
-                append.to(), position -> !aborted.isEmpty() && Collections.binarySearch(aborted, position) >= 0);
-        meetRequirements();
+    StreamMerger getMerger() {
+        return merger;
     }
 
-    /**
-     * Adopts another replica's watermarks, given its entries above this replica's {@code complete} watermarks. An
-     * undecided write that the other has decided and does not list was aborted, or has arrived as a row.
-     */
-    void adoptStreams(List<Watermarks> watermarks, List<HeldEntry> entries) {
-        for (Watermarks adopted : watermarks) {
-            OriginStream stream = findStream(adopted.origin());
-            if (stream != null) {
-                stream.enterGaps(adopted, self.nodeId());
-                stream.mergeGaps(adopted);
-                if (isInitialized()) {
-                    stream.commitClosedGaps(adopted);
-                }
-            }
-        }
-        for (HeldEntry held : entries) {
-            OriginStream stream = findStream(held.origin());
-            if (stream != null) {
-                addEntry(stream, held.entry(), held.committed());
-            }
-        }
-        for (Watermarks adopted : watermarks) {
-            OriginStream stream = findStream(adopted.origin());
-            if (stream != null) {
-                if (!hasAllRows()) {
-                    // Even above the bounds, the source may have replaced a write by a row that is missing here.
-                    retainUndecidedWrites(stream, adopted.complete());
-                }
-                stream.advanceWatermarks(adopted, _ -> true);
-            }
-        }
-        meetRequirements();
-    }
-
-    void closeGap(int origin, long end) {
-        OriginStream stream = findStream(origin);
-        if (stream != null) {
-            stream.closeGap(end);
-            meetRequirements();
-        }
-    }
-
-    /**
-     * Removes the gaps of an old disk that the source of a copy, which has {@code watermarks}, has passed and does not
-     * have. It may never have merged this disk's writes, so only those that it supplies are committed.
-     */
-    void discardPassedGaps(List<Watermarks> watermarks) {
-        for (Watermarks source : watermarks) {
-            OriginStream stream = findStream(source.origin());
-            if (stream != null) {
-                List<HeldEntry> droppedWrites = stream.discardPassedGaps(source);
-                retainWrites(hasAllRows() ? List.of() : droppedWrites);
-            }
-        }
-        meetRequirements();
-    }
-
-    /** Passes the appends that a damaged log has lost. Their writes count as settled rows, which are missing. */
-    void skipTo(Watermarks watermarks) {
-        OriginStream stream = findStream(watermarks.origin());
-        if (stream != null && !stream.getWatermarks().includes(watermarks)) {
-            retainUndecidedWrites(stream, watermarks.complete());
-            stream.advanceWatermarks(watermarks, _ -> true);
-            stream.raiseSettledBound(watermarks.received());
-        }
-    }
-
-    void retainWrites(List<HeldEntry> writes) {
-        retainedWrites.addAll(writes);
-    }
-
-    void releaseRetainedWrites(List<Row> storedRows) {
-        if (!retainedWrites.isEmpty()) {
-            Set<Map.Entry<Key, Version>> stored = storedRows.stream()
-                    .map(row -> Map.entry(row.key(), row.version()))
-                    .collect(Collectors.toSet());
-            retainedWrites.removeIf(held -> held.entry() instanceof Entry.Write write
-                    && stored.contains(Map.entry(write.key(), write.version())));
-        }
-    }
-
-    private void releaseReplacedWrites() {
-        retainedWrites.removeIf(held -> holdsDot(held.toDot())
-                && !missingRows.ranges().contains(held.entry().getLocator()));
-    }
-
-    private void retainUndecidedWrites(OriginStream stream, long maxPosition) {
-        var writes = new ArrayList<HeldEntry>();
-        stream.listWrites(stream.getComplete(), writes);
-        writes.removeIf(held -> held.committed() || held.entry().position() > maxPosition);
-        retainWrites(writes);
-    }
-
-    void raiseSettledBounds(List<SettledBound> bounds) {
-        for (SettledBound bound : bounds) {
-            OriginStream stream = findStream(bound.origin());
-            if (stream != null) {
-                stream.raiseSettledBound(bound.position());
-            }
-        }
+    MissingData getMissingData() {
+        return missingData;
     }
 
     void changePhase(ReplicaPhase next) {
@@ -506,42 +361,6 @@ public final class Replica {
         loss = changed.uniteWith(loss);
     }
 
-    void addMissingRows(MissingRows added) {
-        Predicate<MissingRows> isSameKind =
-                part -> part.floors().isEmpty() == added.floors().isEmpty();
-        MissingRows united = missingParts.stream().filter(isSameKind).reduce(added, MissingRows::uniteWith);
-        setMissingParts(Stream.concat(missingParts.stream().filter(isSameKind.negate()), Stream.of(united)));
-    }
-
-    /** Has no effect on a part whose positions have changed since {@code restored} was requested. */
-    void removeMissingRows(MissingRows restored) {
-        setMissingParts(missingParts.stream()
-                .map(part -> part.hasSamePositions(restored)
-                        ? part.withRanges(part.ranges().subtractRanges(restored.ranges()))
-                        : part));
-    }
-
-    private void setMissingParts(Stream<MissingRows> candidates) {
-        List<MissingRows> parts = candidates.filter(part -> !part.isEmpty()).toList();
-        if (!parts.equals(missingParts)) {
-            missingParts = parts;
-            missingRows = parts.stream().reduce(MissingRows.NONE, MissingRows::uniteWith);
-            missingRowChangeCount++;
-            releaseReplacedWrites();
-            // Restored rows are only in the log, and a replay must not merge them after their tombstones are purged.
-            checkpointedPosition = 0;
-        }
-    }
-
-    /** Records that the writes of {@code ranges} up to {@code maxPosition}, and any purge of them, may be lost. */
-    void addMissingRanges(LocatorRanges ranges, long maxPosition) {
-        List<SettledBound> bounds = streams.stream()
-                .map(stream -> new SettledBound(
-                        stream.getOrigin(), Math.min(stream.getComplete(), Math.max(maxPosition, purgeHorizon))))
-                .toList();
-        addMissingRows(new MissingRows(ranges, bounds));
-    }
-
     void raisePurgeHorizon(long position) {
         purgeHorizon = Math.max(purgeHorizon, position);
     }
@@ -562,47 +381,13 @@ public final class Replica {
 
     /** Fills this empty replica from its predecessor under an older map, keeping the locators that it still owns. */
     void inheritFrom(Replica old, LocatorSet locators) {
-        IntPredicate hasSameStream = origin -> {
-            Member member = shard.findMember(origin);
-            Member oldMember = old.shard.findMember(origin);
-            return member != null
-                    && oldMember != null
-                    && oldMember.hasStream()
-                    && member.joinEpoch() == oldMember.joinEpoch();
-        };
-        adoptStreams(
-                old.listWatermarks().stream()
-                        .filter(watermarks -> hasSameStream.test(watermarks.origin()))
-                        .toList(),
-                old.listEntries(_ -> 0).stream()
-                        .filter(held -> hasSameStream.test(held.origin())
-                                && locators.contains(held.entry().getLocator()))
-                        .toList());
-        raiseSettledBounds(old.listSettledBounds());
-        // The rows of a dropped stream stay, and a transfer learns only from the bounds that they exist.
-        for (OriginStream former : old.streams) {
-            if (!hasSameStream.test(former.getOrigin())) {
-                streams.forEach(stream -> stream.raiseSettledBound(former.getSettledBound()));
-            }
-        }
+        merger.inheritStreams(old, locators);
         restorePhase(old.phase);
         loss = old.loss;
         suspended = old.suspended;
-        old.listFences().stream()
-                .filter(fence -> hasSameStream.test(fence.origin()))
-                .forEach(this::raiseFence);
-        if (self.hasStream() && !old.self.hasStream()) {
-            // A fence from before this member joined did not need its promise.
-            for (OriginStream stream : streams) {
-                stream.raiseFence(new Fence(stream.getOrigin(), stream.getComplete(), self.startPosition(), 0, 0));
-            }
-        }
+        merger.inheritFences(old);
         predecessorShard = old.shard;
-        missingParts = old.missingParts;
-        missingRows = old.missingRows;
-        retainWrites(old.retainedWrites.stream()
-                .filter(held -> locators.contains(held.entry().getLocator()))
-                .toList());
+        missingData.inheritFrom(old.missingData, locators);
         purgeHorizon = old.purgeHorizon;
         commonSettledPosition = old.commonSettledPosition;
         checkpointedPosition = Math.min(old.checkpointedPosition, getSettledThrough());
@@ -612,34 +397,5 @@ public final class Replica {
         if (!phase.canChangeTo(next)) {
             throw Invariants.createViolation("shard=%d cannot change from phase=%s to %s", shard.id(), phase, next);
         }
-    }
-
-    private void addEntry(OriginStream stream, Entry entry, boolean committed) {
-        switch (entry) {
-            case Entry.Write write -> stream.addWrite(write, committed);
-            case Entry.Requirement requirement ->
-                unmetRequirements.add(new HeldEntry(stream.getOrigin(), requirement, true));
-        }
-    }
-
-    private void meetRequirements() {
-        if (!retainedWrites.isEmpty() && hasAllRows()) {
-            releaseReplacedWrites();
-        }
-        if (unmetRequirements.isEmpty()) {
-            return;
-        }
-        unmetRequirements.removeIf(held -> {
-            Dot target = ((Entry.Requirement) held.entry()).target();
-            if (!holdsTarget(target)) {
-                return false;
-            }
-            OriginStream stream = findStream(target.origin());
-            UnsettledWrite write = stream == null ? null : stream.findWrite(target.position());
-            if (write != null) {
-                table.commitWrite(write);
-            }
-            return true;
-        });
     }
 }

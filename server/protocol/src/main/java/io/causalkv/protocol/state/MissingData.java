@@ -1,0 +1,125 @@
+package io.causalkv.protocol.state;
+
+import io.causalkv.core.Key;
+import io.causalkv.core.Version;
+import io.causalkv.core.map.LocatorRanges;
+import io.causalkv.core.map.LocatorSet;
+import io.causalkv.protocol.message.Entry;
+import io.causalkv.protocol.message.HeldEntry;
+import io.causalkv.protocol.message.MissingRows;
+import io.causalkv.protocol.message.Row;
+import io.causalkv.protocol.message.SettledBound;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The rows that one {@link Replica} lacks although its watermarks cover them, and the writes that it retains meanwhile. */
+final class MissingData {
+    private final Replica replica;
+
+    /**
+     * The writes from a damaged log, and undecided ones that the watermarks have passed while their rows are missing.
+     * Each may be the last copy of a missing row, or may have been aborted. No read sees them.
+     */
+    private final Set<HeldEntry> retainedWrites = new LinkedHashSet<>();
+
+    /** At most one part with floors and one without, because their union would have none. */
+    private List<MissingRows> missingParts = List.of();
+
+    /** The union of {@link #missingParts}. */
+    private MissingRows missingRows = MissingRows.NONE;
+
+    private long changeCount;
+
+    MissingData(Replica replica) {
+        this.replica = replica;
+    }
+
+    MissingRows getMissingRows() {
+        return missingRows;
+    }
+
+    List<MissingRows> getMissingParts() {
+        return missingParts;
+    }
+
+    long getChangeCount() {
+        return changeCount;
+    }
+
+    List<HeldEntry> listRetainedWrites() {
+        return List.copyOf(retainedWrites);
+    }
+
+    /** Records that the writes of {@code ranges} up to {@code maxPosition}, and any purge of them, may be lost. */
+    void addMissingRanges(LocatorRanges ranges, long maxPosition) {
+        List<SettledBound> bounds = replica.getStreams().stream()
+                .map(stream -> new SettledBound(
+                        stream.getOrigin(),
+                        Math.min(stream.getComplete(), Math.max(maxPosition, replica.getPurgeHorizon()))))
+                .toList();
+        addMissingRows(new MissingRows(ranges, bounds));
+    }
+
+    void addMissingRows(MissingRows added) {
+        Predicate<MissingRows> isSameKind =
+                part -> part.floors().isEmpty() == added.floors().isEmpty();
+        MissingRows united = missingParts.stream().filter(isSameKind).reduce(added, MissingRows::uniteWith);
+        setMissingParts(Stream.concat(missingParts.stream().filter(isSameKind.negate()), Stream.of(united)));
+    }
+
+    /** Has no effect on a part whose positions have changed since {@code restored} was requested. */
+    void removeMissingRows(MissingRows restored) {
+        setMissingParts(missingParts.stream()
+                .map(part -> part.hasSamePositions(restored)
+                        ? part.withRanges(part.ranges().subtractRanges(restored.ranges()))
+                        : part));
+    }
+
+    void retainWrites(List<HeldEntry> writes) {
+        retainedWrites.addAll(writes);
+    }
+
+    void releaseRetainedWrites(List<Row> storedRows) {
+        if (!retainedWrites.isEmpty()) {
+            Set<Map.Entry<Key, Version>> stored = storedRows.stream()
+                    .map(row -> Map.entry(row.key(), row.version()))
+                    .collect(Collectors.toSet());
+            retainedWrites.removeIf(held -> held.entry() instanceof Entry.Write write
+                    && stored.contains(Map.entry(write.key(), write.version())));
+        }
+    }
+
+    /** Releases the writes that the replica has received, unless their rows are missing. */
+    void releaseReplacedWrites() {
+        if (retainedWrites.isEmpty()) {
+            return;
+        }
+        retainedWrites.removeIf(held -> replica.holdsDot(held.toDot())
+                && !missingRows.ranges().contains(held.entry().getLocator()));
+    }
+
+    void inheritFrom(MissingData old, LocatorSet locators) {
+        missingParts = old.missingParts;
+        missingRows = old.missingRows;
+        retainWrites(old.retainedWrites.stream()
+                .filter(held -> locators.contains(held.entry().getLocator()))
+                .toList());
+    }
+
+    private void setMissingParts(Stream<MissingRows> candidates) {
+        List<MissingRows> parts = candidates.filter(part -> !part.isEmpty()).toList();
+        if (!parts.equals(missingParts)) {
+            missingParts = parts;
+            missingRows = parts.stream().reduce(MissingRows.NONE, MissingRows::uniteWith);
+            changeCount++;
+            releaseReplacedWrites();
+            // Restored rows are only in the log, and a replay must not merge them after their tombstones are purged.
+            replica.setCheckpointedPosition(0);
+        }
+    }
+}
