@@ -1,5 +1,8 @@
 package io.causalkv.simulator;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.jspecify.annotations.Nullable;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -182,6 +185,40 @@ class PurgeHoldTest {
 
         assertThat(listRows(KEY)).doesNotContainNull();
         cluster.awaitConvergence();
+    }
+
+    @ParameterizedTest(name = "wipesDisks={0}")
+    @ValueSource(booleans = {false, true})
+    void keepsTombstonesAfterBothHoldersCopyFromAReplicaWhoseHorizonHasPassedTheHold(boolean wipesDisks) {
+        hideHoldsFromNode2();
+        sendHold(0, hold);
+        cluster.runFor(SECOND);
+        cluster.openSession(0).deleteValue(KEY);
+        cluster.runFor(PURGE_MICROS);
+        cluster.getCluster().setFilter(new MessageFilter() {
+            @Override
+            public @Nullable PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
+                boolean isBetweenHolders = senderId < 2 && receiverId < 2;
+                return isBetweenHolders && message instanceof PeerMessage.TransferChunk ? null : message;
+            }
+        });
+        assertThat(importKey(0, KEY)).isInstanceOf(Reply.Done.class);
+        for (int nodeId = 0; nodeId < 2; nodeId++) {
+            if (wipesDisks) {
+                cluster.injectFault(NodeAction.WIPE, MILLISECOND, nodeId);
+            } else {
+                cluster.getNode(nodeId).damageBlocks(LocatorRanges.FULL, startTimestamp);
+                cluster.getNode(nodeId).discoverDamage();
+            }
+            cluster.runFor(PURGE_MICROS);
+            assertThat(cluster.getDiagnostics(nodeId).replicas().getFirst().purgeHorizon())
+                    .isGreaterThan(startTimestamp);
+        }
+        assertThat(listRows(KEY)).doesNotContainNull().allMatch(Row::isTombstone);
+
+        sendHold(0, hold.withFinishedPart(0));
+        cluster.runFor(PURGE_MICROS);
+        assertThat(listRows(KEY)).containsOnlyNulls();
     }
 
     private void hideHoldsFromNode2() {

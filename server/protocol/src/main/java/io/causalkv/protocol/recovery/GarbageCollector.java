@@ -1,5 +1,6 @@
 package io.causalkv.protocol.recovery;
 
+import io.causalkv.protocol.state.HoldTable;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
@@ -86,14 +87,22 @@ public final class GarbageCollector {
         }
     }
 
-    /** Returns the lowest purge horizon of the shard's replicas, any of which may have a hold that this node lacks. */
-    private long findLowestHorizon(Replica replica) {
-        Map<Integer, ReplicaStatus> statuses = peers.findAllStatuses(replica);
-        return statuses == null
-                ? 0
-                : statuses.values().stream()
-                        .mapToLong(ReplicaStatus::purgeHorizon)
-                        .reduce(replica.getPurgeHorizon(), Math::min);
+    /**
+     * Returns the position up to which all replicas of the shard allow purges. Any of them may have a hold that this node
+     * lacks. The horizons alone do not respect the holds, because a repair or a rebuild adopts the horizon of its
+     * source, which may have passed the import before it learned of the hold.
+     */
+    private long findPurgeLimit(Replica replica) {
+        long limit = node.state().getHolds().limitHorizon(replica.getPurgeHorizon());
+        for (Member peer : replica.listPeers()) {
+            ReplicaStatus status = peers.findStatus(peer.nodeId(), replica);
+            if (status == null) {
+                return 0;
+            }
+            limit = Math.min(
+                    limit, HoldTable.limitHorizon(status.purgeHorizon(), peers.getReportedHolds(peer.nodeId())));
+        }
+        return limit;
     }
 
     private VersionStore.PurgePolicy createPurgePolicy(long retainedPosition) {
@@ -103,7 +112,7 @@ public final class GarbageCollector {
         Map<Integer, Long> horizons = node.state().getReplicas().stream()
                 .filter(Replica::isInitialized)
                 .collect(Collectors.toUnmodifiableMap(
-                        replica -> replica.getShard().id(), this::findLowestHorizon));
+                        replica -> replica.getShard().id(), this::findPurgeLimit));
         return tombstone -> {
             Shard shard = map.findShard(tombstone.key().getLocator());
             return shard != null

@@ -1,5 +1,6 @@
 package io.causalkv.protocol.state;
 
+import java.util.Collection;
 import io.causalkv.core.Version;
 import io.causalkv.protocol.message.PurgeHold;
 import io.causalkv.protocol.message.Watermarks;
@@ -47,7 +48,8 @@ public final class HoldTable {
 
     /**
      * Returns the holds to report to a peer: the active ones, the ended ones that it has not ended yet, and the oldest
-     * ended ones that still limit a horizon of {@code sharedReplicas}.
+     * ended ones that still limit a horizon of {@code sharedReplicas}. One that such a horizon exceeds is always included,
+     * because nothing else keeps the peer from purging.
      */
     public List<PurgeHold> listHoldsForPeer(List<Replica> sharedReplicas, List<PurgeHold> peerHolds) {
         if (endedHolds.isEmpty()) {
@@ -63,13 +65,23 @@ public final class HoldTable {
         int firstIndex = countObsoleteHolds(sharedReplicas);
         holds.addAll(
                 endedHolds.subList(firstIndex, Math.min(endedHolds.size(), firstIndex + MAX_REPORTED_ENDED_HOLDS)));
+        endedHolds.subList(firstIndex, endedHolds.size()).stream()
+                .filter(hold -> sharedReplicas.stream()
+                        .mapToLong(Replica::getPurgeHorizon)
+                        .anyMatch(horizon -> limitHorizon(horizon, List.of(hold)) < horizon))
+                .forEach(holds::add);
         return List.copyOf(holds);
     }
 
     /** Returns the highest purge horizon that the holds allow, given {@link Replica#getCommonSettledPosition()}. */
-    long limitHorizon(long commonSettledPosition) {
+    public long limitHorizon(long commonSettledPosition) {
+        return limitHorizon(commonSettledPosition, holdsByName.values());
+    }
+
+    /** As {@link #limitHorizon(long)}, for the {@code holds} that a peer has reported. */
+    public static long limitHorizon(long commonSettledPosition, Collection<PurgeHold> holds) {
         long horizon = commonSettledPosition;
-        for (PurgeHold hold : holdsByName.values()) {
+        for (PurgeHold hold : holds) {
             if (hold.isActive() || commonSettledPosition < hold.endPosition()) {
                 horizon = Math.min(horizon, hold.minTimestamp() - 1);
             }
