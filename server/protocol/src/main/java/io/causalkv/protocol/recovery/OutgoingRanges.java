@@ -3,7 +3,6 @@ package io.causalkv.protocol.recovery;
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.LocatorSet;
-import io.causalkv.core.map.Member;
 import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.HeldEntry;
@@ -15,7 +14,6 @@ import io.causalkv.protocol.message.StreamGap;
 import io.causalkv.protocol.message.TransferEnd;
 import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.protocol.node.LocalNode;
-import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -71,31 +69,23 @@ final class OutgoingRanges extends OutgoingTransfer {
         return new TransferEnd(List.of(), replica.isInitialized(), offer.purgeHorizon());
     }
 
-    /** Returns whether the peer may have had a requested write inside a gap that this replica has not merged yet. */
+    /**
+     * Returns whether the peer may have had a requested row from a witness of an old disk that this replica has not merged.
+     * Only a witness has rows inside a gap, because no write settles there while the gap is open. One that had answered
+     * the origin, or has joined since, has only copied its watermarks from another.
+     */
     private static boolean lacksGapEntries(Replica replica, int peerId, PeerMessage.RangeRequest request) {
         for (Watermarks own : replica.listWatermarks()) {
             Watermarks theirs = request.status().findStream(own.origin());
+            if (theirs == null) {
+                continue;
+            }
             for (StreamGap gap : own.gaps()) {
-                StreamGap theirGap = theirs == null ? null : theirs.findGap(gap.end());
-                StreamGap theirView = theirs != null && theirs.complete() < gap.end()
-                        ? gap.deriveForMember(peerId, theirs)
-                        : theirGap;
-                // A witness of the old disk may have had the only copy of a write, even if it is the peer itself.
-                // One that had answered the origin, or has joined since, has only copied its watermarks from another.
-                if (theirView != null
-                        && request.missing().getBound(own.origin()) > gap.start()
-                        && !gap.witnessIds().containsAll(theirView.witnessIds().intersectWith(gap.unansweredIds()))) {
-                    return true;
-                }
-                // Only a member that had not answered the origin can have entries that the origin did not know.
+                StreamGap theirGap =
+                        theirs.complete() < gap.end() ? gap.deriveForMember(peerId, theirs) : theirs.findGap(gap.end());
                 if (theirGap != null
-                        && request.missing().getBound(own.origin()) > gap.held()
-                        && replica.listPeers().stream()
-                                .map(Member::nodeId)
-                                .anyMatch(id -> id != peerId
-                                        && gap.unansweredIds().contains(id)
-                                        && theirGap.sourceIds().contains(id)
-                                        && !gap.sourceIds().contains(id))) {
+                        && request.missing().getBound(own.origin()) > gap.start()
+                        && !gap.witnessIds().containsAll(theirGap.witnessIds().intersectWith(gap.unansweredIds()))) {
                     return true;
                 }
             }
@@ -136,10 +126,6 @@ final class OutgoingRanges extends OutgoingTransfer {
                         && ranges.contains(dot.locator()))
                 .toList();
 
-        long settledThrough = replica.getStreams().stream()
-                .mapToLong(OriginStream::getSettledThrough)
-                .min()
-                .orElse(0);
         return unsettledDots.size() > MAX_UNSETTLED_DOT_COUNT
                 ? RangeOffer.NOTHING
                 : new RangeOffer(
@@ -148,6 +134,6 @@ final class OutgoingRanges extends OutgoingTransfer {
                         unsettledDots,
                         requested.getSincePosition(),
                         replica.getPurgeHorizon(),
-                        Math.max(settledThrough, replica.getPurgeHorizon()));
+                        Math.max(replica.getStreamsSettledThrough(), replica.getPurgeHorizon()));
     }
 }

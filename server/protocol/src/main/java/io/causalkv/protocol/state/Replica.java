@@ -371,12 +371,12 @@ public final class Replica {
 
     /** Returns the position up to which every committed write is settled. */
     public long getSettledThrough() {
-        return isInitialized() && hasAllRows()
-                ? streams.stream()
-                        .mapToLong(OriginStream::getSettledThrough)
-                        .min()
-                        .orElse(0)
-                : 0;
+        return isInitialized() && hasAllRows() ? getStreamsSettledThrough() : 0;
+    }
+
+    /** As {@link #getSettledThrough()}, but holds only outside the missing ranges of an initialized replica. */
+    public long getStreamsSettledThrough() {
+        return streams.stream().mapToLong(OriginStream::getSettledThrough).min().orElse(0);
     }
 
     /** Fills this empty replica from its predecessor under an older map, keeping the locators that it still owns. */
