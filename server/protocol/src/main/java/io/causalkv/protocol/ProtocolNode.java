@@ -50,11 +50,11 @@ import io.causalkv.protocol.state.DotCoverage;
 import io.causalkv.protocol.state.Replica;
 import io.causalkv.protocol.state.Settler;
 import io.causalkv.protocol.witness.ChangeLists;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -387,10 +387,12 @@ public final class ProtocolNode {
 
     /** Returns the entries that are not in the version store yet. */
     public List<HeldEntry> listUnsettled() {
-        return node.state().getReplicas().stream()
-                .flatMap(replica ->
-                        Stream.concat(replica.listEntries(_ -> 0).stream(), replica.listRetainedWrites().stream()))
-                .toList();
+        var entries = new ArrayList<>(node.state().listUnassignedWrites());
+        for (Replica replica : node.state().getReplicas()) {
+            entries.addAll(replica.listEntries(_ -> 0));
+            entries.addAll(replica.listRetainedWrites());
+        }
+        return entries;
     }
 
     public KeyDiagnostics explainKey(Key key, Context context) {

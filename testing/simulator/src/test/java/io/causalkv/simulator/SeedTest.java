@@ -44,19 +44,17 @@ class SeedTest {
     /** The first seeds have too few of these scenarios to be sure that one of them destroys a write. */
     @Test
     void findsNoViolationWhenDisksAreLostOrReturn() {
-        SimulationReport report = SeedRunner.runSeeds(
-                0,
-                30,
-                2,
-                seed -> Simulation.runScenario(
-                        seed,
-                        ScenarioGenerator.drawScenario(seed, ScenarioKind.DISK_LOSSES),
-                        Trace.NONE,
-                        MessageFilter.NONE),
-                _ -> {});
-
+        SimulationReport report = runSeeds(ScenarioKind.DISK_LOSSES, 30);
         assertThat(report.violations()).isEmpty();
         assertThat(report.coverage()).containsKeys("event.copies_returned", "oracle.lost_writes_probed");
+    }
+
+    @Test
+    void findsNoViolationUnderRepeatedDamage() {
+        SimulationReport report = runSeeds(ScenarioKind.REPEATED_DAMAGE, 20);
+        assertThat(report.violations()).isEmpty();
+        assertThat(report.coverage())
+                .containsKeys("fault.damaged_checkpoint", "event.ranges_restored", "topology.maps");
     }
 
     @Test
@@ -89,6 +87,16 @@ class SeedTest {
     void reportsTheSameOnAnyNumberOfThreads() {
         assertThat(SeedRunner.runSeeds(1000, 10, 3, seed -> runSeed(seed, Trace.NONE), _ -> {}))
                 .isEqualTo(SeedRunner.runSeeds(1000, 10, 1, seed -> runSeed(seed, Trace.NONE), _ -> {}));
+    }
+
+    private static SimulationReport runSeeds(ScenarioKind kind, int seedCount) {
+        return SeedRunner.runSeeds(
+                0,
+                seedCount,
+                2,
+                seed -> Simulation.runScenario(
+                        seed, ScenarioGenerator.drawScenario(seed, kind), Trace.NONE, MessageFilter.NONE),
+                _ -> {});
     }
 
     private static SeedResult runSeed(long seed, Trace trace) {

@@ -1,6 +1,5 @@
 package io.causalkv.protocol.recovery;
 
-import io.causalkv.protocol.state.HoldTable;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
@@ -13,6 +12,7 @@ import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.PeerMonitor;
+import io.causalkv.protocol.state.HoldTable;
 import io.causalkv.protocol.state.Replica;
 import java.util.Map;
 import java.util.stream.Collectors;

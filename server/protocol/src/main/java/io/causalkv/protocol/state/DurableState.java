@@ -4,6 +4,7 @@ import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.DeletionRule;
 import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.LocatorSet;
 import io.causalkv.core.map.Member;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,7 @@ public final class DurableState {
     private final Map<Long, List<HeldEntry>> receivedEntries = new HashMap<>();
     private final HoldTable holds = new HoldTable();
 
+    private final LogSalvage salvage;
     private final RowWatchers rowWatchers = new RowWatchers();
     private ClusterMap map;
     private boolean mapLogged;
@@ -70,14 +73,12 @@ public final class DurableState {
 
     private long damageCount;
 
-    /** Whether the replay in progress has passed a damaged part of the log. */
-    private boolean recordsLost;
-
     public DurableState(int nodeId, ClusterMap initialMap, ProtocolConfig config, VersionStore store) {
         this.nodeId = nodeId;
         this.config = config;
         this.store = store;
         map = initialMap;
+        salvage = new LogSalvage(nodeId, this);
     }
 
     public ClusterMap getMap() {
@@ -206,24 +207,38 @@ public final class DurableState {
      * keeps its rows and writes, which may have no other copy. Returns whether the log was damaged.
      */
     public boolean finishReplay() {
-        if (!recordsLost) {
+        if (!salvage.isReplaying()) {
             return false;
         }
-        recordsLost = false;
+        salvage.beginRecovery();
+        sitePastsLost = true;
+        receivedEntries.values().forEach(salvage::retainWrites);
+        receivedEntries.clear();
         for (Replica old : replicas) {
             retainCopy(old, resetReplica(old), getLocators(old));
         }
         return true;
     }
 
+    /** Returns the writes from a damaged log whose keys belong to no replica under the current map. */
+    public List<HeldEntry> listUnassignedWrites() {
+        return salvage.listUnassignedWrites();
+    }
+
     public void applyRecord(LogRecord record) {
+        if (!salvage.consumeRecord(record)) {
+            dispatchRecord(record);
+            if (salvage.tryFinishRecovery()) {
+                deleteDroppedCopies(map, shardId -> map.getShards().get(shardId).findMember(nodeId) == null);
+            }
+        }
+    }
+
+    private void dispatchRecord(LogRecord record) {
         switch (record) {
             case PeerMessage.Append append -> {
                 Replica replica = findReplica(append.shardId(), append.rangeEpoch());
                 if (replica != null) {
-                    if (recordsLost) {
-                        replica.getMerger().skipTo(append.from());
-                    }
                     replica.getMerger().applyAppend(append);
                 }
             }
@@ -263,7 +278,7 @@ public final class DurableState {
             }
             case LogRecord.RangesRestored ranges -> restoreRanges(ranges);
             case LogRecord.ReplayFinished _ -> finishReplay();
-            case LogRecord.RecordsLost _ -> recordsLost = true;
+            case LogRecord.RecordsLost _ -> {} // LogSalvage consumes it.
             case LogRecord.ShardCleared cleared -> clearShard(cleared);
             case LogRecord.ReplicaMarked marked -> {
                 sitePastsLost |= !marked.initialized();
@@ -337,10 +352,11 @@ public final class DurableState {
                 }
             }
         }
+        salvage.addSnapshotRecords(records);
         return records;
     }
 
-    private void raiseFrontiers(Context newFrontier, Context newSettleFrontier) {
+    void raiseFrontiers(Context newFrontier, Context newSettleFrontier) {
         settleFrontier = settleFrontier.uniteWith(newSettleFrontier);
         frontier = frontier.uniteWith(newFrontier).uniteWith(settleFrontier);
     }
@@ -449,8 +465,11 @@ public final class DurableState {
             Member oldSelf = mapLogged ? map.getShards().get(ancestorId).findMember(nodeId) : null;
             Replica old = findReplica(ancestorId);
             if (oldSelf != null && (self == null || self.joinEpoch() != oldSelf.joinEpoch())) {
-                // The control plane applied the DeletionRule before it committed the map that dropped oldSelf.
-                discardedShardIds.set(shard.id());
+                if (!salvage.isActive()) {
+                    discardedShardIds.set(shard.id());
+                } else if (old != null) {
+                    salvage.retainWrites(listWrites(old, newMap.getLocators(id -> id == shard.id())));
+                }
                 old = null;
             }
             if (old != null && old.getShard().equals(shard)) {
@@ -472,7 +491,7 @@ public final class DurableState {
             }
         }
         if (!discardedShardIds.isEmpty()) {
-            store.clearRows(newMap.getLocators(discardedShardIds::get));
+            deleteDroppedCopies(newMap, discardedShardIds::get);
         }
         map = newMap;
         mapLogged = true;
@@ -480,6 +499,12 @@ public final class DurableState {
         indexReplicas();
         Context epochOnly = Context.of(newMap.getEpoch(), 0);
         raiseFrontiers(epochOnly, epochOnly);
+        salvage.handleReplicasChanged();
+    }
+
+    /** The control plane applied the {@link DeletionRule} before it committed the map that dropped this node. */
+    private void deleteDroppedCopies(ClusterMap currentMap, IntPredicate isDroppedShard) {
+        store.clearRows(currentMap.getLocators(isDroppedShard));
     }
 
     /** A map drops a stream only after every serving member has settled all of it, so the contrary proves an old disk. */

@@ -1,9 +1,9 @@
 package io.causalkv.protocol.state;
 
-import java.util.Collection;
 import io.causalkv.core.Version;
 import io.causalkv.protocol.message.PurgeHold;
 import io.causalkv.protocol.message.Watermarks;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,0 +1,134 @@
+package io.causalkv.simulator;
+
+import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.core.Key;
+import io.causalkv.core.Version;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Keyspace;
+import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.protocol.message.Entry;
+import io.causalkv.protocol.message.LogRecord;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.Row;
+import io.causalkv.simulator.host.SimulatedClient;
+import io.causalkv.simulator.host.SimulatedNode;
+import io.causalkv.simulator.oracle.Violation;
+import io.causalkv.simulator.scenario.Fault.Direction;
+import io.causalkv.simulator.scenario.Fault.LinkAction;
+import io.causalkv.simulator.scenario.Fault.NodeAction;
+import io.causalkv.simulator.scenario.Scope;
+import io.causalkv.simulator.scenario.TopologyChanger;
+import io.causalkv.topology.Topology;
+import io.causalkv.topology.placement.Placement;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A node whose log has lost a map keeps its rows and writes, and recovers with no operator. */
+final class LogSalvageTest {
+    private static final ClusterMap MAP =
+            Placement.createMap(Topology.fromMap(ScriptedCluster.MAP), 1, 1, SimulatedClient.ADDRESSES);
+    private static final Key KEY = ScriptedCluster.KEYS.getFirst();
+
+    private final ScriptedCluster cluster = ScriptedCluster.startCluster(MAP, ProtocolConfig.DEFAULT);
+    private final TopologyChanger changer = new TopologyChanger(cluster.getCluster(), cluster.testbed.faults());
+    private final SimulatedNode node = cluster.getCluster().getReplicas(KEY).getFirst();
+
+    @Test
+    void keepsAnUnsettledWriteAcrossRestartsWhenTheCheckpointHasLostItsMap() {
+        Version version = cluster.openSession(node.getId()).putValue(KEY);
+        int[] peerIds = cluster.getCluster().getReplicas(KEY).stream()
+                .skip(1)
+                .mapToInt(SimulatedNode::getId)
+                .toArray();
+        cluster.injectFault(NodeAction.KILL, 10 * SECOND, peerIds);
+        restartWithout(node, PeerMessage.MapUpdate.class::isInstance);
+        assertKeepsAcrossRestarts(node, version);
+        cluster.awaitConvergence();
+        assertThat(node.findRow(KEY).version()).isEqualTo(version);
+    }
+
+    @Test
+    void keepsTheWritesOfAShardThatOnlyALostMapHadAssigned() {
+        List<SimulatedNode> founders = cluster.getCluster().getReplicas(KEY);
+        changeReplicaCount(4);
+        SimulatedNode joined = cluster.getCluster().getReplicas(KEY).stream()
+                .filter(replica -> !founders.contains(replica))
+                .findFirst()
+                .orElseThrow();
+        Version version = cluster.openSession(joined.getId()).putValue(KEY);
+        cluster.injectFault(LinkAction.dropMessages(Scope.EVERYTHING, Direction.BOTH), 10 * SECOND, joined.getId());
+        restartWithout(joined, PeerMessage.MapUpdate.class::isInstance);
+        assertKeepsAcrossRestarts(joined, version);
+        cluster.awaitConvergence();
+        assertThat(joined.findRow(KEY).version()).isEqualTo(version);
+    }
+
+    /** Its initial map has the first membership, which the current map seems to end. */
+    @Test
+    void keepsTheRowsOfAShardThatTheNodeHasLeftAndJoinedAgain() {
+        ScriptedCluster.KEYS.forEach(cluster.openSession(0)::putValue);
+        for (List<String> siteNames : List.of(List.of("site0", "site1", "site2"), List.of("site3", "site4", "site5"))) {
+            changer.submitChange(planner -> planner.setFailureGroup("grid", siteNames));
+            completeChange();
+        }
+        Key key = ScriptedCluster.KEYS.stream()
+                .filter(candidate -> !listRejoinedNodes(candidate).isEmpty())
+                .findFirst()
+                .orElseThrow();
+        SimulatedNode rejoined = listRejoinedNodes(key).getFirst();
+        cluster.runFor(5 * SECOND);
+        restartWithout(rejoined, _ -> true);
+        cluster.runUntil(
+                () -> {
+                    assertThat(rejoined.findRow(key)).isNotNull();
+                    return rejoined.hasRebuiltReplicas();
+                },
+                30 * SECOND);
+        cluster.awaitConvergence();
+        assertThat(cluster.testbed.convergence().findDroppedCopy()).isEmpty();
+    }
+
+    private List<SimulatedNode> listRejoinedNodes(Key key) {
+        return cluster.getCluster().getShard(key).members().stream()
+                .filter(member -> member.joinEpoch() > 0
+                        && MAP.findShard(key.getLocator()).findMember(member.nodeId()) != null)
+                .map(member -> cluster.getNode(member.nodeId()))
+                .toList();
+    }
+
+    private static void restartWithout(SimulatedNode damaged, Predicate<LogRecord> isLost) {
+        damaged.killNode();
+        damaged.damageLog(isLost);
+        damaged.startNode();
+    }
+
+    /** Takes 10 s, with checkpoints between the restarts. */
+    private void assertKeepsAcrossRestarts(SimulatedNode damaged, Version version) {
+        for (int round = 0; round < 2; round++) {
+            cluster.runFor(4 * SECOND);
+            cluster.injectFault(NodeAction.KILL, MILLISECOND, damaged.getId());
+            cluster.runFor(500 * MILLISECOND);
+            Stream<Version> unsettledVersions =
+                    damaged.getProtocol().listUnsettled().stream().map(held -> ((Entry.Write) held.entry()).version());
+            assertThat(Stream.concat(
+                            unsettledVersions, damaged.getRows().stream().map(Row::version)))
+                    .contains(version);
+            cluster.runFor(500 * MILLISECOND);
+        }
+    }
+
+    private void changeReplicaCount(int replicaCount) {
+        changer.submitChange(planner -> planner.setKeyspace(new Keyspace("", replicaCount, List.of())));
+        completeChange();
+    }
+
+    private void completeChange() {
+        cluster.testbed.awaitNoDefect(changer::findPendingStep, 180 * SECOND, Violation.Kind.NO_CONVERGENCE);
+        cluster.awaitConvergence();
+    }
+}
