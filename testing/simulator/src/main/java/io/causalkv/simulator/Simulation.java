@@ -96,7 +96,12 @@ public final class Simulation {
                 ? new LivenessChecker(cluster, testbed.ledger(), testbed.faults())
                 : OperationListener.NONE;
         var workload = new Workload(cluster, testbed.ledger(), listener, scenario.workload());
-        if (hasSiteUsers) {
+        if (scenario.kind() == ScenarioKind.SITE_SESSION) {
+            workload.addSiteUsers(
+                    testbed.faults(),
+                    Scenario.SESSION_SITE_ID,
+                    4 * scenario.workload().userCount());
+        } else if (hasSiteUsers) {
             workload.addSiteUsers(testbed.faults());
         }
         scheduleClockErrors();
@@ -151,7 +156,7 @@ public final class Simulation {
             new FrontierAdversary(cluster).runUntil(events.getNowMicros() + durationMicros);
         }
         TopologyChanger changer = scenario.kind().changesTopology()
-                ? new TopologyChanger(cluster, testbed.faults()).scheduleRandomChanges(durationMicros)
+                ? new TopologyChanger(cluster, testbed.faults()).scheduleChanges(scenario.kind(), durationMicros)
                 : null;
         events.runFor(durationMicros);
         if (changer != null) {

@@ -257,6 +257,10 @@ public final class SimulatedNode {
         return minCompletePosition;
     }
 
+    public void deleteMirroredPasts() {
+        mirroredPasts.clear();
+    }
+
     public void takeBackup() {
         backup = disk.copyDisk();
     }

@@ -48,6 +48,8 @@ public record Fault(Action action, Scope target, long startMicros, long duration
         DAMAGED_LOG,
         /** Restarts the node without some or all records of its checkpoint. */
         DAMAGED_CHECKPOINT,
+        /** Restarts the node without the copies of the sites' pasts that it keeps outside its disk. */
+        LOST_SITE_PASTS,
         DISK_STALL,
         DISK_FULL
     }

@@ -15,6 +15,7 @@ import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.topology.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Draws the faults of a scenario. */
 final class FaultGenerator {
@@ -221,6 +222,10 @@ final class FaultGenerator {
             case RANDOM_FAULTS -> drawRandomFaults(14);
             case ADVERSARIAL_FRONTIER, TOPOLOGY_CHANGE, DISK_LOSSES -> drawRandomFaults(8);
             case REPEATED_DAMAGE -> drawRepeatedDamage();
+            case SITE_SESSION ->
+                Stream.of(drawRandomFaults(3), new SiteFaultGenerator(random, map).drawFaults(firstStartMicros))
+                        .flatMap(List::stream)
+                        .toList();
             case REPLICA_FLAPPING -> drawReplicaFlapping();
             case SIMULTANEOUS_OUTAGE -> outages.drawTwoGroupOutage(0);
             case STAGGERED_OUTAGE ->

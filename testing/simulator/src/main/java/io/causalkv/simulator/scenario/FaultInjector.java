@@ -177,6 +177,10 @@ public final class FaultInjector implements FaultHistory {
                     node.damageCheckpoint(environment.random().drawOne(1, 5, Integer.MAX_VALUE));
                 }
             }
+            case LOST_SITE_PASTS -> {
+                killUntil(node, endMicros);
+                node.deleteMirroredPasts();
+            }
             case COPY_DISK -> node.takeBackup();
             case DISK_STALL -> node.getDiskTiming().stallUntil(endMicros);
             case DISK_FULL -> node.getDiskTiming().fillUntil(endMicros);

@@ -149,7 +149,7 @@ public final class FaultTrigger implements ClusterObserver {
         }
         long delayMicros = random.nextBoolean() ? 0 : random.nextLong(300 * MILLISECOND);
         long durationMicros = random.drawBetween(100 * MILLISECOND, 4 * SECOND);
-        Scope survivors = toScope(
+        Scope survivors = Scope.ofNodes(
                 memberIds.stream().filter(nodeId -> !failedIds.contains(nodeId)).toList());
         Fault.Action action = random.drawOne(
                 NodeAction.KILL,
@@ -157,7 +157,7 @@ public final class FaultTrigger implements ClusterObserver {
                 NodeAction.PAUSE,
                 NodeAction.DISK_STALL,
                 LinkAction.dropMessages(survivors, Direction.BOTH));
-        scheduleFault(new Fault(action, toScope(failedIds), delayMicros, durationMicros));
+        scheduleFault(new Fault(action, Scope.ofNodes(failedIds), delayMicros, durationMicros));
         if (random.nextBoolean()) {
             scheduleFault(new Fault(
                     random.drawElement(diskActions),
@@ -170,9 +170,5 @@ public final class FaultTrigger implements ClusterObserver {
     private void scheduleFault(Fault fault) {
         faults.scheduleFault(fault);
         healMicros = Math.max(healMicros, environment.getNowMicros() + fault.getEndMicros());
-    }
-
-    private static Scope toScope(List<Integer> nodeIds) {
-        return Scope.ofNodes(nodeIds.stream().mapToInt(Integer::intValue).toArray());
     }
 }

@@ -24,6 +24,9 @@ public record Scenario(
     /** No fault of a warm start begins earlier. */
     public static final long FIRST_FAULT_MICROS = 1_500_000;
 
+    /** The site at which {@link ScenarioKind#SITE_SESSION} directs its users, faults and topology changes. */
+    public static final int SESSION_SITE_ID = 0;
+
     /** Returns the lines that open a trace. */
     public List<String> describeScenario() {
         return Stream.concat(

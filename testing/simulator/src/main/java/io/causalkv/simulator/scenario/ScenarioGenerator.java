@@ -140,6 +140,9 @@ public final class ScenarioGenerator {
                     drawKeys(map, 2 * nodeCount), nodeCount, 50, SECOND, 0.15, 0.1, 0.03, 2500 * MILLISECOND, true);
         }
         List<Key> keys = drawKeys(map, Math.min(map.getShards().size(), 12) * random.drawOne(1, 2, 4, 12));
+        if (kind == ScenarioKind.SITE_SESSION) {
+            return new WorkloadProfile(keys, 3, 1000, 200 * MILLISECOND, 0.2, 0.1, 0.3, 600 * MILLISECOND, true);
+        }
         if (kind.isOutage()) {
             return new WorkloadProfile(
                     keys,

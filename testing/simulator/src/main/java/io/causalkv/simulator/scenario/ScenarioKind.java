@@ -14,6 +14,8 @@ public enum ScenarioKind {
     TOPOLOGY_CHANGE(10),
     /** Repeated damage to blocks, logs and checkpoints during imports, rollbacks, catch-ups and topology changes. */
     REPEATED_DAMAGE(0),
+    /** Most users have no token, while their site's registrars restart, lose their records, are cut off and are replaced. */
+    SITE_SESSION(0),
     /** Two failure groups go down together. */
     SIMULTANEOUS_OUTAGE(4),
     /** The second group goes down up to 5 s after the first. */
@@ -45,7 +47,7 @@ public enum ScenarioKind {
     }
 
     public boolean changesTopology() {
-        return this == TOPOLOGY_CHANGE || this == REPEATED_DAMAGE;
+        return this == TOPOLOGY_CHANGE || this == REPEATED_DAMAGE || this == SITE_SESSION;
     }
 
     public boolean isLarge() {
@@ -55,8 +57,13 @@ public enum ScenarioKind {
     /** Returns whether availability and visibility are checked during the faults. */
     public boolean isOutage() {
         return switch (this) {
-            case RANDOM_FAULTS, DISK_LOSSES, REPLICA_FLAPPING, ADVERSARIAL_FRONTIER, TOPOLOGY_CHANGE, REPEATED_DAMAGE ->
-                false;
+            case RANDOM_FAULTS,
+                    SITE_SESSION,
+                    DISK_LOSSES,
+                    REPLICA_FLAPPING,
+                    ADVERSARIAL_FRONTIER,
+                    TOPOLOGY_CHANGE,
+                    REPEATED_DAMAGE -> false;
             case SIMULTANEOUS_OUTAGE,
                     STAGGERED_OUTAGE,
                     ROLLING_OUTAGE,

@@ -13,6 +13,10 @@ public record Scope(NodeSet siteIds, NodeSet nodeIds, boolean inverted) {
         return new Scope(NodeSet.EMPTY, NodeSet.of(nodeIds), false);
     }
 
+    public static Scope ofNodes(Collection<Integer> nodeIds) {
+        return ofNodes(nodeIds.stream().mapToInt(Integer::intValue).toArray());
+    }
+
     public static Scope ofSites(Collection<Site> sites) {
         return new Scope(NodeSet.of(sites.stream().mapToInt(Site::id).toArray()), NodeSet.EMPTY, false);
     }

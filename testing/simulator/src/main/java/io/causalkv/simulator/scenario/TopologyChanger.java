@@ -67,9 +67,12 @@ public final class TopologyChanger {
     }
 
     /** Schedules up to three changes within the next {@code windowMicros}. They may overlap. */
-    public TopologyChanger scheduleRandomChanges(long windowMicros) {
+    public TopologyChanger scheduleChanges(ScenarioKind kind, long windowMicros) {
+        Runnable request = kind == ScenarioKind.SITE_SESSION
+                ? this::requestSiteChange
+                : () -> requestChange(cluster.getMap().getNodes());
         for (int remaining = random.nextInt(1, 4); remaining > 0; remaining--) {
-            environment.events().scheduleAfter(random.nextLong(windowMicros), this::requestChange);
+            environment.events().scheduleAfter(random.nextLong(windowMicros), request);
         }
         return this;
     }
@@ -89,9 +92,25 @@ public final class TopologyChanger {
                         lastStep));
     }
 
-    private void requestChange() {
+    /** Changes the registrars of {@link Scenario#SESSION_SITE_ID}, often so that new nodes are a majority of them. */
+    private void requestSiteChange() {
+        List<Node> nodes = cluster.getMap().getNodes().stream()
+                .filter(node -> node.siteId() == Scenario.SESSION_SITE_ID)
+                .toList();
+        if (nodes.isEmpty() || (nodes.size() <= 2 && random.drawChance(0.4))) {
+            String siteName =
+                    cluster.getMap().getSites().get(Scenario.SESSION_SITE_ID).name();
+            for (int remainingCount = random.nextInt(1, 5); remainingCount > 0; remainingCount--) {
+                submitChange(planner -> planner.addNode(siteName, SimulatedClient.ADDRESSES));
+            }
+        } else {
+            requestChange(nodes);
+        }
+    }
+
+    private void requestChange(List<Node> candidateNodes) {
         Edit edit = random.drawOne(Edit.values());
-        Node node = random.drawElement(cluster.getMap().getNodes());
+        Node node = random.drawElement(candidateNodes);
         boolean killsNode = edit == Edit.REPLACE_DEAD_NODE || edit == Edit.REPLACE_ABSENT_NODE;
         if (killsNode && !faults.canLoseDisk(cluster.getNode(node.id()))) {
             return;

@@ -76,14 +76,18 @@ public final class Workload {
 
     /** Adds users without a token at one site. Each of their commands goes to a random node of it. */
     public void addSiteUsers(FaultHistory faults) {
-        int siteId = random.drawElement(cluster.getNodes()).getEndpoint().siteId();
+        addSiteUsers(
+                faults, random.drawElement(cluster.getNodes()).getEndpoint().siteId(), SITE_USER_COUNT);
+    }
+
+    public void addSiteUsers(FaultHistory faults, int siteId, int userCount) {
         var client = new SimulatedClient(
                 cluster,
                 cluster.getMap().getSites().get(siteId),
                 EngineConfig.DEFAULT.withTimeoutMicros(profile.timeoutMicros()).withRebindEnabled(false));
         var users = new SiteUsers(siteId, new CheckedSiteSession(cluster, ledger, listener, faults), client);
         siteUsers.add(users);
-        for (int user = 0; user < SITE_USER_COUNT; user++) {
+        for (int user = 0; user < userCount; user++) {
             activeUserCount++;
             scheduleSiteCommand(users);
         }
