@@ -452,7 +452,8 @@ public final class ProtocolNode {
             case PeerMessage.Acknowledge acknowledge ->
                 streams.handleAcknowledgment(replica, senderId, acknowledge.received());
             case PeerMessage.TransferRequest request -> transferSource.handleRequest(replica, senderId, request);
-            case PeerMessage.RangeRequest request -> transferSource.handleRequest(replica, senderId, request);
+            case PeerMessage.RangeRequest request ->
+                transferSource.handleRequest(replica, senderId, request, repair.getPendingRanges(replica));
             case PeerMessage.DigestRequest request -> antiEntropy.handleRequest(replica, senderId, request);
             case PeerMessage.DigestReply reply -> antiEntropy.handleReply(replica, reply);
             case PeerMessage.TransferChunk chunk -> catchUp.handleChunk(senderId, chunk);

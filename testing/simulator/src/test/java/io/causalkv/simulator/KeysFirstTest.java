@@ -133,6 +133,60 @@ final class KeysFirstTest {
         assertThat(readKey(1, CHANGED_KEY)).isEqualTo(versions.get(CHANGED_KEY));
     }
 
+    /** Nodes 0 and 1 have the only copies of the deferred rows. One is damaged below them, and the other is wiped. */
+    @Test
+    void combinesTheOldRowsOfOneReplicaWithTheDeferredRowsOfAnother() {
+        long floor = cluster.getDiagnostics(2)
+                .replicas()
+                .getFirst()
+                .missingParts()
+                .getFirst()
+                .getSincePosition();
+        cluster.getNode(0).damageBlocks(LocatorRanges.FULL, floor);
+        cluster.getNode(0).discoverDamage();
+        wipeNode1AndReleaseRows();
+        assertThat(cluster.getCount("event.ranges_lost")).isZero();
+        for (Key key : List.of(UNCHANGED_KEY, CHANGED_KEY, CREATED_KEY)) {
+            assertThat(readKey(1, key)).isEqualTo(versions.get(key));
+        }
+    }
+
+    @Test
+    void suppliesTheOldRowsOfADeferredRangeAlthoughNewerRowsOfAnotherAreDamaged() {
+        damageKey(0, CHANGED_KEY, oldVersion.timestamp() + SECOND);
+        damageKey(0, UNCHANGED_KEY, cluster.getCluster().getTrueTimeMicros());
+        wipeNode1AndReleaseRows();
+        assertThat(cluster.getCount("event.ranges_lost")).isZero();
+        assertThat(readKey(1, CHANGED_KEY)).isEqualTo(versions.get(CHANGED_KEY));
+    }
+
+    @Test
+    void refusesOnlyTheDeferredKeyWhoseTwoCopiesAreDestroyed() {
+        damageKey(0, CREATED_KEY, cluster.getCluster().getTrueTimeMicros());
+        wipeNode1AndReleaseRows();
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            assertThat(cluster.getNode(nodeId).findRow(CREATED_KEY)).isNull();
+            assertThat(cluster.getDiagnostics(nodeId).replicas().getFirst().lostRangeCount())
+                    .isEqualTo(1);
+            assertThat(cluster.sendRequest(
+                            nodeId, new Request.Get(0, CREATED_KEY, Context.EMPTY, Request.ReadMode.LATEST, true)))
+                    .isInstanceOf(Reply.Failure.class);
+            assertThat(readKey(nodeId, CHANGED_KEY)).isEqualTo(versions.get(CHANGED_KEY));
+        }
+        cluster.getNode(0).runAction(protocol -> protocol.declareLoss(0, true));
+        cluster.openSession(0).putValue(CREATED_KEY);
+    }
+
+    /** The simulator damages rows up to this position, on the assumption that every replica has them. */
+    @Test
+    void doesNotCountDeferredRowsAsReceivedOnceABlockIsDamagedToo() {
+        damageKey(2, UNCHANGED_KEY, 0);
+        assertThat(cluster.getNode(2).getMinCompletePosition())
+                .isBetween(
+                        oldVersion.timestamp(),
+                        versions.get(CHANGED_KEYS.getLast()).timestamp());
+    }
+
     @Test
     void holdsBackPurgesAndBackups() {
         cluster.runFor(30 * SECOND);
@@ -148,6 +202,18 @@ final class KeysFirstTest {
                 new Request.Get(0, key, cluster.getDiagnostics(nodeId).frontier(), Request.ReadMode.LATEST, false));
         assertThat(reply).isInstanceOf(Reply.Value.class);
         return ((Reply.Value) reply).version();
+    }
+
+    private void damageKey(int nodeId, Key key, long maxPosition) {
+        cluster.getNode(nodeId).damageBlocks(LocatorRanges.between(key.getLocator(), key.getLocator()), maxPosition);
+        cluster.getNode(nodeId).discoverDamage();
+    }
+
+    private void wipeNode1AndReleaseRows() {
+        cluster.injectFault(NodeAction.KILL, SECOND, 1);
+        cluster.getNode(1).wipeDisk();
+        holdsRows = false;
+        cluster.runFor(30 * SECOND);
     }
 
     private void assertRefusesChangedKeys(int nodeId) {

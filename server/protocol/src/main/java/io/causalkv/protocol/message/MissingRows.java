@@ -45,8 +45,9 @@ public record MissingRows(LocatorRanges ranges, List<SettledBound> bounds, List<
 
     /** Returns the ranges in which a write may be missing both here and in {@code other}. */
     public LocatorRanges findCommonRanges(MissingRows other) {
-        boolean isAbove =
-                other.bounds.stream().allMatch(bound -> findPosition(floors, bound.origin()) >= bound.position());
+        long sincePosition = getSincePosition();
+        boolean isAbove = other.bounds.stream()
+                .allMatch(bound -> Math.max(findPosition(floors, bound.origin()), sincePosition) >= bound.position());
         long maxBound = bounds.stream().mapToLong(SettledBound::position).max().orElse(0);
         boolean isBelow = maxBound > 0 && maxBound <= other.getSincePosition();
         return (isAbove && !floors.isEmpty()) || isBelow ? LocatorRanges.EMPTY : ranges.intersectWith(other.ranges);

@@ -29,9 +29,15 @@ final class OutgoingRanges extends OutgoingTransfer {
     private final RangeOffer offer;
     private final long damageCount;
 
-    OutgoingRanges(LocalNode node, Replica replica, int peerId, PeerMessage.RangeRequest request) {
+    /** {@code pendingRanges} are those of {@link RangeRepair#getPendingRanges}. */
+    OutgoingRanges(
+            LocalNode node,
+            Replica replica,
+            int peerId,
+            PeerMessage.RangeRequest request,
+            LocatorRanges pendingRanges) {
         super(node, replica, peerId, request.transferId());
-        offer = createOffer(node, replica, peerId, request);
+        offer = createOffer(node, replica, peerId, request, pendingRanges);
         damageCount = node.state().getDamageCount();
     }
 
@@ -94,7 +100,11 @@ final class OutgoingRanges extends OutgoingTransfer {
     }
 
     private static RangeOffer createOffer(
-            LocalNode node, Replica replica, int peerId, PeerMessage.RangeRequest request) {
+            LocalNode node,
+            Replica replica,
+            int peerId,
+            PeerMessage.RangeRequest request,
+            LocatorRanges pendingRanges) {
         // Below the purge horizon, only a comparison of all rows finds the deleted ones.
         MissingRows requested = request.missing().getSincePosition() < replica.getPurgeHorizon()
                 ? new MissingRows(request.missing().ranges(), request.missing().bounds())
@@ -131,6 +141,7 @@ final class OutgoingRanges extends OutgoingTransfer {
                 : new RangeOffer(
                         ranges,
                         lacked,
+                        lacked.intersectWith(pendingRanges),
                         unsettledDots,
                         requested.getSincePosition(),
                         replica.getPurgeHorizon(),

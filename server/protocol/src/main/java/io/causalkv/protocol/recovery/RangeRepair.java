@@ -39,6 +39,12 @@ public final class RangeRepair {
         return repair == null ? LocatorRanges.EMPTY : repair.getLostRanges();
     }
 
+    /** Returns the missing ranges of {@code replica} that some peer has not reported to lack too. */
+    public LocatorRanges getPendingRanges(Replica replica) {
+        ShardRepair repair = repairsByShardId.get(replica.getShard().id());
+        return repair == null ? replica.getMissingRows().ranges() : repair.getPendingRanges();
+    }
+
     /** Returns whether {@code replica} lacks rows that a peer may still supply. */
     public boolean isCopying(Replica replica) {
         ShardRepair repair = repairsByShardId.get(replica.getShard().id());

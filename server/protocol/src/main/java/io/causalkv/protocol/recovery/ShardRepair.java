@@ -8,6 +8,7 @@ import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.MissingRows;
+import io.causalkv.protocol.message.RangeOffer;
 import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.protocol.message.SettledRows;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Obtains the missing rows of one replica, from one peer at a time, until none is left.
  *
- * <p>A range that every peer lacks too is <em>lost</em>. Once an operator accepts that, the replica merges what each
+ * <p>A range is <em>lost</em> if every peer lacks it too, and none can obtain it from another. Once an operator accepts that, the replica merges what each
  * peer still has of the range, and takes the result as complete.
  */
 final class ShardRepair {
@@ -43,7 +44,24 @@ final class ShardRepair {
         private LocatorRanges lackedRanges = LocatorRanges.EMPTY;
         private LocatorRanges lackedDeferredRanges = LocatorRanges.EMPTY;
         private LocatorRanges mergedRanges = LocatorRanges.EMPTY;
+        private LocatorRanges pendingRanges = LocatorRanges.EMPTY;
         private long retryAtMicros = Long.MIN_VALUE;
+
+        /** A range is in at most one part with floors and one without, and a peer may lack only one of them. */
+        LocatorRanges getLackedRanges(MissingRows part) {
+            return part.floors().isEmpty() ? lackedRanges : lackedDeferredRanges;
+        }
+
+        void recordOffer(MissingRows part, RangeOffer offer) {
+            LocatorRanges lacked =
+                    getLackedRanges(part).subtractRanges(part.ranges()).uniteWith(offer.lackedRanges());
+            if (part.floors().isEmpty()) {
+                lackedRanges = lacked;
+            } else {
+                lackedDeferredRanges = lacked;
+            }
+            pendingRanges = pendingRanges.subtractRanges(part.ranges()).uniteWith(offer.pendingRanges());
+        }
     }
 
     private final LocalNode node;
@@ -81,6 +99,12 @@ final class ShardRepair {
 
     LocatorRanges getLostRanges() {
         return lostRanges.intersectWith(replica.getMissingRows().ranges());
+    }
+
+    LocatorRanges getPendingRanges() {
+        return replica.getMissingParts().stream()
+                .map(part -> part.ranges().subtractRanges(findUnavailableRanges(part)))
+                .reduce(LocatorRanges.EMPTY, LocatorRanges::uniteWith);
     }
 
     boolean isCopying() {
@@ -149,22 +173,17 @@ final class ShardRepair {
             source.mergedRanges = source.mergedRanges.uniteWith(ended.getSuppliedRanges());
         } else if (ended.isFinished()) {
             copiedRanges = copiedRanges.uniteWith(ended.getOffer().ranges());
-            if (ended.getRequest().missing().floors().isEmpty()) {
-                source.lackedRanges = ended.getOffer().lackedRanges();
-            } else {
-                source.lackedDeferredRanges = ended.getOffer().lackedRanges();
-            }
+            source.recordOffer(ended.getRequest().missing(), ended.getOffer());
             updateLostRanges();
         }
     }
 
     private void updateLostRanges() {
         LocatorRanges previous = lostRanges;
-        lostRanges = replica.getMissingParts().stream()
-                .map(part -> intersectSources(
-                        part.ranges(),
-                        source -> part.floors().isEmpty() ? source.lackedRanges : source.lackedDeferredRanges))
-                .reduce(LocatorRanges.EMPTY, LocatorRanges::uniteWith);
+        lostRanges = replica.getMissingRows().ranges().subtractRanges(getPendingRanges());
+        for (Source source : sourcesByNodeId.values()) {
+            lostRanges = lostRanges.subtractRanges(source.pendingRanges);
+        }
         if (!lostRanges.subtractRanges(previous).isEmpty()) {
             minAcceptanceMicros = minAcceptanceMicros == 0
                     ? 0
@@ -193,8 +212,10 @@ final class ShardRepair {
                         .stageRecord(new LogRecord.RangesRestored(
                                 shard.id(), shard.rangeEpoch(), part.withRanges(complete), 0, List.of()));
             }
-        } else if (accepted.isEmpty()) {
-            // At random, since taking turns could pair each part with the same peer every time.
+        } else if (accepted.isEmpty()
+                || (!accepted.equals(missing.ranges()) && node.host().random().nextBoolean())) {
+            // The other ranges continue during an acceptance, which may wait for a peer that waits for them. The
+            // choices are random, since taking turns could pair each part with the same peer every time.
             List<MissingRows> parts = replica.getMissingParts();
             MissingRows part =
                     parts.get(parts.size() == 1 ? 0 : node.host().random().nextInt(parts.size()));
@@ -237,6 +258,10 @@ final class ShardRepair {
     private boolean testStatus(int nodeId, Predicate<ReplicaStatus> condition) {
         ReplicaStatus status = peers.findStatus(nodeId, replica);
         return status != null && condition.test(status);
+    }
+
+    private LocatorRanges findUnavailableRanges(MissingRows part) {
+        return intersectSources(part.ranges(), source -> source.getLackedRanges(part));
     }
 
     private LocatorRanges intersectSources(LocatorRanges ranges, Function<Source, LocatorRanges> field) {

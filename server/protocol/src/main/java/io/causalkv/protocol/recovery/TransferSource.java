@@ -44,11 +44,12 @@ public final class TransferSource {
         }
     }
 
-    public void handleRequest(Replica replica, int senderId, PeerMessage.RangeRequest request) {
+    public void handleRequest(
+            Replica replica, int senderId, PeerMessage.RangeRequest request, LocatorRanges pendingRanges) {
         if (request.epoch() == node.getMap().getEpoch()) {
             startTransfer(
                     new Destination(senderId, request.shardId(), true),
-                    new OutgoingRanges(node, replica, senderId, request),
+                    new OutgoingRanges(node, replica, senderId, request, pendingRanges),
                     false);
         }
     }

@@ -61,7 +61,7 @@ public final class GetService {
         private long missingPosition;
 
         /** Those at the start of the read. A repair that ends during it may not be in its result. */
-        private MissingRows missingRows = MissingRows.NONE;
+        private List<MissingRows> missingParts = List.of();
 
         private @Nullable UnsettledWrite selected;
         private ValidityBounds bounds = ValidityBounds.NONE;
@@ -88,7 +88,7 @@ public final class GetService {
             }
             missingPosition =
                     Guard.findMissingPosition(node.getMap(), replica, context, key.getLocator(), WHOLE_LOCATOR);
-            missingRows = replica.getMissingRows();
+            missingParts = replica.getMissingParts();
             selectWrite(replica);
             // The settle frontier covers every row, so a version above it is newer than any.
             boolean needsRow = selected == null
@@ -147,7 +147,7 @@ public final class GetService {
             }
             var result = new ReadResult(context, request.stable());
             result.observeKey(replica, selected, row);
-            if (mayLackVersion(missingRows, result) || mayLackVersion(replica.getMissingRows(), result)) {
+            if (mayLackVersion(missingParts, result) || mayLackVersion(replica.getMissingParts(), result)) {
                 refuseRead(Guard.refuseMissingRows(node, replica));
                 return;
             }
@@ -182,6 +182,10 @@ public final class GetService {
             } else {
                 refuseRead(Refusal.forContendedSnapshot());
             }
+        }
+
+        private boolean mayLackVersion(List<MissingRows> parts, ReadResult result) {
+            return !parts.isEmpty() && parts.stream().anyMatch(part -> mayLackVersion(part, result));
         }
 
         /** Like a replica that lags, one that awaits recent rows answers an older context if no other replica can. */

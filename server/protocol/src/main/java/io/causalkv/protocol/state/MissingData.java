@@ -9,16 +9,19 @@ import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.message.MissingRows;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.protocol.message.SettledBound;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The rows that one {@link Replica} lacks although its watermarks cover them, and the writes that it retains meanwhile. */
 final class MissingData {
+    /** With this many parts, a new one is united with all of its kind. Each part needs a transfer of its own. */
+    private static final int MAX_PART_COUNT = 16;
+
     private final Replica replica;
 
     /**
@@ -27,7 +30,7 @@ final class MissingData {
      */
     private final Set<HeldEntry> retainedWrites = new LinkedHashSet<>();
 
-    /** At most one part with floors and one without, because their union would have none. */
+    /** Two parts overlap only if one has floors and the other has none, because their union would have none. */
     private List<MissingRows> missingParts = List.of();
 
     /** The union of {@link #missingParts}. */
@@ -65,11 +68,25 @@ final class MissingData {
         addMissingRows(new MissingRows(ranges, bounds));
     }
 
+    /** Keeps disjoint ranges apart, since a union has the widest positions of its parts, which no peer may have intact. */
     void addMissingRows(MissingRows added) {
-        Predicate<MissingRows> isSameKind =
-                part -> part.floors().isEmpty() == added.floors().isEmpty();
-        MissingRows united = missingParts.stream().filter(isSameKind).reduce(added, MissingRows::uniteWith);
-        setMissingParts(Stream.concat(missingParts.stream().filter(isSameKind.negate()), Stream.of(united)));
+        if (added.isEmpty()) {
+            return;
+        }
+        boolean isFull = missingParts.size() >= MAX_PART_COUNT;
+        MissingRows united = added;
+        var otherParts = new ArrayList<MissingRows>();
+        for (MissingRows part : missingParts) {
+            if (part.floors().isEmpty() == added.floors().isEmpty()
+                    && (isFull
+                            || part.hasSamePositions(added)
+                            || !part.ranges().intersectWith(added.ranges()).isEmpty())) {
+                united = united.uniteWith(part);
+            } else {
+                otherParts.add(part);
+            }
+        }
+        setMissingParts(Stream.concat(otherParts.stream(), Stream.of(united)));
     }
 
     /** Has no effect on a part whose positions have changed since {@code restored} was requested. */
