@@ -207,6 +207,8 @@ class OracleSensitivityTest {
                 2);
         cluster.cutLinks(60 * SECOND, 0, 2);
         session.putValue(keys.getFirst());
+        // Node 1 must hear the decision. It would otherwise resubmit the write, which then needs no requirement.
+        cluster.runFor(SECOND / 10);
         cluster.injectFault(NodeAction.KILL, 60 * SECOND, 0);
         session.moveToSite(2);
         cluster.runUntil(
