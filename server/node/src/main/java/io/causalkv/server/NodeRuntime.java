@@ -6,6 +6,7 @@ import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.host.Host;
 import io.causalkv.protocol.host.HostClock;
+import io.causalkv.protocol.host.HostRecordStore;
 import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.server.admin.AdminRegistry;
@@ -70,6 +71,7 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
             ClusterMap initialMap,
             NodeLoop loop,
             NodeStorage storage,
+            @Nullable HostRecordStore hostRecords,
             NodeSecurity security,
             Executor blockingExecutor) {
         this.loop = loop;
@@ -109,7 +111,7 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
                 config.nodeId(),
                 initialMap,
                 config.protocol(),
-                new Host(this, peers, storage.getLog(), storage.getStore(), random, this::recordEvent));
+                new Host(this, peers, storage.getLog(), storage.getStore(), hostRecords, random, this::recordEvent));
     }
 
     /** Starts the protocol, whose log has been replayed. */

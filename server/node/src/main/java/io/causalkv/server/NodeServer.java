@@ -62,6 +62,7 @@ public final class NodeServer implements NodeContext, AutoCloseable {
     private final NodeSecurity security;
     private final NodeLoop loop;
     private final NodeStorage storage;
+    private final FirstStartMarker marker;
     private final NodeRuntime runtime;
     private final ConnectionAcceptor acceptor;
     private final Node self;
@@ -88,8 +89,11 @@ public final class NodeServer implements NodeContext, AutoCloseable {
             loop.stopLoop();
             storage.close();
         });
+        marker = new FirstStartMarker(config, initialMap);
+        HostRecordFile hostRecords =
+                HostRecordFile.openFile(marker.getFile(), BLOCKING_EXECUTOR, loop.createGuardedExecutor());
         runtime = loop.callAndWait(() -> {
-            var created = new NodeRuntime(config, initialMap, loop, storage, security, BLOCKING_EXECUTOR);
+            var created = new NodeRuntime(config, initialMap, loop, storage, hostRecords, security, BLOCKING_EXECUTOR);
             storage.replayLog(created.getProtocol()::replayRecord);
             return created;
         });
@@ -264,7 +268,7 @@ public final class NodeServer implements NodeContext, AutoCloseable {
 
     /** Must precede the opening of the port, so that no shard is created before the marker is durable. */
     private void startProtocol() throws IOException {
-        var marker = new FirstStartMarker(config, config.readInitialMap());
+
         boolean firstStart = marker.isFirstStart();
         var logged = new CompletableFuture<Boolean>();
         int siteCount =

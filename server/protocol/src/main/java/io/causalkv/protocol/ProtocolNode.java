@@ -146,7 +146,7 @@ public final class ProtocolNode {
         compactor = new ContextCompactor(node, handoffRequester);
         siteSession = new SiteSession(node, compactor, handoffRequester, verifier);
         parked = new ParkedRequests(node);
-        readAdmission = new ReadAdmission(node, frontier, verifier, parked);
+        readAdmission = new ReadAdmission(node, frontier, verifier, losses, parked);
         gets = new GetService(node, readAdmission, compactor);
         scans = new ScanService(node, readAdmission, compactor);
         writes = new WriteService(node, frontier, verifier, streams, compactor, parked, holds);
@@ -169,6 +169,8 @@ public final class ProtocolNode {
     public void declareFirstStart(Runnable onLogged) {
         if (!node.state().isMapLogged()) {
             node.commits().stageRecord(new LogRecord.FirstStarted());
+            // Only the initial map makes replicas NEW, so a newer one must not replace it in the first batch.
+            node.commits().stageRecord(new PeerMessage.MapUpdate(initialMap));
             firstStart = true;
         }
         node.commits().runAfterCommit(onLogged);
@@ -181,6 +183,7 @@ public final class ProtocolNode {
         if (node.state().finishReplay()) {
             node.commits().stageRecord(new LogRecord.ReplayFinished());
         }
+        node.disk().start();
         repair.start();
 
         followReplicaChanges();
@@ -477,7 +480,7 @@ public final class ProtocolNode {
             streams.discardBacklogs(senderId);
         }
         peers.handleStatus(senderId, status);
-        losses.handleStatus(status);
+        losses.handleStatus(senderId, status);
         status.holds().forEach(holds::mergeHold);
         verifier.handleStatus(status);
         if (verifier.isVerified()) {
@@ -544,6 +547,8 @@ public final class ProtocolNode {
         if (knownEpoch != getMap().getEpoch() || knownReplicas != node.state().getReplicas()) {
             knownEpoch = getMap().getEpoch();
             knownReplicas = node.state().getReplicas();
+            node.disk().recordJoins();
+            losses.handleReplicasChanged();
             peers.handleReplicasChanged();
             streams.handleReplicasChanged();
             siteSession.followMap();

@@ -55,7 +55,7 @@ public final class StalledHost implements HostClock, DurableLog {
                     }
                     return mergedRows.add((Row) arguments[0]);
                 });
-        return new Host(this, (_, _) -> {}, this, store, new SplittableRandom(1), _ -> {});
+        return new Host(this, (_, _) -> {}, this, store, null, new SplittableRandom(1), _ -> {});
     }
 
     public List<Row> getMergedRows() {

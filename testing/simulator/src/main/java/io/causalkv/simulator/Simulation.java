@@ -110,11 +110,11 @@ public final class Simulation {
         }
         if ((hasImports || scenario.kind() == ScenarioKind.REPEATED_DAMAGE)
                 && !scenario.kind().isOutage()
-                && scenario.kind() != ScenarioKind.DISK_LOSSES
+                && !scenario.kind().hasDiskLosses()
                 && !hasTinyChunks()) {
             imports.scheduleImports(scenario.getHealMicros());
         }
-        if (scenario.kind() != ScenarioKind.DISK_LOSSES) {
+        if (!scenario.kind().hasDiskLosses()) {
             runFaults();
         } else if (runDiskLosses(workload)) {
             return;
@@ -168,13 +168,20 @@ public final class Simulation {
     /** Returns whether writes may be lost for good. The sessions that depend on them can then not be checked further. */
     private boolean runDiskLosses(Workload workload) {
         scenario.faults().forEach(testbed.faults()::scheduleFault);
-        var losses = new DiskLosses(cluster, testbed.faults(), scenario.getHealMicros());
+        var losses = new DiskLosses(cluster, testbed.faults());
+        if (scenario.kind() == ScenarioKind.VOLUME_FAULTS) {
+            losses.scheduleSequence(workload);
+        } else {
+            losses.scheduleSimultaneousLosses(scenario.getHealMicros());
+        }
+        var checker = new LossChecker(cluster, testbed.ledger());
+        cluster.addObserver(checker);
         events.runFor(Math.max(scenario.getHealMicros(), losses.getEndMicros() - events.getNowMicros()));
         // A damaged block can be the only other copy of a write that a node acknowledged without its volume.
         if (!losses.canLoseWrites() && counters.getSum("fault.damaged_blocks") == 0) {
+            testbed.awaitNoDefect(losses::findPendingStep, CHANGE_TIMEOUT_MICROS, Violation.Kind.NO_CONVERGENCE);
             return false;
         }
-        var checker = new LossChecker(cluster, testbed.ledger());
         for (int round = 0; round < LOSS_PROBE_COUNT; round++) {
             events.runFor(LivenessChecker.TRANSITION_MICROS);
             checker.probeLostWrites();

@@ -229,10 +229,12 @@ class PurgeHoldTest {
                         ? new PeerMessage.Status(
                                 status.epoch(),
                                 status.clusterTimeMicros(),
+                                status.timeOriginMicros(),
                                 status.wallClockMicros(),
                                 status.incarnation(),
                                 status.echoedIncarnation(),
                                 status.frontierLimit(),
+                                status.acknowledges(),
                                 status.replicas(),
                                 List.of())
                         : message;

@@ -14,14 +14,20 @@ import io.causalkv.core.map.Shard;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.core.wire.Request.ReadMode;
+import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.protocol.message.LogRecord;
+import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.simulator.ScriptedCluster.Session;
+import io.causalkv.simulator.host.ClusterObserver;
 import io.causalkv.simulator.host.SimulatedNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shard 0, on the nodes 0 to 2, loses two or three copies. The short version age lets tombstones be purged. */
 class ShardLossTest {
@@ -155,6 +161,152 @@ class ShardLossTest {
         changeMembers(origin, markDead(1), survivor);
 
         assertRefusedEverywhere(ErrorCode.DATA_LOST, 0, 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesAWriteThatOnlyATemporaryDiskAndAMissingVolumeHeld(boolean replacesHost) {
+        Version version = writeWhileNode1LacksItsVolume();
+
+        restartNodes(
+                node -> {
+                    if (node.getId() == 0) {
+                        node.unmountVolume();
+                        return;
+                    }
+                    node.remountVolume();
+                    if (replacesHost) {
+                        node.replaceHost();
+                    }
+                },
+                0,
+                1);
+        assertRefusedEverywhere(ErrorCode.RECOVERING, 0, 1, 2);
+        restartNodes(_ -> {}, 1, 2);
+        assertRefusedEverywhere(ErrorCode.RECOVERING, 0, 1, 2);
+
+        restartNodes(SimulatedNode::remountVolume, 0);
+        cluster.awaitConvergence();
+        assertThat(writer.getValue(MESSAGE).version()).isEqualTo(version);
+    }
+
+    @Test
+    void needsNoOperatorIfARemountedMemberHasCaughtUpBeforeTheOriginIsWiped() {
+        Version version = writeWhileNode1LacksItsVolume();
+        restartNodes(SimulatedNode::remountVolume, 1);
+
+        restartNodes(SimulatedNode::wipeDisk, 0);
+
+        cluster.awaitConvergence();
+        assertThat(writer.getValue(MESSAGE).version()).isEqualTo(version);
+    }
+
+    @Test
+    void acknowledgesNothingOnAnEmptyDiskWithoutAHostRecordUntilAllPeersHaveAnswered() {
+        writeWhileNode2IsDown();
+        restartNode1(node -> {
+            node.unmountVolume();
+            node.makeHostReadOnly();
+        });
+        assertThat(cluster.sendRequest(0, cluster.createPut(MESSAGE))).isInstanceOf(Reply.Failure.class);
+
+        restartNodes(_ -> {});
+        cluster.getNode(2).killNode();
+        assertThat(cluster.sendRequest(0, cluster.createPut(MESSAGE))).isInstanceOf(Reply.Done.class);
+    }
+
+    /** Only the wiped disks, and those of the nodes 3 and 4, have logged the time of the lost write. */
+    @ParameterizedTest
+    @CsvSource({"-3600,90,false", "-3600,90,true", "-30,40,false"})
+    void refusesARewrittenKeyIfTheClusterTimeMayHaveBeenUsedBefore(
+            long errorSeconds, long lagSeconds, boolean rebuildsHosts) {
+        writeWhileNode2IsDown();
+        cluster.getNode(5).killNode();
+        cluster.runFor(lagSeconds * SECOND);
+        Version lost = writer.putValue(MESSAGE);
+        IntStream.of(3, 4).forEach(nodeId -> cluster.getNode(nodeId).killNode());
+        stepWallClocks(errorSeconds * SECOND);
+        restartNodes(rebuildsHosts ? SimulatedNode::rebuildHost : SimulatedNode::wipeDisk, 0, 1);
+        cluster.getNode(5).startNode();
+
+        Version rewritten = cluster.openSession(2).putValue(MESSAGE);
+        cluster.runFor(3 * SECOND);
+
+        assertThat(lost.isNewerThan(rewritten)).isTrue();
+        assertThat(cluster.openSession(2).getRefusal(MESSAGE).code()).isEqualTo(ErrorCode.RECOVERING);
+        declareLoss(2, true);
+        assertThat(cluster.openSession(2).getValue(MESSAGE).version()).isEqualTo(rewritten);
+    }
+
+    @Test
+    void refusesReadsInTheEventThatAppliesTheMapOfAForcedRemoval() {
+        writeWhileNode2IsDown();
+        IntStream.of(0, 1).forEach(nodeId -> cluster.getNode(nodeId).cutPower());
+        restartNodes(_ -> {});
+        var request = new Request.Get(0, MESSAGE, Context.EMPTY, ReadMode.LATEST, true);
+        var replies = new ArrayList<Reply>();
+        cluster.getCluster().addObserver(new ClusterObserver() {
+            @Override
+            public void handleRecordDurable(SimulatedNode node, LogRecord record) {
+                if (node.getId() == 2 && record instanceof PeerMessage.MapUpdate) {
+                    node.getDiskTiming()
+                            .stallUntil(cluster.testbed.environment().getNowMicros() + SECOND);
+                    cluster.testbed
+                            .environment()
+                            .events()
+                            .runAfterEvent(
+                                    () -> node.runAction(protocol -> protocol.handleRequest(request, replies::add)));
+                }
+            }
+        });
+
+        changeMembers(markDead(0), markDead(1), Member.createFounder(2));
+
+        assertThat(replies)
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.RECOVERING));
+    }
+
+    @Test
+    void extendsASuspectedLossWhenAFurtherMemberLosesItsDisk() {
+        var four = ScriptedCluster.startCluster(
+                ScriptedCluster.createMap(List.of(List.of(0, 1, 2, 3))), ProtocolConfig.DEFAULT);
+        Consumer<Integer> wipeNode = nodeId -> {
+            four.getNode(nodeId).killNode();
+            four.getNode(nodeId).wipeDisk();
+            four.getNode(nodeId).startNode();
+        };
+        List.of(0, 1).forEach(wipeNode);
+        four.runFor(8 * SECOND);
+        four.openSession(2).putValue(MESSAGE);
+        four.runFor(2 * SECOND);
+        four.cutLinks(SECOND, 3, 0, 1, 2);
+        assertThat(four.sendRequest(2, four.createPut(MESSAGE))).isInstanceOf(Reply.Done.class);
+
+        List.of(0, 1, 2).forEach(wipeNode);
+        four.runFor(5 * SECOND);
+
+        assertThat(four.sendGet(3, MESSAGE, Context.EMPTY, ReadMode.LATEST)).isInstanceOf(Reply.Failure.class);
+    }
+
+    /** Leaves node 2 stopped, and returns a version of the message that node 1 has only on a temporary disk. */
+    private Version writeWhileNode1LacksItsVolume() {
+        writeWhileNode2IsDown();
+        restartNode1(SimulatedNode::unmountVolume);
+        return writer.putValue(MESSAGE);
+    }
+
+    private void restartNode1(Consumer<SimulatedNode> changeDisk) {
+        cluster.getNode(1).killNode();
+        changeDisk.accept(cluster.getNode(1));
+        cluster.getNode(1).startNode();
+        cluster.runFor(10 * SECOND);
+    }
+
+    private void stepWallClocks(long stepMicros) {
+        cluster.getCluster().getNodes().forEach(node -> node.getClock().stepWallClock(stepMicros));
     }
 
     /** Leaves node 2 stopped, and returns the version of the message, which only the nodes 0 and 1 have. */

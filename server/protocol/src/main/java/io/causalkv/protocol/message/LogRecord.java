@@ -10,6 +10,7 @@ import java.util.List;
 public sealed interface LogRecord
         permits PeerMessage.Append,
                 PeerMessage.MapUpdate,
+                DiskHistory,
                 LogRecord.FrontierAdvanced,
                 LogRecord.SitePastAdvanced,
                 LogRecord.SitePastsMarked,

@@ -119,20 +119,24 @@ public sealed interface PeerMessage {
      * A node's periodic report to each node with which it shares a shard.
      *
      * @param clusterTimeMicros 0 if the sender has not established it
+     * @param timeOriginMicros when the sender's cluster time last started from wall clocks
      * @param incarnation a random number that identifies this start of the sender
      * @param echoedIncarnation the newest incarnation of the addressee that the sender knows; {@code replicas} reflects
      *     everything that the sender will ever accept from earlier ones
      * @param frontierLimit the addressee's limit in the sender's frontier, or a higher position that the addressee has
      *     lost and that another frontier may have reached
+     * @param acknowledges whether the watermarks in {@code replicas} count as acknowledgments of the addressee's writes
      * @param holds durable at the sender; all of its active ones, and some that have ended
      */
     record Status(
             int epoch,
             long clusterTimeMicros,
+            long timeOriginMicros,
             long wallClockMicros,
             long incarnation,
             long echoedIncarnation,
             long frontierLimit,
+            boolean acknowledges,
             List<ReplicaStatus> replicas,
             List<PurgeHold> holds)
             implements PeerMessage {}

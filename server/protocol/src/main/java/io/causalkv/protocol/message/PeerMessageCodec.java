@@ -57,10 +57,12 @@ public final class PeerMessageCodec {
                 output.writeByte(STATUS)
                         .writeInt(status.epoch())
                         .writeLong(status.clusterTimeMicros())
+                        .writeLong(status.timeOriginMicros())
                         .writeLong(status.wallClockMicros())
                         .writeLong(status.incarnation())
                         .writeLong(status.echoedIncarnation())
-                        .writeLong(status.frontierLimit());
+                        .writeLong(status.frontierLimit())
+                        .writeBoolean(status.acknowledges());
                 writeList(output, status.replicas(), ReplicaFields::writeStatusWithFences);
                 writeList(output, status.holds(), PurgeHold::writeHold);
             }
@@ -168,6 +170,8 @@ public final class PeerMessageCodec {
                         input.readLong(),
                         input.readLong(),
                         input.readLong(),
+                        input.readLong(),
+                        input.readBoolean(),
                         readList(input, ReplicaFields::readStatusWithFences),
                         readList(input, PurgeHold::readHold));
             case TRANSFER_REQUEST ->

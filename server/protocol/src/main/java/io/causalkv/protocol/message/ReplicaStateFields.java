@@ -4,6 +4,7 @@ import static io.causalkv.core.wire.Fields.createMalformed;
 import static io.causalkv.core.wire.Fields.readVarLong;
 import static io.causalkv.core.wire.Fields.writeVarLong;
 
+import io.causalkv.core.wire.ContextCodec;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 
@@ -45,10 +46,16 @@ final class ReplicaStateFields {
         writeVarLong(output, loss.recordedThrough());
         writeVarLong(output, loss.acceptedThrough());
         writeVarLong(output, loss.suspectedThrough());
+        ContextCodec.writeNodeSet(output, loss.lackedOriginIds());
     }
 
     static ShardLoss readLoss(ByteBuf input) {
-        return new ShardLoss(readVarLong(input), readVarLong(input), readVarLong(input), readVarLong(input));
+        return new ShardLoss(
+                readVarLong(input),
+                readVarLong(input),
+                readVarLong(input),
+                readVarLong(input),
+                ContextCodec.readNodeSet(input));
     }
 
     static void writeCopyState(ByteBuf output, boolean initialized, ShardLoss loss, boolean hasAllRows) {

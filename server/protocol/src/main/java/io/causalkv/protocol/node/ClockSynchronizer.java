@@ -16,7 +16,7 @@ import java.util.stream.LongStream;
  *       one that it follows.
  *   <li>Wall clocks only slew the time, so an error of any size moves it by at most {@link #MAX_SLEW_PPM}.
  *   <li>Only if no running node has a cluster time does it start from the wall clocks, and then never below a position
- *       in the node's log.
+ *       in the node's log. That start is a new {@link ClusterClock#getOriginMicros time origin}, which spreads to all nodes.
  * </ul>
  */
 final class ClockSynchronizer {
@@ -45,14 +45,18 @@ final class ClockSynchronizer {
     /**
      * Follows the cluster time at which another node sent a message, which is 0 if that node has none.
      *
+     * @param originMicros the sender's time origin
      * @param sentAfterStart whether the message proves that it is no older than this process
      */
-    void followClusterTime(long sentAtMicros, boolean sentAfterStart) {
-        if (sentAtMicros <= clock.getTimeMicros()) {
+    void followClusterTime(long sentAtMicros, long originMicros, boolean sentAfterStart) {
+        if (sentAtMicros == 0) {
             return;
         }
         if (clock.isEstablished()) {
-            clock.advanceTo(sentAtMicros);
+            node.disk().raiseTimeOrigin(originMicros);
+            if (sentAtMicros > clock.getTimeMicros()) {
+                clock.advanceTo(sentAtMicros);
+            }
             return;
         }
         // A wall clock that is a little later probably shows how long the message took.
@@ -60,6 +64,7 @@ final class ClockSynchronizer {
         boolean wallAgrees = wallMicros > sentAtMicros && wallMicros - sentAtMicros <= clock.getToleranceMicros();
         if (wallAgrees || sentAfterStart) {
             establishTime(wallAgrees ? wallMicros : sentAtMicros);
+            node.disk().raiseTimeOrigin(hasUsedOtherTime(originMicros) ? clock.getTimeMicros() : originMicros);
         } else {
             // The sender's next message will be recent, so the wall clocks must not decide before it arrives.
             highestLoggedPosition = Math.max(highestLoggedPosition, sentAtMicros);
@@ -71,9 +76,11 @@ final class ClockSynchronizer {
     void followLoggedPosition(long position) {
         highestLoggedPosition = Math.max(highestLoggedPosition, position);
         if (clock.isEstablished()) {
-            // The wall clocks are behind, so they do not show for how long the nodes that are still down went on.
-            boolean isFarBehind =
-                    position - clock.getTimeMicros() > node.config().maxClockAheadMicros() + node.getTimeoutMicros();
+            // Wall clocks that are behind do not show for how long the nodes that are still down went on. If only the
+            // time is
+            // behind, it came from a message that was queued.
+            boolean isFarBehind = position - Math.max(clock.getTimeMicros(), estimateWallTime())
+                    > node.config().maxClockAheadMicros() + node.getTimeoutMicros();
             clock.advanceTo(position + (isFarBehind ? RESTART_MARGIN_MICROS : 1));
         }
     }
@@ -114,7 +121,14 @@ final class ClockSynchronizer {
         quorumSinceMicros = quorumSinceMicros == NEVER ? node.getMonotonicMicros() : quorumSinceMicros;
         if (node.getMonotonicMicros() - quorumSinceMicros >= computeStartDelay(sourceIds, targetMicros)) {
             establishTime(targetMicros);
+            node.disk().raiseTimeOrigin(clock.getTimeMicros());
         }
+    }
+
+    /** Returns whether this node has been past {@code originMicros} under another time origin, so that the two overlap. */
+    private boolean hasUsedOtherTime(long originMicros) {
+        return (clock.getOriginMicros() != originMicros && findHighestPosition() > originMicros)
+                || node.disk().getRecordedTimeOriginMicros() > originMicros;
     }
 
     /** Returns for how long to wait for more samples, or for the time of a running node that is no peer. */
@@ -123,7 +137,9 @@ final class ClockSynchronizer {
         if (loggedMicros > 0 && (wallMicros < loggedMicros || wallMicros > loggedMicros + USUAL_DOWNTIME_MICROS)) {
             return node.getTimeoutMicros();
         }
-        return wallSamples.keySet().containsAll(sourceIds) ? 0 : node.getTimeoutMicros() / 2;
+        // Except in a new cluster, a needless time origin would make a lost shard refuse its rewritten keys.
+        boolean isNew = loggedMicros == 0 && node.disk().getRecordedTimeOriginMicros() == 0;
+        return isNew && wallSamples.keySet().containsAll(sourceIds) ? 0 : node.getTimeoutMicros() / 2;
     }
 
     private void establishTime(long timeMicros) {

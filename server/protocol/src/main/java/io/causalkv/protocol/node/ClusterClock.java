@@ -20,6 +20,7 @@ public final class ClusterClock {
     private long pendingStepMicros;
 
     private long lastPosition;
+    private long originMicros;
 
     ClusterClock(ProtocolConfig config, HostClock clock) {
         this.clock = clock;
@@ -34,6 +35,14 @@ public final class ClusterClock {
     /** Returns the cluster time at which this process first knew it. It rises if that time proves to have been slow. */
     public long getEstablishedTimeMicros() {
         return establishedTimeMicros;
+    }
+
+    /**
+     * Returns the <em>time origin</em>: the latest cluster time at which any node started the time from wall clocks. Those
+     * may have been behind, so a disk that has not been heard since can have positions above the current time.
+     */
+    public long getOriginMicros() {
+        return originMicros;
     }
 
     /** Returns cluster time, or 0 if it is not established. */
@@ -72,6 +81,10 @@ public final class ClusterClock {
             pendingStepMicros = 0;
         }
         established = true;
+    }
+
+    void raiseOrigin(long timeMicros) {
+        originMicros = Math.max(originMicros, timeMicros);
     }
 
     /** Adjusts the time by a small amount of either sign. */

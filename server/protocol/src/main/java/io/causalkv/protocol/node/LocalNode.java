@@ -17,20 +17,17 @@ public record LocalNode(
         DurableState state,
         CommitQueue commits,
         ClusterClock clock,
+        DiskTracker disk,
         GapExchange gaps,
         PeerRouter router) {
     public static LocalNode create(int id, ClusterMap initialMap, ProtocolConfig config, Host host) {
         var state = new DurableState(id, initialMap, config, host.store());
         var commits = new CommitQueue(state, host.log(), host.clock());
-        return new LocalNode(
-                id,
-                config,
-                host,
-                state,
-                commits,
-                new ClusterClock(config, host.clock()),
-                new GapExchange(state, commits, host),
-                new PeerRouter(id, config, host));
+        var clock = new ClusterClock(config, host.clock());
+        var gaps = new GapExchange(state, commits, host);
+        var router = new PeerRouter(id, config, host);
+        var disk = new DiskTracker(state, commits, clock, host, router.getIncarnation());
+        return new LocalNode(id, config, host, state, commits, clock, disk, gaps, router);
     }
 
     public ClusterMap getMap() {

@@ -64,6 +64,9 @@ public final class PeerMonitor {
         if (replicasByPeer.containsKey(senderId)) {
             statuses.put(senderId, new ReceivedStatus(status, node.getMonotonicMicros()));
             addClockSample(senderId, status);
+            if (status.echoedIncarnation() == incarnation) {
+                node.disk().handleEchoedStatus(senderId, status);
+            }
         }
     }
 
@@ -101,10 +104,12 @@ public final class PeerMonitor {
                     new PeerMessage.Status(
                             epoch,
                             node.clock().getTimeMicros(),
+                            node.clock().getOriginMicros(),
                             wallClockMicros,
                             incarnation,
                             echoes.getOrDefault(peerId, 0L),
                             Math.max(node.state().getFrontier().getLimit(peerId), findLostPosition(peerId, replicas)),
+                            node.disk().canAcknowledge(peerId),
                             replicas.stream()
                                     .map(replica -> replicaStatuses.computeIfAbsent(replica, Replica::getStatus))
                                     .toList(),
@@ -187,7 +192,8 @@ public final class PeerMonitor {
     }
 
     private void followClusterTime(PeerMessage.Status status) {
-        synchronizer.followClusterTime(status.clusterTimeMicros(), status.echoedIncarnation() == incarnation);
+        synchronizer.followClusterTime(
+                status.clusterTimeMicros(), status.timeOriginMicros(), status.echoedIncarnation() == incarnation);
     }
 
     /**
@@ -269,10 +275,12 @@ public final class PeerMonitor {
                 new PeerMessage.Status(
                         node.getMap().getEpoch(),
                         node.clock().getTimeMicros(),
+                        node.clock().getOriginMicros(),
                         node.host().clock().getWallClockMicros(),
                         incarnation,
                         echoedIncarnation,
                         0,
+                        false,
                         List.of(),
                         List.of()));
     }

@@ -23,7 +23,9 @@ public final class DiskVerifier {
     private final LocalNode node;
     private final PeerMonitor peers;
     private final FrontierTracker tracker;
-    private boolean rollbackDetected;
+    /** The highest position of this node's streams that a peer has and the disk lacks, or 0. */
+    private long lostPosition;
+
     private boolean verified;
     private long quorumSinceMicros = -1;
     private boolean concluded;
@@ -49,8 +51,9 @@ public final class DiskVerifier {
             Replica replica = node.state().findReplica(theirs.shardId());
             OriginStream own = replica == null || replica.isCollecting() ? null : replica.findStream(node.id());
             Watermarks announced = theirs.findStream(node.id());
-            rollbackDetected |=
-                    own != null && announced != null && !own.getWatermarks().includes(announced);
+            if (own != null && announced != null && !own.getWatermarks().includes(announced)) {
+                lostPosition = Math.max(lostPosition, announced.received());
+            }
         }
     }
 
@@ -59,12 +62,14 @@ public final class DiskVerifier {
             return;
         }
         concluded = true;
-        if (rollbackDetected) {
+        if (lostPosition > 0) {
             node.reportEvent(NodeEvent.Type.ROLLBACK_DETECTED, "node=" + node.id());
             for (Replica replica : node.state().getReplicas()) {
-                node.commits()
-                        .stageRecord(
-                                new LogRecord.ReplicaMarked(replica.getShard().id(), false, true));
+                if (!node.disk().hasJoinedAfter(replica.getSelf(), lostPosition)) {
+                    node.commits()
+                            .stageRecord(new LogRecord.ReplicaMarked(
+                                    replica.getShard().id(), false, true));
+                }
             }
         }
         node.commits().runAfterCommit(() -> verified = true);
@@ -76,12 +81,12 @@ public final class DiskVerifier {
      */
     public boolean allowsReads() {
         return verified
-                || (!rollbackDetected && node.getMonotonicMicros() - startedAtMicros > 2 * node.getTimeoutMicros());
+                || (lostPosition == 0 && node.getMonotonicMicros() - startedAtMicros > 2 * node.getTimeoutMicros());
     }
 
     private boolean hasHeardEnough() {
         Set<Integer> peerIds = peers.getPeerIds();
-        if (rollbackDetected || peerIds.stream().allMatch(peers::hasEchoed)) {
+        if (lostPosition > 0 || peerIds.stream().allMatch(peers::hasEchoed)) {
             return true;
         }
         var quorum = new GroupQuorum(node.getMap(), withSelf(peerIds.stream()));

@@ -7,11 +7,16 @@ import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.ShardLoss;
+import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.PeerMonitor;
+import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Maintains the {@link ShardLoss} of each replica: suspects and records losses, and adopts those of peers. */
 public final class LossMonitor {
@@ -19,38 +24,69 @@ public final class LossMonitor {
     private final PeerMonitor peers;
     /** See {@link LostCopies#leavingIds()}. */
     private final Map<Integer, NodeSet> leavingIdsByShardId = new HashMap<>();
-    /** False while all replicas and their peers are healthy, so that {@link #updateLosses} has nothing to compute. */
-    private boolean updateDue;
 
-    private int updatedEpoch = -1;
+    private final Map<Integer, Long> incarnationByPeerId = new HashMap<>();
+    /** The lost copies that the logged {@link ShardLoss#suspectedThrough} of each shard covers. */
+    private final Map<Integer, Set<LostCopy>> coveredCopiesByShardId = new HashMap<>();
+    /** The shards whose logged loss may be outdated. Empty while all replicas and their peers are healthy. */
+    private final BitSet watchedShardIds = new BitSet();
+
+    /** A member without its data. One that has restarted may have lost another disk, and so counts as another. */
+    private record LostCopy(int nodeId, Member.Role role, long incarnation) {}
+
+    private record Assessment(ShardLoss loss, Set<LostCopy> lostCopies) {}
 
     public LossMonitor(LocalNode node, PeerMonitor peers) {
         this.node = node;
         this.peers = peers;
     }
 
-    public void handleStatus(PeerMessage.Status status) {
+    public void handleStatus(int senderId, PeerMessage.Status status) {
         for (int index = 0; index < status.replicas().size(); index++) {
             ReplicaStatus theirs = status.replicas().get(index);
             Replica replica = node.state().findReplica(theirs.shardId());
-            updateDue |= theirs.collecting()
-                    || (replica != null && !replica.getLoss().includes(theirs.loss()));
+            if (replica != null
+                    && (theirs.collecting()
+                            || !theirs.loss().lackedOriginIds().isEmpty()
+                            || !replica.getLoss().includes(theirs.loss()))) {
+                watchedShardIds.set(theirs.shardId());
+                incarnationByPeerId.put(senderId, status.incarnation());
+            }
         }
+    }
+
+    /** Call it at the start, and in the event that applies a map, which may have marked members as dead. */
+    public void handleReplicasChanged() {
+        node.state()
+                .getReplicas()
+                .forEach(replica -> watchedShardIds.set(replica.getShard().id()));
     }
 
     /** Must run after a commit, so that the records of its previous run have been applied. */
     public void updateLosses() {
-        updateDue |= node.getMap().getEpoch() != updatedEpoch;
-        updatedEpoch = node.getMap().getEpoch();
         for (Replica replica : node.state().getReplicas()) {
-            if (updateDue
-                    || replica.isCollecting()
-                    || replica.getLoss().suspectedThrough() > 0
-                    || leavingIdsByShardId.containsKey(replica.getShard().id())) {
+            if (isWatched(replica)) {
                 updateLoss(replica);
             }
         }
-        updateDue = false;
+    }
+
+    /** Returns the loss that follows from the map and the peers' statuses, whether or not the log has it yet. */
+    public ShardLoss getCurrentLoss(Replica replica) {
+        if (!isWatched(replica)) {
+            return replica.getLoss();
+        }
+        ShardLoss current = assessLoss(replica).loss();
+        return current.isOpen() ? current : replica.getLoss();
+    }
+
+    /**
+     * Returns whether no write of the open {@code loss} is above its end position. That is unknown if cluster time has
+     * started from wall clocks since the loss began, because only the lost disks may have logged the time before.
+     */
+    public boolean isBounded(Replica replica, ShardLoss loss) {
+        long originMicros = node.clock().getOriginMicros();
+        return originMicros <= replica.getMinComplete() && (!loss.isFinal() || originMicros <= loss.fromPosition());
     }
 
     /**
@@ -100,43 +136,93 @@ public final class LossMonitor {
         }
     }
 
+    private boolean isWatched(Replica replica) {
+        return watchedShardIds.get(replica.getShard().id())
+                || replica.isCollecting()
+                || replica.getLoss().suspectedThrough() > 0
+                || !replica.getLoss().lackedOriginIds().isEmpty();
+    }
+
     private void updateLoss(Replica replica) {
+        int shardId = replica.getShard().id();
         trackLeavingMembers(replica);
+        Assessment assessment = assessLoss(replica);
+        watchedShardIds.set(
+                shardId, !assessment.loss().equals(replica.getLoss()) || leavingIdsByShardId.containsKey(shardId));
+        stageLoss(replica, assessment.loss());
+        if (assessment.loss().suspectedThrough() == 0) {
+            coveredCopiesByShardId.remove(shardId);
+        } else if (!areCovered(replica, assessment.lostCopies()) && node.clock().isEstablished()) {
+            node.commits().runAfterCommit(() -> coveredCopiesByShardId.put(shardId, assessment.lostCopies()));
+        }
+    }
+
+    private Assessment assessLoss(Replica replica) {
         Map<Integer, ReplicaStatus> statuses = peers.collectKnownStatuses(replica);
-        ShardLoss loss = replica.getLoss();
+        ShardLoss loss = replica.getLoss().withLackedOriginIds(findLackedOrigins(replica, statuses));
         for (ReplicaStatus status : statuses.values()) {
             loss = loss.uniteWith(status.loss());
         }
-        stageLoss(replica, loss.withSuspectedThrough(computeSuspectedThrough(replica, statuses)));
+        LostCopies recent = findLostCopies(replica, collectRecentStatuses(replica));
+        if (!recent.mayIncludeLastCopy() && !ShardCreator.isCreationRefused(replica, statuses)) {
+            return new Assessment(
+                    findLostCopies(replica, statuses).rulesOutLoss() ? loss.withSuspectedThrough(0) : loss, Set.of());
+        }
+        Set<LostCopy> lostCopies = replica.getShard().members().stream()
+                .filter(member -> member.hasStream() && recent.hasLostCopy(member))
+                .map(member -> new LostCopy(
+                        member.nodeId(), member.role(), incarnationByPeerId.getOrDefault(member.nodeId(), 0L)))
+                .collect(Collectors.toSet());
+        // The established time rises when the time steps forward. A sole survivor has no cluster time after a restart,
+        // but
+        // its versions are at or below its watermarks.
+        long lostAtMicros = loss.suspectedThrough() > 0 && areCovered(replica, lostCopies)
+                ? node.clock().getEstablishedTimeMicros()
+                : Math.max(node.clock().getTimeMicros(), replica.getStatus().getMaxReceived());
+        long position = Math.max(loss.suspectedThrough(), StreamCollector.computePositionBound(node, lostAtMicros));
+        return new Assessment(loss.withSuspectedThrough(position), lostCopies);
     }
 
-    private long computeSuspectedThrough(Replica replica, Map<Integer, ReplicaStatus> statuses) {
-        long previous = replica.getLoss().suspectedThrough();
-        // A peer that has been silent since it reported a lost disk may have recovered long ago.
-        var recentStatuses = new HashMap<>(statuses);
-        // During a topology change, no status may ever have this node's map.
-        replica.listPeers()
-                .forEach(peer -> recentStatuses.computeIfAbsent(
-                        peer.nodeId(), peerId -> peers.findLatestStatus(peerId, replica)));
-        recentStatuses.keySet().removeIf(nodeId -> nodeId != node.id() && !peers.isResponsive(nodeId));
-        if (!findLostCopies(replica, recentStatuses).mayIncludeLastCopy()
-                && !ShardCreator.isCreationRefused(replica, statuses)) {
-            return findLostCopies(replica, statuses).rulesOutLoss() ? 0 : previous;
+    private boolean areCovered(Replica replica, Set<LostCopy> lostCopies) {
+        return coveredCopiesByShardId
+                .getOrDefault(replica.getShard().id(), Set.of())
+                .containsAll(lostCopies);
+    }
+
+    /**
+     * Returns the replica's status and those of its responsive peers: one that has been silent since it reported a lost disk
+     * may have recovered long ago. They may be from any map, because during a topology change none may ever have this node's.
+     */
+    private Map<Integer, ReplicaStatus> collectRecentStatuses(Replica replica) {
+        var statuses = new HashMap<>(Map.of(node.id(), replica.getStatus()));
+        for (Member peer : replica.listPeers()) {
+            if (peers.isResponsive(peer.nodeId())) {
+                statuses.computeIfAbsent(peer.nodeId(), peerId -> peers.findLatestStatus(peerId, replica));
+            }
         }
-        // A sole survivor has no cluster time after a restart, but its versions are at or below its watermarks.
-        long position = previous > 0
-                ? previous
-                : Math.max(node.clock().getTimeMicros(), replica.getStatus().getMaxReceived());
-        if (!node.clock().isEstablished()) {
-            return position;
+        return statuses;
+    }
+
+    /** Returns those of the replica's {@link ShardLoss#lackedOriginIds} with which it has still not caught up. */
+    private NodeSet findLackedOrigins(Replica replica, Map<Integer, ReplicaStatus> statuses) {
+        return NodeSet.of(replica.getLoss().lackedOriginIds().stream()
+                .filter(originId -> !hasCaughtUp(replica, originId, statuses))
+                .toArray());
+    }
+
+    private boolean hasCaughtUp(Replica replica, int originId, Map<Integer, ReplicaStatus> statuses) {
+        OriginStream stream = replica.findStream(originId);
+        if (stream == null) {
+            // The origin may have a stream in a newer map, unless all peers have this one.
+            return statuses.size() > replica.listPeers().size();
         }
-        // A catch-up brings versions from the node's downtime, which a lost write may supersede too. An acceptance must
-        // reach the higher bound before the replica's own stream can continue.
-        return Math.max(
-                position,
-                replica.isCollecting()
-                        ? StreamCollector.computeOwnPositionBound(node)
-                        : node.clock().getEstablishedTimeMicros());
+        ReplicaStatus origin = statuses.get(originId);
+        // An origin that has extended its stream since this node's start has all of its earlier writes.
+        return stream.getComplete() == Watermarks.SEALED
+                || (origin != null
+                        && !origin.collecting()
+                        && node.clock().isEstablished()
+                        && stream.getComplete() > StreamCollector.computeOwnPositionBound(node));
     }
 
     private void stageLoss(Replica replica, ShardLoss loss) {

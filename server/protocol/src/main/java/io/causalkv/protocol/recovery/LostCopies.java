@@ -11,7 +11,8 @@ import java.util.function.Predicate;
 
 /**
  * Decides whether the members of a shard together still hold every acknowledged write. Such a write was durable at two
- * sites, so they do unless members at two sites have lost their copies.
+ * sites, so they do unless members at two sites have lost their copies. A member whose volume was remounted has lost only its
+ * copies of the writes of {@link io.causalkv.protocol.message.ShardLoss#lackedOriginIds some origins}.
  *
  * @param statuses those that are known, by node id, including that of {@code replica}
  * @param leavingIds the members that were LEAVING after {@code replica} lost its disk. They seal their own streams,
@@ -21,21 +22,21 @@ record LostCopies(ClusterMap map, Replica replica, Map<Integer, ReplicaStatus> s
 
     /** Returns whether the known statuses show that a write may have no copy left. */
     boolean mayIncludeLastCopy() {
-        return spansTwoSites(this::hasLostCopy);
+        return canLoseWrite(this::hasLostCopy);
     }
 
     /** Returns whether that is so even without the dead members, so that a returning disk could still prevent it. */
     boolean dependsOnMissingDisks() {
-        return spansTwoSites(this::hasLostDisk);
+        return canLoseWrite(this::hasLostDisk);
     }
 
     /** Returns whether every write has a copy, whatever has happened to the members whose status is unknown. */
     boolean rulesOutLoss() {
-        return !spansTwoSites(
+        return !canLoseWrite(
                 member -> hasLostCopy(member) || (member.isParticipant() && !statuses.containsKey(member.nodeId())));
     }
 
-    private boolean hasLostCopy(Member member) {
+    boolean hasLostCopy(Member member) {
         return member.isParticipant() ? hasLostDisk(member) : !isSealed(member) || leavingIds.contains(member.nodeId());
     }
 
@@ -49,6 +50,17 @@ record LostCopies(ClusterMap map, Replica replica, Map<Integer, ReplicaStatus> s
         return statuses.values().stream()
                 .map(status -> status.findStream(member.nodeId()))
                 .anyMatch(watermarks -> watermarks != null && watermarks.complete() == Watermarks.SEALED);
+    }
+
+    /** Returns whether a write can have no copy if the members that {@code isLost} selects have none. */
+    private boolean canLoseWrite(Predicate<Member> isLost) {
+        NodeSet lackedOriginIds = statuses.values().stream()
+                .map(status -> status.loss().lackedOriginIds())
+                .reduce(NodeSet.EMPTY, NodeSet::uniteWith);
+        return spansTwoSites(isLost)
+                || replica.getShard().members().stream()
+                        .anyMatch(member ->
+                                member.hasStream() && lackedOriginIds.contains(member.nodeId()) && isLost.test(member));
     }
 
     /** Compares sites, not failure groups, because the groups may have changed since a write was acknowledged. */

@@ -38,6 +38,10 @@ public final class ShardCreator {
             } else if (replica.getPhase() == ReplicaPhase.COLLECTING && hasUsedStream(replica)) {
                 node.commits().stageRecord(replica.createPhaseChange(ReplicaPhase.RECOVERING));
             } else if (!replica.isInitialized() && replica.getSelf().isServing() && canInitialize(replica)) {
+                if (replica.getPhase() == ReplicaPhase.NEW) {
+                    // The host record is then durable by the time the stream can open.
+                    node.disk().tryBecomePrimary();
+                }
                 stageMissingRows(replica);
                 node.commits().stageRecord(replica.createPhaseChange(replica.getPhaseAfterCopy()));
             }

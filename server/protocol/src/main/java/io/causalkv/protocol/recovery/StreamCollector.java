@@ -69,7 +69,7 @@ public final class StreamCollector {
     }
 
     /** Positions run ahead of an origin's clock by at most the limit, and its clock by at most as much again. */
-    private static long computePositionBound(LocalNode node, long stoppedAtMicros) {
+    static long computePositionBound(LocalNode node, long stoppedAtMicros) {
         return stoppedAtMicros + 2 * node.config().maxClockAheadMicros();
     }
 
@@ -92,8 +92,9 @@ public final class StreamCollector {
         // Once any stream of the node has continued, its original disk counts as rolled back, in all shards. So none
         // continues while some shard may still need that disk.
         if (node.state().getReplicas().stream()
-                .noneMatch(
-                        other -> other.getSelf().hasStream() && other.getPhase().mayLackAcknowledgedWrites())) {
+                        .noneMatch(other ->
+                                other.getSelf().hasStream() && other.getPhase().mayLackAcknowledgedWrites())
+                && node.disk().tryBecomePrimary()) {
             OriginStream stream = Objects.requireNonNull(replica.findStream(node.id()));
             long received = stream.getReceived();
             continueStream(

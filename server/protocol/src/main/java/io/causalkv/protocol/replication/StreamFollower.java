@@ -67,7 +67,7 @@ public final class StreamFollower {
     }
 
     void handleBatchApplied() {
-        if (acknowledgmentDue) {
+        if (acknowledgmentDue && node.disk().canAcknowledge(getOrigin())) {
             acknowledgmentDue = staged.received() > stream.getReceived();
             node.sendMessage(
                     getOrigin(),

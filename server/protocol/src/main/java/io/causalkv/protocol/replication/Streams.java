@@ -90,6 +90,7 @@ public final class Streams {
             Replica replica = node.state().findReplica(replicaStatus.shardId(), replicaStatus.rangeEpoch());
 
             if (replica != null
+                    && status.acknowledges()
                     && replicaStatus.initialized()
                     && status.epoch() >= replica.getSelf().joinEpoch()) {
                 handleAcknowledgment(replica, senderId, replicaStatus.getAcknowledgedPosition(node.id()));

@@ -151,7 +151,7 @@ public final class GetService {
                 refuseRead(Guard.refuseMissingRows(node, replica));
                 return;
             }
-            Refusal refusal = LossCheck.checkVersion(replica, result.getVersion());
+            Refusal refusal = admission.checkLoss(replica, result.getVersion());
             if (refusal == null && request.lastResort() && result.getVersion() == null) {
                 refusal = admission.checkAbsence(replica, request.key().getLocator());
             }

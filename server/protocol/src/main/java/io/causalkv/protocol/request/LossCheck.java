@@ -3,18 +3,13 @@ package io.causalkv.protocol.request;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Version;
 import io.causalkv.protocol.message.ShardLoss;
-import io.causalkv.protocol.state.Replica;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses a result that a lost write may have replaced. */
 public final class LossCheck {
     private LossCheck() {}
 
-    /** Checks one key's {@code version}. It is null for an absent key, and for a scan, which omits the absent keys. */
-    static @Nullable Refusal checkVersion(Replica replica, @Nullable Version version) {
-        return checkVersion(replica.getShard().id(), replica.getLoss(), version);
-    }
-
+    /** Checks {@code version}, which is null if any lost write could supersede the result. */
     public static @Nullable Refusal checkVersion(int shardId, ShardLoss loss, @Nullable Version version) {
         if (!loss.maySupersede(version)) {
             return null;
@@ -24,7 +19,7 @@ public final class LossCheck {
                 ? Refusal.of(
                         ErrorCode.DATA_LOST,
                         shard + " may have lost acknowledged writes. Until an operator restores it or accepts the loss,"
-                                + " it serves only gets of keys that were written since")
+                                + " it serves at most gets of keys that were written since")
                 : Refusal.of(
                         ErrorCode.RECOVERING,
                         "two or more replicas of " + shard + " have started without their data. It waits for their"

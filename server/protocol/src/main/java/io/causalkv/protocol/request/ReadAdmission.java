@@ -2,12 +2,15 @@ package io.causalkv.protocol.request;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
+import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.frontier.FrontierTracker;
+import io.causalkv.protocol.message.ShardLoss;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.recovery.DiskVerifier;
+import io.causalkv.protocol.recovery.LossMonitor;
 import io.causalkv.protocol.state.Replica;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,15 +29,18 @@ public final class ReadAdmission {
     private final LocalNode node;
     private final FrontierTracker tracker;
     private final DiskVerifier verifier;
+    private final LossMonitor losses;
     private final ParkedRequests parked;
     private final DiskReadQueue diskReads;
 
     private long snapshotsActiveUntilMicros = -1;
 
-    public ReadAdmission(LocalNode node, FrontierTracker tracker, DiskVerifier verifier, ParkedRequests parked) {
+    public ReadAdmission(
+            LocalNode node, FrontierTracker tracker, DiskVerifier verifier, LossMonitor losses, ParkedRequests parked) {
         this.node = node;
         this.tracker = tracker;
         this.verifier = verifier;
+        this.losses = losses;
         this.parked = parked;
         diskReads = new DiskReadQueue(node.config().maxPendingReads(), node.getTimeoutMicros() / 2);
     }
@@ -78,7 +84,7 @@ public final class ReadAdmission {
 
     private @Nullable Refusal checkServingReplica(Replica replica, long locator, Context context, boolean lastResort) {
         if (!replica.isInitialized() && replica.getLoss().isOpen()) {
-            return LossCheck.checkVersion(replica, null);
+            return checkLoss(replica, null);
         }
         if (!replica.isInitialized() || !verifier.allowsReads()) {
             return Refusal.of(
@@ -94,6 +100,16 @@ public final class ReadAdmission {
                     "node " + node.id() + " lags the frontier and answers only if no other replica can");
         }
         return Guard.checkLimits(node, replica, context, locator);
+    }
+
+    /** Checks one key's {@code version}. It is null for an absent key, and for a scan, which omits the absent keys. */
+    @Nullable
+    Refusal checkLoss(Replica replica, @Nullable Version version) {
+        ShardLoss loss = losses.getCurrentLoss(replica);
+        return loss.isOpen()
+                ? LossCheck.checkVersion(
+                        replica.getShard().id(), loss, losses.isBounded(replica, loss) ? version : null)
+                : null;
     }
 
     /** Refuses to report a key as absent while the replica is known to have missed writes. */

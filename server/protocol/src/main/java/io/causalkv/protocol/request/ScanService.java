@@ -175,7 +175,7 @@ public final class ScanService {
                 return Guard.refuseMissingRows(node, replica);
             }
             Refusal refusal = admission.checkReplica(replica, request.range().start(), context, request.lastResort());
-            refusal = refusal != null ? refusal : LossCheck.checkVersion(replica, null);
+            refusal = refusal != null ? refusal : admission.checkLoss(replica, null);
             refusal = refusal != null ? refusal : admission.checkAbsence(replica, partition);
             return refusal != null ? refusal : Guard.checkDots(node, replica, context, partition, PARTITION_MASK);
         }

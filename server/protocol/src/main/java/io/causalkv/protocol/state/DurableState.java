@@ -11,6 +11,7 @@ import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.protocol.host.VersionStore;
+import io.causalkv.protocol.message.DiskHistory;
 import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.GapTable;
 import io.causalkv.protocol.message.HeldEntry;
@@ -57,6 +58,7 @@ public final class DurableState {
     private boolean mapLogged;
     private boolean sitePastsLost;
     private boolean firstStart;
+    private DiskHistory diskHistory = DiskHistory.NONE;
     private List<Replica> replicas = List.of();
     private @Nullable Replica[] replicasByShardId = {};
     private Context frontier = Context.EMPTY;
@@ -122,6 +124,10 @@ public final class DurableState {
     /** Returns the part of the frontier up to which versions settle. It covers every row of the store. */
     public Context getSettleFrontier() {
         return settleFrontier;
+    }
+
+    public DiskHistory getDiskHistory() {
+        return diskHistory;
     }
 
     public HoldTable getHolds() {
@@ -287,6 +293,7 @@ public final class DurableState {
                     replica.restorePhase(ReplicaPhase.fromFlags(marked.initialized(), marked.collecting()));
                 }
             }
+            case DiskHistory history -> diskHistory = history;
             case LogRecord.FirstStarted _ -> firstStart = true;
             case LogRecord.PhaseChanged changed -> {
                 Replica replica = findReplica(changed.shardId());
@@ -317,6 +324,7 @@ public final class DurableState {
         snapshotBytes = getUnsettledBytes();
         var records = new ArrayList<LogRecord>();
         records.add(new PeerMessage.MapUpdate(map));
+        records.add(diskHistory);
         if (!gaps.isEmpty()) {
             records.add(new LogRecord.GapsAdvanced(gaps.listOriginGaps()));
         }

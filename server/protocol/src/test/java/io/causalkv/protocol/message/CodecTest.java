@@ -44,7 +44,7 @@ class CodecTest {
             List.of(
                     new Row(KEY, new Version(600, 8), new byte[] {3}, 650, List.of(DOT)),
                     new Row(KEY, new Version(601, 9), null, 651, List.of())));
-    private static final ShardLoss LOSS = new ShardLoss(100, 300, 200, 400);
+    private static final ShardLoss LOSS = new ShardLoss(100, 300, 200, 400, NodeSet.of(2, 70));
     private static final TransferEnd END = new TransferEnd(List.of(FROM, TO), true, 300, LOSS);
     private static final MissingRows MISSING =
             new MissingRows(LocatorRanges.between(64, 900), List.of(new SettledBound(1, 2)));
@@ -75,10 +75,12 @@ class CodecTest {
                 new PeerMessage.Status(
                         1,
                         6,
+                        7,
                         2,
                         -3,
                         4,
                         5,
+                        true,
                         List.of(
                                 STATUS,
                                 new ReplicaStatus(
@@ -139,6 +141,7 @@ class CodecTest {
                 new LogRecord.FenceAdvanced(1, FENCE),
                 new PeerMessage.Append(1, 2, FROM, TO.withGaps(List.of(GAP)), List.of(), List.of()),
                 new LogRecord.FirstStarted(),
+                new DiskHistory(7, 8, List.of(new DiskHistory.Join(3, 9))),
                 new LogRecord.PhaseChanged(1, ReplicaPhase.NEW, ReplicaPhase.COLLECTING),
                 new LogRecord.LossChanged(1, LOSS),
                 new LogRecord.HorizonAdvanced(1, 2),

@@ -81,14 +81,14 @@ class ClusterClockTest {
     void prefersTheTimeOfARunningNodeToAllWallClocks(long errorMicros) {
         host.errorMicros = errorMicros;
 
-        synchronizer.followClusterTime(host.getTrueMicros(), true);
+        synchronizer.followClusterTime(host.getTrueMicros(), 0, true);
 
         assertThat(getErrorMicros()).isZero();
     }
 
     @Test
     void takesNoStartTimeFromAMessageThatMayBeOlderThanTheProcess() {
-        synchronizer.followClusterTime(host.getTrueMicros() - 3 * SECOND, false);
+        synchronizer.followClusterTime(host.getTrueMicros() - 3 * SECOND, 0, false);
         assertThat(clock.isEstablished()).isFalse();
 
         runWithPeerErrors(2 * SECOND, 0, 0);
@@ -108,13 +108,33 @@ class ClusterClockTest {
 
     @Test
     void leavesASlowStartTimeAndIgnoresQueuedMessages() {
-        synchronizer.followClusterTime(host.getTrueMicros() - 22 * SECOND, true);
+        synchronizer.followClusterTime(host.getTrueMicros() - 22 * SECOND, 0, true);
 
-        synchronizer.followClusterTime(host.getTrueMicros(), true);
-        synchronizer.followClusterTime(host.getTrueMicros() - 21 * SECOND, true);
+        synchronizer.followClusterTime(host.getTrueMicros(), 0, true);
+        synchronizer.followClusterTime(host.getTrueMicros() - 21 * SECOND, 0, true);
 
         assertThat(getErrorMicros()).isZero();
         assertThat(clock.getEstablishedTimeMicros()).isEqualTo(host.getTrueMicros());
+    }
+
+    @Test
+    void addsNoRestartMarginIfOnlyAQueuedMessageIsBehindItsLog() {
+        Context frontier = Context.of(0, START_MICROS - SECOND);
+        node.state().applyRecord(new LogRecord.FrontierAdvanced(frontier, frontier));
+
+        synchronizer.followClusterTime(START_MICROS - 5 * SECOND, 0, true);
+
+        assertThat(getErrorMicros()).isBetween(-SECOND, 0L);
+    }
+
+    @Test
+    void startsANewTimeOriginIfItsLogOverlapsTheTimeThatItJoins() {
+        Context frontier = Context.of(0, START_MICROS - SECOND);
+        node.state().applyRecord(new LogRecord.FrontierAdvanced(frontier, frontier));
+
+        synchronizer.followClusterTime(START_MICROS, START_MICROS - HOUR, true);
+
+        assertThat(clock.getOriginMicros()).isEqualTo(START_MICROS);
     }
 
     /** Otherwise every pause within one iteration of the event loop would move the whole cluster ahead. */
@@ -124,7 +144,7 @@ class ClusterClockTest {
         host.monotonicMicros += 25 * SECOND;
         host.cacheAgeMicros = 25 * SECOND;
 
-        synchronizer.followClusterTime(host.getTrueMicros(), true);
+        synchronizer.followClusterTime(host.getTrueMicros(), 0, true);
 
         host.refreshMonotonicClock();
         assertThat(getErrorMicros()).isZero();
@@ -165,7 +185,7 @@ class ClusterClockTest {
                 0,
                 StalledHost.MAP,
                 ProtocolConfig.DEFAULT,
-                new Host(host, stalled.network(), stalled.log(), stalled.store(), stalled.random(), events::add));
+                new Host(host, stalled.network(), stalled.log(), stalled.store(), null, stalled.random(), events::add));
     }
 
     private static final class ManualClock implements HostClock {

@@ -4,6 +4,8 @@ import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.host.Host;
+import io.causalkv.protocol.host.HostRecord;
+import io.causalkv.protocol.host.HostRecordStore;
 import io.causalkv.protocol.host.PeerNetwork;
 import io.causalkv.protocol.host.SitePastMirror;
 import io.causalkv.protocol.message.PeerMessage;
@@ -12,6 +14,7 @@ import io.causalkv.simulator.runtime.EventQueue;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One start of a node: the production {@link ProtocolNode} on a simulated event loop, log and store. */
 final class NodeProcess {
@@ -42,6 +45,7 @@ final class NodeProcess {
                 createNetwork(node, environment),
                 log,
                 store,
+                createRecordStore(node, profile),
                 environment.random().splitSource(),
                 node::reportEvent);
         protocol = new ProtocolNode(node.getId(), initialMap, cluster.getConfig(), host);
@@ -111,6 +115,27 @@ final class NodeProcess {
             public void savePast(int siteId, Context past, Runnable onSaved) {
                 loop.scheduleAfter(profile.diskLatencyMicros() / 2, () -> {
                     pastsBySiteId.put(siteId, past);
+                    onSaved.run();
+                });
+            }
+        };
+    }
+
+    private @Nullable HostRecordStore createRecordStore(SimulatedNode node, HostProfile profile) {
+        HostRecord initialRecord = node.getHostRecord();
+        if (initialRecord == null) {
+            return null;
+        }
+        return new HostRecordStore() {
+            @Override
+            public HostRecord getInitialRecord() {
+                return initialRecord;
+            }
+
+            @Override
+            public void saveRecord(HostRecord record, Runnable onSaved) {
+                loop.scheduleAfter(profile.diskLatencyMicros(), () -> {
+                    node.setHostRecord(record);
                     onSaved.run();
                 });
             }

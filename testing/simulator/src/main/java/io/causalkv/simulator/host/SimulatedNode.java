@@ -8,6 +8,7 @@ import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
 import io.causalkv.protocol.NodeDiagnostics;
 import io.causalkv.protocol.ProtocolNode;
+import io.causalkv.protocol.host.HostRecord;
 import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.MissingRows;
@@ -57,6 +58,9 @@ public final class SimulatedNode {
 
     /** Kept outside the disk, as the marker file of a real node is. */
     private boolean firstStartRecorded;
+
+    /** Null if the host cannot keep one. */
+    private @Nullable HostRecord hostRecord = HostRecord.EMPTY;
 
     private boolean declaredDead;
     /** The true time of the last rollback of the disk, or 0. The lost disk had nothing that is much later. */
@@ -177,7 +181,18 @@ public final class SimulatedNode {
     /** As {@link #wipeDisk}, but the host also forgets that the node has started before. */
     public void rebuildHost() {
         wipeDisk();
+        replaceHost();
+    }
+
+    /** Discards all that the stopped node has recorded outside its disk. */
+    public void replaceHost() {
         firstStartRecorded = false;
+        hostRecord = HostRecord.EMPTY;
+    }
+
+    /** Leaves the stopped node without writable storage outside its disk. */
+    public void makeHostReadOnly() {
+        hostRecord = null;
     }
 
     /** Gives the stopped node an empty disk, and keeps its own for {@link #remountVolume}. */
@@ -312,6 +327,15 @@ public final class SimulatedNode {
 
     Map<Integer, Context> getMirroredPasts() {
         return mirroredPasts;
+    }
+
+    @Nullable
+    HostRecord getHostRecord() {
+        return hostRecord;
+    }
+
+    void setHostRecord(HostRecord record) {
+        hostRecord = record;
     }
 
     boolean isPoweredOff() {

@@ -2,8 +2,12 @@ package io.causalkv.simulator.oracle;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.message.LogRecord;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.simulator.host.ClusterObserver;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
 import java.util.List;
@@ -12,11 +16,28 @@ import java.util.Objects;
 /**
  * Checks that the key of an acknowledged write which no disk holds is refused, even to a new session. That the other
  * writes survive is checked by {@link CopyChecker} and {@link ConvergenceChecker}.
- *
- * <p>Use it only when every node that still has a disk is running, and has heard from the others.
  */
-public record LossChecker(SimulatedCluster cluster, WriteLedger ledger) {
-    /** Sends the reads. A wrong reply throws when the simulation delivers it. */
+public record LossChecker(SimulatedCluster cluster, WriteLedger ledger) implements ClusterObserver {
+    /** Probes a replica in the event in which it learns that members at two sites are dead. */
+    @Override
+    public void handleRecordDurable(SimulatedNode node, LogRecord record) {
+        if (!node.isRunning() || !(record instanceof PeerMessage.MapUpdate update)) {
+            return;
+        }
+        ClusterMap previousMap = node.getProtocol().getMap();
+        cluster.getEnvironment()
+                .events()
+                .runAfterEvent(() -> listLostWrites().stream()
+                        .filter(write -> write.wasAcknowledged() && !isPurged(write))
+                        .filter(write -> hasTwoDeadSites(update.map(), write.getKey())
+                                && !hasTwoDeadSites(previousMap, write.getKey()))
+                        .forEach(write -> probeReplica(node, write)));
+    }
+
+    /**
+     * Sends the reads. A wrong reply throws when the simulation delivers it. Call it only when every node that still has a
+     * disk is running, and has heard from the others.
+     */
     public void probeLostWrites() {
         for (WriteRecord write : listLostWrites()) {
             if (write.wasAcknowledged() && !isPurged(write)) {
@@ -42,6 +63,15 @@ public record LossChecker(SimulatedCluster cluster, WriteLedger ledger) {
                 && Objects.requireNonNull(replica.getProtocol().getMap().findShard(key.getLocator())).members().stream()
                         .allMatch(member -> !member.isParticipant()
                                 || cluster.getNode(member.nodeId()).isRunning());
+    }
+
+    private static boolean hasTwoDeadSites(ClusterMap map, Key key) {
+        return Objects.requireNonNull(map.findShard(key.getLocator())).members().stream()
+                        .filter(member -> !member.isParticipant())
+                        .map(member -> map.getNode(member.nodeId()).siteId())
+                        .distinct()
+                        .count()
+                >= 2;
     }
 
     private boolean hasLostRanges(Key key) {

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Takes the disks of two or more members of one shard at the same instant, which no promise covers, and plays the
+ * Takes the disks of two or more members of one shard, which no promise covers, and plays the
  * operator who remounts volumes, removes nodes by force and accepts the loss.
  */
 public final class DiskLosses {
@@ -28,27 +28,46 @@ public final class DiskLosses {
         REMOVE_TWO
     }
 
-    private enum Outcome {
+    enum Outcome {
         REMOUNTED,
         WIPED,
         REMOVED
     }
 
     private final SimulatedCluster cluster;
+    private final FaultInjector faults;
     private final Environment environment;
     private final SeededRandom random;
     private final TopologyChanger changer;
+    private int lossCount;
     private int destroyedCount;
 
     private long endMicros;
 
-    /** Schedules the losses within the next {@code windowMicros}. */
-    public DiskLosses(SimulatedCluster cluster, FaultInjector faults, long windowMicros) {
+    public DiskLosses(SimulatedCluster cluster, FaultInjector faults) {
         this.cluster = cluster;
+        this.faults = faults;
         environment = cluster.getEnvironment();
         random = environment.random().splitSource();
         changer = new TopologyChanger(cluster, faults);
         faults.suspendDiskLosses();
+    }
+
+    /** Schedules a {@link DiskLossSequence}. The users may stop soon after it, so that they replace few lost writes. */
+    public void scheduleSequence(Workload workload) {
+        long lossMicros = new DiskLossSequence(cluster, this, random).scheduleFaults();
+        // Here a remount discards a temporary disk that may have the last copy of a write.
+        destroyedCount = lossCount;
+        if (random.drawChance(0.7)) {
+            scheduleStep(
+                    lossMicros + random.drawOne(0L, random.nextLong(8 * SECOND)),
+                    "the users stop",
+                    workload::stopUsers);
+        }
+    }
+
+    /** Schedules losses at one instant within the next {@code windowMicros}. */
+    public void scheduleSimultaneousLosses(long windowMicros) {
         List<Member> members = random.drawElement(cluster.getMap().getShards()).members();
         List<Member> victims =
                 random.drawSample(members, random.nextBoolean() ? 2 : random.nextInt(2, members.size() + 1));
@@ -114,8 +133,9 @@ public final class DiskLosses {
                 .forEach(shard -> protocol.declareLoss(shard.shardId(), true)));
     }
 
-    private void scheduleLoss(SimulatedNode node, Outcome outcome, long startMicros) {
+    void scheduleLoss(SimulatedNode node, Outcome outcome, long startMicros) {
         environment.counters().incrementSum("disk_loss", outcome);
+        lossCount++;
         destroyedCount += outcome == Outcome.REMOUNTED ? 0 : 1;
         scheduleStep(startMicros, node + " loses its disk, and will be " + outcome, () -> {
             node.cutPower();
@@ -133,20 +153,23 @@ public final class DiskLosses {
         }
         scheduleStep(restartMicros, node + " starts without its disk", node::startNode);
         if (outcome == Outcome.REMOUNTED) {
-            long remountMicros = restartMicros + random.drawBetween(MILLISECOND, MAX_UNMOUNTED_MICROS);
-            scheduleStep(remountMicros, node + " stops to remount its disk", () -> {
-                node.killNode();
-                node.remountVolume();
-            });
-            scheduleStep(remountMicros + drawDownMicros(), node + " starts with its disk", node::startNode);
+            scheduleRemount(node, restartMicros + random.drawBetween(MILLISECOND, MAX_UNMOUNTED_MICROS));
         }
     }
 
-    private long drawDownMicros() {
+    void scheduleRemount(SimulatedNode node, long remountMicros) {
+        scheduleStep(remountMicros, node + " stops to remount its disk", () -> {
+            node.killNode();
+            node.remountVolume();
+        });
+        scheduleStep(remountMicros + drawDownMicros(), node + " starts with its disk", node::startNode);
+    }
+
+    long drawDownMicros() {
         return random.drawBetween(MILLISECOND, MAX_DOWN_MICROS);
     }
 
-    private void scheduleStep(long timeMicros, String description, Runnable action) {
+    void scheduleStep(long timeMicros, String description, Runnable action) {
         endMicros = Math.max(endMicros, timeMicros);
         environment.events().scheduleAt(timeMicros, () -> {
             environment.traceOperation(() -> description);

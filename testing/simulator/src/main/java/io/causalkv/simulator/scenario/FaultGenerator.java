@@ -226,6 +226,7 @@ final class FaultGenerator {
                 Stream.of(drawRandomFaults(3), new SiteFaultGenerator(random, map).drawFaults(firstStartMicros))
                         .flatMap(List::stream)
                         .toList();
+            case VOLUME_FAULTS -> drawRandomFaults(3);
             case REPLICA_FLAPPING -> drawReplicaFlapping();
             case SIMULTANEOUS_OUTAGE -> outages.drawTwoGroupOutage(0);
             case STAGGERED_OUTAGE ->

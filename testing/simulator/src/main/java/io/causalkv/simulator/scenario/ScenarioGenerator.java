@@ -72,7 +72,7 @@ public final class ScenarioGenerator {
     }
 
     private Scenario drawScenario(ScenarioKind kind, ClusterMap map) {
-        boolean startsCold = !kind.isOutage() && random.drawChance(0.05) && kind != ScenarioKind.DISK_LOSSES;
+        boolean startsCold = !kind.isOutage() && random.drawChance(0.05) && !kind.hasDiskLosses();
         List<Fault> faults =
                 new FaultGenerator(random, map, startsCold ? 0 : Scenario.FIRST_FAULT_MICROS).drawFaults(kind);
         ProtocolConfig config = kind.isOutage() ? ProtocolConfig.DEFAULT : drawConfig(map);
@@ -81,7 +81,7 @@ public final class ScenarioGenerator {
 
     private ClusterMap drawMap(ScenarioKind kind) {
         var maps = new MapGenerator(random);
-        if (kind.changesTopology() || kind == ScenarioKind.DISK_LOSSES) {
+        if (kind.changesTopology() || kind.hasDiskLosses()) {
             return MapGenerator.createProductionMap(
                     maps.drawTopology(random.nextInt(3, 6), random.nextInt(2), 1), random.drawOne(1, 1, 2));
         }

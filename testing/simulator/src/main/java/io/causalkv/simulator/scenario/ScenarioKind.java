@@ -30,6 +30,8 @@ public enum ScenarioKind {
     INTERRUPTED_SURVIVORS(5),
     /** Links between nodes fail, in one direction or both. */
     PARTIAL_PARTITION(5),
+    /** Missing volumes, remounts, wipes, forced removals, and restarts of all nodes with wrong clocks, in sequence. */
+    VOLUME_FAULTS(0),
     /** The reference deployment with many nodes per site: some are down throughout, and both large groups fail. */
     LARGE_CLUSTER(0),
     /** The same deployment after many replacements, with dead nodes, restarts and pauses; then an outage of both large groups, and a restart of all nodes. */
@@ -50,6 +52,11 @@ public enum ScenarioKind {
         return this == TOPOLOGY_CHANGE || this == REPEATED_DAMAGE || this == SITE_SESSION;
     }
 
+    /** Returns whether a shard can lose more disks than the guarantees cover. */
+    public boolean hasDiskLosses() {
+        return this == DISK_LOSSES || this == VOLUME_FAULTS;
+    }
+
     public boolean isLarge() {
         return this == LARGE_CLUSTER || this == AGED_CLUSTER;
     }
@@ -60,6 +67,7 @@ public enum ScenarioKind {
             case RANDOM_FAULTS,
                     SITE_SESSION,
                     DISK_LOSSES,
+                    VOLUME_FAULTS,
                     REPLICA_FLAPPING,
                     ADVERSARIAL_FRONTIER,
                     TOPOLOGY_CHANGE,

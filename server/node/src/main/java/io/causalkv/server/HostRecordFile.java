@@ -1,0 +1,111 @@
+package io.causalkv.server;
+
+import io.causalkv.core.context.NodeSet;
+import io.causalkv.protocol.host.HostRecord;
+import io.causalkv.protocol.host.HostRecordStore;
+import io.causalkv.storage.io.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the {@link HostRecord} in a file beside the {@link FirstStartMarker}: three numbers, a bit set and a CRC-32C. */
+final class HostRecordFile implements HostRecordStore {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HostRecordFile.class);
+    private static final int MIN_BYTE_COUNT = 3 * Long.BYTES + Integer.BYTES;
+    private static final long RETRY_DELAY_SECONDS = 5;
+
+    private final Path file;
+    private final HostRecord initialRecord;
+    private final Executor blockingExecutor;
+    private final Executor nodeExecutor;
+
+    private HostRecordFile(Path file, Executor blockingExecutor, Executor nodeExecutor) throws IOException {
+        this.file = file;
+        this.blockingExecutor = blockingExecutor;
+        this.nodeExecutor = nodeExecutor;
+        initialRecord = readRecord(file);
+    }
+
+    /** Reads or creates the file. Returns null if it does not exist and cannot be created. Blocks. */
+    static @Nullable HostRecordFile openFile(Path markerFile, Executor blockingExecutor, Executor nodeExecutor)
+            throws IOException {
+        Path file = markerFile.resolveSibling(markerFile.getFileName() + "-disks");
+        if (!Files.exists(file)) {
+            try {
+                Path directory =
+                        Files.createDirectories(file.resolveSibling(".").normalize());
+                Disk.syncDirectory(directory.resolve(".."));
+                Disk.replaceFile(file, encodeRecord(HostRecord.EMPTY));
+            } catch (IOException e) {
+                LOGGER.warn(
+                        "event=host_record_unavailable file={} cause=\"{}\" detail=\"after a start without its data, the"
+                                + " node acknowledges no write until all its peers have answered\"",
+                        file,
+                        e.toString());
+                return null;
+            }
+        }
+        return new HostRecordFile(file, blockingExecutor, nodeExecutor);
+    }
+
+    @Override
+    public HostRecord getInitialRecord() {
+        return initialRecord;
+    }
+
+    @Override
+    public void saveRecord(HostRecord record, Runnable onSaved) {
+        blockingExecutor.execute(() -> {
+            try {
+                Disk.replaceFile(file, encodeRecord(record));
+                nodeExecutor.execute(onSaved);
+            } catch (IOException e) {
+                LOGGER.error("event=host_record_not_saved file={} cause=\"{}\"", file, e.toString());
+                // The retry passes through nodeExecutor, so it ends with the node.
+                CompletableFuture.delayedExecutor(RETRY_DELAY_SECONDS, TimeUnit.SECONDS, nodeExecutor)
+                        .execute(() -> saveRecord(record, onSaved));
+            }
+        });
+    }
+
+    private static byte[] encodeRecord(HostRecord record) {
+        byte[] originBits = record.acknowledgedOriginIds().toBitSet().toByteArray();
+        ByteBuffer output = ByteBuffer.allocate(MIN_BYTE_COUNT + originBits.length)
+                .putLong(record.primaryDiskId())
+                .putLong(record.lastDiskId())
+                .putLong(record.timeOriginMicros())
+                .put(originBits);
+        return output.putInt(computeChecksum(output.array())).array();
+    }
+
+    /** A damaged record counts as a lost one, for which the node assumes the worst. */
+    private static HostRecord readRecord(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        ByteBuffer input = ByteBuffer.wrap(bytes);
+        if (bytes.length < MIN_BYTE_COUNT || input.getInt(bytes.length - Integer.BYTES) != computeChecksum(bytes)) {
+            LOGGER.warn("event=host_record_damaged file={}", file);
+            return HostRecord.EMPTY;
+        }
+        long primaryDiskId = input.getLong();
+        long lastDiskId = input.getLong();
+        long timeOriginMicros = input.getLong();
+        NodeSet originIds = NodeSet.copyOf(BitSet.valueOf(input.limit(bytes.length - Integer.BYTES)));
+        return new HostRecord(primaryDiskId, lastDiskId, originIds, timeOriginMicros);
+    }
+
+    /** Covers all of {@code bytes} but the checksum at their end. */
+    private static int computeChecksum(byte[] bytes) {
+        var checksum = new CRC32C();
+        checksum.update(bytes, 0, bytes.length - Integer.BYTES);
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,13 @@
+package io.causalkv.protocol.host;
+
+/** Keeps the {@link HostRecord} on storage that survives a change of the data volume. */
+public interface HostRecordStore {
+    /** Returns what the node's earlier starts have saved, or {@link HostRecord#EMPTY}. */
+    HostRecord getInitialRecord();
+
+    /**
+     * Replaces the record atomically, and repeats a failed write. {@code onSaved} runs on the node's thread once the
+     * record is durable. At most one call is in flight.
+     */
+    void saveRecord(HostRecord record, Runnable onSaved);
+}

@@ -1,0 +1,210 @@
+package io.causalkv.protocol.node;
+
+import static io.causalkv.core.Invariants.checkInvariant;
+import static io.causalkv.protocol.host.HostRecord.NO_DISK;
+
+import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.map.Member;
+import io.causalkv.core.map.Node;
+import io.causalkv.protocol.host.Host;
+import io.causalkv.protocol.host.HostRecord;
+import io.causalkv.protocol.host.HostRecordStore;
+import io.causalkv.protocol.host.NodeEvent;
+import io.causalkv.protocol.message.DiskHistory;
+import io.causalkv.protocol.message.LogRecord;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.ReplicaStatus;
+import io.causalkv.protocol.message.ShardLoss;
+import io.causalkv.protocol.state.CommitQueue;
+import io.causalkv.protocol.state.DurableState;
+import io.causalkv.protocol.state.Replica;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Maintains the {@link DiskHistory} and the {@link HostRecord}, which together show whether the node has run with another
+ * disk since it last used this one, as it does while its volume is not mounted.
+ *
+ * <p>A disk opens a stream only once the host record names it as the <em>primary</em>. Any other disk acknowledges an
+ * origin's writes only once the host record lists that origin. A disk that returns therefore knows what it has missed. If
+ * it is still the primary, it may lack acknowledged writes of the listed origins. If it is not, it is rolled back.
+ */
+public final class DiskTracker {
+    private final DurableState state;
+    private final CommitQueue commits;
+    private final ClusterClock clock;
+    private final Host host;
+    /** A random nonzero number, which becomes the id of a disk that has none. */
+    private final long incarnation;
+    /** Includes the staged change. */
+    private DiskHistory history = DiskHistory.NONE;
+
+    private int knownEpoch;
+    private HostRecord savedRecord;
+    /** The fields of the host record that are requested, and may not be in {@link #savedRecord} yet. */
+    private long primaryDiskId;
+
+    private NodeSet acknowledgedOriginIds;
+    /** False until the log has what {@link #start} has concluded from the host record, and during a save. */
+    private boolean canSave;
+
+    DiskTracker(DurableState state, CommitQueue commits, ClusterClock clock, Host host, long incarnation) {
+        this.state = state;
+        this.commits = commits;
+        this.clock = clock;
+        this.host = host;
+        this.incarnation = incarnation;
+        savedRecord = host.records() == null ? HostRecord.EMPTY : host.records().getInitialRecord();
+        primaryDiskId = savedRecord.primaryDiskId();
+        acknowledgedOriginIds = savedRecord.acknowledgedOriginIds();
+    }
+
+    /** Compares the replayed log with the host record. */
+    public void start() {
+        history = state.getDiskHistory();
+        knownEpoch = state.getMap().getEpoch();
+        clock.raiseOrigin(history.timeOriginMicros());
+        boolean isReturning = history.diskId() != NO_DISK && history.diskId() != savedRecord.lastDiskId();
+        boolean hasOpenStream = !state.getReplicas().stream().allMatch(Replica::isCollecting);
+        if (history.diskId() == NO_DISK) {
+            stageHistory(new DiskHistory(incarnation, 0, List.of()));
+        }
+        if (primaryDiskId == NO_DISK && hasOpenStream) {
+            primaryDiskId = history.diskId();
+            if (isReturning && host.records() != null) {
+                // The host record that named this disk is lost, and may have listed any origin.
+                acknowledgedOriginIds = acknowledgedOriginIds.uniteWith(NodeSet.of(
+                        state.getMap().getNodes().stream().mapToInt(Node::id).toArray()));
+            }
+        }
+        if (primaryDiskId == history.diskId()) {
+            state.getReplicas().forEach(this::stageLackedOrigins);
+            acknowledgedOriginIds = NodeSet.EMPTY;
+        } else if (primaryDiskId != NO_DISK && (isReturning || hasOpenStream)) {
+            stageRollback();
+        }
+        commits.runAfterCommit(() -> {
+            canSave = true;
+            saveRecord();
+        });
+    }
+
+    /** Returns whether this node may count as a copy of the writes of {@code originId}. */
+    public boolean canAcknowledge(int originId) {
+        return savedRecord.lastDiskId() == history.diskId()
+                && (savedRecord.primaryDiskId() == history.diskId()
+                        || savedRecord.acknowledgedOriginIds().contains(originId));
+    }
+
+    /** Lists the sender of {@code status} in the host record, if it has an open stream and this disk is not the primary. */
+    void handleEchoedStatus(int senderId, PeerMessage.Status status) {
+        if (primaryDiskId != history.diskId()
+                && host.records() != null
+                && !status.replicas().stream().allMatch(ReplicaStatus::collecting)) {
+            acknowledgedOriginIds = acknowledgedOriginIds.uniteWith(NodeSet.of(senderId));
+            saveRecord();
+        }
+    }
+
+    /** Returns whether this disk is durably the primary, and otherwise requests that. It must lack no acknowledged write. */
+    public boolean tryBecomePrimary() {
+        primaryDiskId = history.diskId();
+        acknowledgedOriginIds = NodeSet.EMPTY;
+        saveRecord();
+        return savedRecord.primaryDiskId() == history.diskId();
+    }
+
+    /** Returns the time origin in the host record, which a lost disk does not take with it. */
+    long getRecordedTimeOriginMicros() {
+        return savedRecord.timeOriginMicros();
+    }
+
+    /** Raises the clock's time origin, and logs it ahead of the positions that are assigned under it. */
+    void raiseTimeOrigin(long originMicros) {
+        if (originMicros > clock.getOriginMicros()) {
+            clock.raiseOrigin(originMicros);
+            stageHistory(new DiskHistory(history.diskId(), originMicros, history.joins()));
+            saveRecord();
+        }
+    }
+
+    /** Logs the time of each membership that a new map has brought, and drops those of the memberships that have ended. */
+    public void recordJoins() {
+        List<Integer> joinEpochs = state.getReplicas().stream()
+                .map(replica -> replica.getSelf().joinEpoch())
+                .distinct()
+                .toList();
+        List<DiskHistory.Join> joins = Stream.concat(
+                        history.joins().stream().filter(join -> joinEpochs.contains(join.joinEpoch())),
+                        joinEpochs.stream()
+                                .filter(epoch -> epoch > knownEpoch)
+                                .map(epoch -> new DiskHistory.Join(epoch, clock.getTimeMicros())))
+                .toList();
+        knownEpoch = state.getMap().getEpoch();
+        if (!joins.equals(history.joins())) {
+            stageHistory(new DiskHistory(history.diskId(), history.timeOriginMicros(), joins));
+        }
+    }
+
+    /**
+     * Returns whether this disk learned of the membership {@code self} after the node had assigned {@code position}. If the
+     * disk lacks that position, it began that replica after its rollback, and has lost nothing of it.
+     */
+    public boolean hasJoinedAfter(Member self, long position) {
+        return history.joins().stream()
+                .anyMatch(join -> join.joinEpoch() == self.joinEpoch() && join.timeMicros() > position);
+    }
+
+    private void stageLackedOrigins(Replica replica) {
+        if (replica.isInitialized() && !acknowledgedOriginIds.isEmpty()) {
+            ShardLoss loss = replica.getLoss();
+            commits.stageRecord(new LogRecord.LossChanged(
+                    replica.getShard().id(),
+                    loss.withLackedOriginIds(loss.lackedOriginIds()
+                            .uniteWith(acknowledgedOriginIds)
+                            .subtract(NodeSet.of(replica.getSelf().nodeId())))));
+        }
+    }
+
+    private void stageRollback() {
+        host.events()
+                .accept(new NodeEvent(
+                        NodeEvent.Type.ROLLBACK_DETECTED,
+                        "disk=" + history.diskId() + " primary_disk=" + primaryDiskId));
+        state.getReplicas()
+                .forEach(replica -> commits.stageRecord(
+                        new LogRecord.ReplicaMarked(replica.getShard().id(), false, true)));
+    }
+
+    private void stageHistory(DiskHistory changed) {
+        history = changed;
+        commits.stageRecord(changed);
+    }
+
+    private void saveRecord() {
+        var record = new HostRecord(
+                primaryDiskId,
+                history.diskId(),
+                acknowledgedOriginIds,
+                Math.max(savedRecord.timeOriginMicros(), history.timeOriginMicros()));
+        if (!canSave || record.equals(savedRecord)) {
+            return;
+        }
+        checkInvariant(
+                state.getDiskHistory().diskId() == record.lastDiskId(),
+                "the host record would name diskId=%d, but the log has diskId=%d",
+                record.lastDiskId(),
+                state.getDiskHistory().diskId());
+        HostRecordStore store = host.records();
+        if (store == null) {
+            savedRecord = record;
+            return;
+        }
+        canSave = false;
+        store.saveRecord(record, () -> {
+            savedRecord = record;
+            canSave = true;
+            saveRecord();
+        });
+    }
+}
