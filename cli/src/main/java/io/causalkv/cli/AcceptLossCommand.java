@@ -12,7 +12,9 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "accept-loss",
-        description = "Give up the writes that shards may have lost, and serve what is left. This cannot be undone.")
+        description = "Give up the writes that shards may have lost, and serve what is left, even to the sessions"
+                + " that made or read them. A key can then be older, absent, or exist again after its delete."
+                + " This cannot be undone.")
 final class AcceptLossCommand implements Callable<Integer> {
     @ArgGroup(multiplicity = "1")
     private ShardChoice choice;
@@ -49,7 +51,7 @@ final class AcceptLossCommand implements Callable<Integer> {
                 new Report(shardIds),
                 () -> shardIds.isEmpty()
                         ? "No shard is lost."
-                        : "Accepted the loss in shards %s. Their keys may now be older, or absent."
+                        : "Accepted the loss in shards %s. Their keys may now be older, absent, or no longer deleted."
                                 .formatted(shardIds));
         return ExitStatus.SUCCESS;
     }

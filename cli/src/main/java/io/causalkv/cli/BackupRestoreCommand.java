@@ -29,8 +29,14 @@ final class BackupRestoreCommand implements Callable<Integer> {
     @Option(
             names = "--lost-shards",
             description =
-                    "Instead, fill the lost shards of the backup's own cluster, and accept the loss of their later writes.")
+                    "Instead, fill the lost shards and key ranges of the backup's own cluster. Needs --accept-loss.")
     private boolean lostShards;
+
+    @Option(
+            names = "--accept-loss",
+            description = "With --lost-shards, give up the lost writes. This cannot be undone. "
+                    + LostShardRestorer.CONSEQUENCES)
+    private boolean acceptsLoss;
 
     @Mixin
     private LoadOptions load;
@@ -43,14 +49,20 @@ final class BackupRestoreCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        if (acceptsLoss && !lostShards) {
+            throw new IllegalArgumentException("--accept-loss applies only with --lost-shards");
+        }
         Manifest manifest;
         try (CausalKvClient client = LoadOptions.connectClient(connection);
                 var progress = new ProgressBar(output)) {
             LoadTarget target = load.createTarget(connection, client, progress);
             if (lostShards) {
-                List<Integer> shardIds = new LostShardRestorer(target).restoreShards(new BackupDirectory(backup));
+                List<Integer> shardIds =
+                        new LostShardRestorer(target).restoreShards(new BackupDirectory(backup), acceptsLoss);
                 progress.close();
-                output.printResult(Map.of("shard_ids", shardIds), () -> "Restored shards " + shardIds);
+                output.printResult(
+                        Map.of("shard_ids", shardIds),
+                        () -> "Restored shards " + shardIds + ". " + LostShardRestorer.CONSEQUENCES);
                 return ExitStatus.SUCCESS;
             }
             manifest = new BackupRestorer(target).restoreBackup(new BackupDirectory(backup), resume);

@@ -13,14 +13,19 @@ import io.causalkv.client.model.ReadResult;
 import io.causalkv.cluster.Fault;
 import io.causalkv.cluster.FaultAction;
 import io.causalkv.cluster.LocalCluster;
+import io.causalkv.cluster.NodeInfo;
 import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.admin.LostShards;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -61,14 +66,86 @@ class LostShardRestoreTest {
             var restorer =
                     new LostShardRestorer(BackupFixtures.createTarget(cluster, client, directory, Progress.IGNORED));
 
-            assertThat(restorer.restoreShards(backup)).hasSameSizeAs(map.getShards());
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> restorer.restoreShards(backup, false))
+                    .withMessageContainingAll("exists again", "--accept-loss");
+            assertThat(lostShards.listShardIds()).hasSameSizeAs(map.getShards());
+            assertThat(restorer.restoreShards(backup, true)).hasSameSizeAs(map.getShards());
 
             assertThat(session.getValues(keys))
                     .extracting(ReadResult::getText)
                     .containsExactly("backed up", "newer", null);
             assertThatIllegalArgumentException()
-                    .isThrownBy(() -> restorer.restoreShards(backup))
+                    .isThrownBy(() -> restorer.restoreShards(backup, true))
                     .withMessageContaining("no node reports");
+        }
+    }
+
+    /** Both items are below the purge horizon and in one partition, which is the unit of damage. */
+    @Test
+    void fillsARangeThatIsDamagedOnEveryReplicaAndKeepsItsNewerRows() throws Exception {
+        try (LocalCluster cluster = BackupFixtures.startCluster("sites: {a: {}, b: {}, c: {}}");
+                CausalKvClient client = BackupFixtures.connectClient(cluster, "a")) {
+            Key damagedKey = Key.of("carts", null, "alice", "1");
+            Key editedKey = Key.of("carts", null, "alice", "2");
+            // The value is incompressible and fills a block, so the next item is in another.
+            byte[] value = new byte[20_000];
+            new SplittableRandom(1).nextBytes(value);
+            Session session = client.openSession();
+            session.putValue(damagedKey, value);
+            session.putText(editedKey, "backed up");
+            BackupDirectory backup = BackupFixtures.takeBackup(cluster, directory.resolve("backup"));
+            session.putText(editedKey, "newer");
+            long editedMicros = session.getValue(editedKey).version().timestamp();
+            for (Node node : cluster.getMap().getNodes()) {
+                try (AdminClient admin = AdminClient.connect(connectToNode(node))) {
+                    waitUntil(() ->
+                            admin.fetchLossExtents().stream().allMatch(extent -> extent.purgeHorizon() > editedMicros));
+                }
+            }
+
+            cluster.injectFaults(Stream.of("a", "b", "c")
+                    .map(site -> Fault.of(FaultAction.KILL, "site:" + site))
+                    .toList());
+            for (NodeInfo node : cluster.listNodes()) {
+                damageValue(Path.of(node.dataDirectory()), value);
+            }
+            cluster.healAll();
+            for (Node node : cluster.getMap().getNodes()) {
+                waitUntil(() -> tryLookup(node, damagedKey));
+            }
+            var lostShards = new LostShards(cluster.getMap(), BackupFixtures::connectToNode);
+            waitUntil(() -> lostShards
+                    .listShardIds()
+                    .contains(
+                            cluster.getMap().findShard(damagedKey.getLocator()).id()));
+            new LostShardRestorer(BackupFixtures.createTarget(cluster, client, directory, Progress.IGNORED))
+                    .restoreShards(backup, true);
+
+            assertThat(session.getValue(damagedKey).value()).isEqualTo(value);
+            assertThat(session.getValue(editedKey).getText()).isEqualTo("newer");
+        }
+    }
+
+    /** Makes {@code node} read the block of {@code key}, and returns false if it has not started yet. */
+    private static boolean tryLookup(Node node, Key key) {
+        try (AdminClient admin = AdminClient.connect(connectToNode(node))) {
+            admin.fetchEntries(List.of(key));
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    private static void damageValue(Path dataDirectory, byte[] value) throws IOException {
+        String excerpt = new String(value, 100, 32, StandardCharsets.ISO_8859_1);
+        try (Stream<Path> files = Files.walk(dataDirectory)) {
+            for (Path table :
+                    files.filter(file -> file.toString().endsWith(".sst")).toList()) {
+                String contents = Files.readString(table, StandardCharsets.ISO_8859_1);
+                Files.writeString(
+                        table, contents.replace(excerpt, "x".repeat(excerpt.length())), StandardCharsets.ISO_8859_1);
+            }
         }
     }
 }

@@ -316,7 +316,9 @@ public final class NodeServer implements NodeContext, AutoCloseable {
         new SnapshotCommands(protocol, storage::openSnapshotCursor, dumps, loop, BLOCKING_EXECUTOR)
                 .registerCommands(this::registerAdminCommand);
         registerAdminCommand(TokenKeysCodec.COMMAND, new TokenKeysCommand(security));
-        registerAdminCommand(LossCommand.NAME, new LossCommand(protocol, BLOCKING_EXECUTOR));
+        var losses = new LossCommand(protocol, BLOCKING_EXECUTOR);
+        registerAdminCommand(LossCommand.NAME, losses);
+        registerAdminCommand(LossCommand.EXTENTS_NAME, _ -> CompletableFuture.completedFuture(losses.encodeExtents()));
         registerAdminCommand(LookupCommand.NAME, new LookupCommand(protocol, store));
         registerAdminCommand(
                 ShardDigest.COMMAND, new DigestCommand(self.id(), protocol, store, loop, BLOCKING_EXECUTOR));

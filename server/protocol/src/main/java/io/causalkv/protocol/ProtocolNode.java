@@ -388,6 +388,16 @@ public final class ProtocolNode {
                 .toList();
     }
 
+    public List<LossExtent> listLossExtents() {
+        return node.state().getReplicas().stream()
+                .map(replica -> new LossExtent(
+                        replica.getShard().id(),
+                        replica.getLoss().isOpen() ? replica.getLoss().getEndPosition() : 0,
+                        repair.getLostRanges(replica.getShard().id()),
+                        replica.getPurgeHorizon()))
+                .toList();
+    }
+
     /** Returns the entries that are not in the version store yet. */
     public List<HeldEntry> listUnsettled() {
         var entries = new ArrayList<>(node.state().listUnassignedWrites());

@@ -7,6 +7,7 @@ import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.wire.Fields;
 import io.causalkv.core.wire.Reply;
+import io.causalkv.protocol.LossExtent;
 import io.causalkv.protocol.ShardCondition;
 import io.causalkv.server.emulation.EmulationRules;
 import io.causalkv.server.emulation.Emulator;
@@ -74,6 +75,12 @@ public final class AdminClient implements Closeable {
 
     List<ShardCondition> declareLoss(LossCommand.Declaration declaration) throws IOException {
         return List.of(Json.decode(executeCommand(LossCommand.NAME, declaration.toBytes()), ShardCondition[].class));
+    }
+
+    public List<LossExtent> fetchLossExtents() throws IOException {
+        return Fields.decodeFully(
+                Unpooled.wrappedBuffer(executeCommand(LossCommand.EXTENTS_NAME, new byte[0])),
+                input -> Fields.readList(input, LossExtent::readExtent));
     }
 
     /** Returns a digest for each shard of the node. The node reads all its rows. */

@@ -1,6 +1,7 @@
 package io.causalkv.server.admin;
 
 import io.causalkv.core.wire.Fields;
+import io.causalkv.protocol.LossExtent;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.ShardCondition;
 import io.netty.buffer.ByteBuf;
@@ -16,6 +17,8 @@ import java.util.concurrent.Executor;
  */
 public record LossCommand(ProtocolNode protocol, Executor blockingExecutor) implements AdminCommand {
     public static final String NAME = "declare-loss";
+    /** The command whose result is {@link #encodeExtents}. */
+    public static final String EXTENTS_NAME = "loss-extents";
 
     /** The payload. See {@link ProtocolNode#declareLoss} for {@code accepted}. */
     record Declaration(boolean accepted, List<Integer> shardIds) {
@@ -30,6 +33,13 @@ public record LossCommand(ProtocolNode protocol, Executor blockingExecutor) impl
                     Unpooled.wrappedBuffer(payload),
                     input -> new Declaration(input.readBoolean(), Fields.readList(input, ByteBuf::readInt)));
         }
+    }
+
+    /** Returns the {@link LossExtent} of each of the node's replicas. */
+    public byte[] encodeExtents() {
+        ByteBuf output = Unpooled.buffer();
+        Fields.writeList(output, protocol.listLossExtents(), LossExtent::writeExtent);
+        return ByteBufUtil.getBytes(output);
     }
 
     @Override

@@ -1,0 +1,76 @@
+package io.causalkv.backup;
+
+import io.causalkv.backup.file.Item;
+import io.causalkv.client.model.VersionedValue;
+import io.causalkv.core.Key;
+import io.causalkv.core.Version;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Shard;
+import io.causalkv.protocol.LossExtent;
+import io.causalkv.server.admin.DumpEntry;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Selects the items of a backup that shards may have lost, and the versions at which a restore writes them. */
+record LostItems(ClusterMap map, Map<Integer, LossExtent> extentsByShardId, SurvivorLookup survivors) {
+    /** Thread-safe. */
+    interface SurvivorLookup {
+        /** Returns what each replica of the shard still holds of {@code keys}. */
+        List<DumpEntry> fetchEntries(int shardId, List<Key> keys) throws IOException;
+    }
+
+    List<VersionedValue> selectValues(List<Item> items) throws IOException {
+        var values = new ArrayList<VersionedValue>();
+        var damagedItemsByShardId = new TreeMap<Integer, Map<Key, Item>>();
+        for (Item item : items) {
+            Shard shard = map.findShard(item.key().getLocator());
+            LossExtent extent = shard == null ? null : extentsByShardId.get(shard.id());
+            if (extent == null) {
+                continue;
+            }
+            boolean isDamaged = extent.lostRanges().contains(item.key().getLocator());
+            if (item.version().timestamp() > extent.purgeHorizon()) {
+                if (isDamaged || extent.endPosition() > 0) {
+                    values.add(item.toValue(item.version()));
+                }
+            } else if (isDamaged) {
+                // Outside such ranges a replica has this version, a newer one, or has purged the delete that followed
+                // it.
+                damagedItemsByShardId
+                        .computeIfAbsent(extent.shardId(), _ -> new LinkedHashMap<>())
+                        .put(item.key(), item);
+            }
+        }
+        for (Map.Entry<Integer, Map<Key, Item>> damaged : damagedItemsByShardId.entrySet()) {
+            values.addAll(raiseAboveHorizon(damaged.getKey(), damaged.getValue()));
+        }
+        return values;
+    }
+
+    /**
+     * Returns the items that no surviving version supersedes, at the first timestamp above the purge horizon. A write below
+     * it would lose to a tombstone at one replica, and win at another that has purged it. The original timestamp becomes the
+     * version's id, so the item of a newer backup still wins over that of an older one.
+     */
+    private List<VersionedValue> raiseAboveHorizon(int shardId, Map<Key, Item> itemsByKey) throws IOException {
+        long purgeHorizon =
+                Objects.requireNonNull(extentsByShardId.get(shardId)).purgeHorizon();
+        for (DumpEntry survivor : survivors.fetchEntries(shardId, List.copyOf(itemsByKey.keySet()))) {
+            Item item = itemsByKey.get(survivor.key());
+            if (item != null
+                    && survivor.version().timestamp() <= purgeHorizon
+                    && !item.version().isNewerThan(survivor.version())) {
+                itemsByKey.remove(survivor.key());
+            }
+        }
+        return itemsByKey.values().stream()
+                .map(item -> item.toValue(
+                        new Version(purgeHorizon + 1, item.version().timestamp())))
+                .toList();
+    }
+}

@@ -1,0 +1,77 @@
+package io.causalkv.backup;
+
+import io.causalkv.backup.load.LoadTarget;
+import io.causalkv.core.Key;
+import io.causalkv.core.map.Member;
+import io.causalkv.protocol.LossExtent;
+import io.causalkv.server.admin.AdminClient;
+import io.causalkv.server.admin.DumpEntry;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Queries all serving members of some shards, and fails if one does not answer. Thread-safe. */
+final class ShardMembers implements Closeable {
+    private final LoadTarget target;
+    private final Map<Integer, AdminClient> clientsByNodeId = new HashMap<>();
+
+    ShardMembers(LoadTarget target) {
+        this.target = target;
+    }
+
+    /** Returns, by shard id, the union of what the replicas report as lost. */
+    Map<Integer, LossExtent> fetchExtents(List<Integer> shardIds) throws IOException {
+        var extentsByShardId = new TreeMap<Integer, LossExtent>();
+        for (AdminClient client : connectToMembers(shardIds)) {
+            client.fetchLossExtents()
+                    .forEach(extent -> extentsByShardId.merge(extent.shardId(), extent, LossExtent::uniteWith));
+        }
+        extentsByShardId.keySet().retainAll(shardIds);
+        if (extentsByShardId.size() < shardIds.size()) {
+            throw new IOException("the members of shards " + shardIds + " have changed; run the command again");
+        }
+        return extentsByShardId;
+    }
+
+    List<DumpEntry> fetchEntries(int shardId, List<Key> keys) throws IOException {
+        var entries = new ArrayList<DumpEntry>();
+        for (AdminClient client : connectToMembers(List.of(shardId))) {
+            entries.addAll(client.fetchEntries(keys));
+        }
+        return entries;
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        for (AdminClient client : clientsByNodeId.values()) {
+            client.close();
+        }
+    }
+
+    private synchronized Set<AdminClient> connectToMembers(List<Integer> shardIds) throws IOException {
+        var clients = new LinkedHashSet<AdminClient>();
+        for (int shardId : shardIds) {
+            for (Member member : target.map().getShards().get(shardId).members()) {
+                if (member.isServing()) {
+                    clients.add(connectToNode(member.nodeId()));
+                }
+            }
+        }
+        return clients;
+    }
+
+    private AdminClient connectToNode(int nodeId) throws IOException {
+        AdminClient client = clientsByNodeId.get(nodeId);
+        if (client == null) {
+            client = AdminClient.connect(target.connector().apply(target.map().getNode(nodeId)));
+            clientsByNodeId.put(nodeId, client);
+        }
+        return client;
+    }
+}
