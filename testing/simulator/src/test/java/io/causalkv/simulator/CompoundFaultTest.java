@@ -89,6 +89,10 @@ class CompoundFaultTest {
                                                     .streams()))));
                     return null;
                 }
+                if (message instanceof PeerMessage.TransferAcknowledge receipt
+                        && receipt.nextSequence() == PeerMessage.TransferAcknowledge.UNKNOWN_TRANSFER) {
+                    return null; // Node 0 would abandon the request that is held back.
+                }
                 return receiverId == 0 && message instanceof PeerMessage.Status && !deliveries.isEmpty()
                         ? null
                         : message;
