@@ -190,6 +190,22 @@ class ShardLossTest {
         assertThat(writer.getValue(MESSAGE).version()).isEqualTo(version);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void regainsTheWritesOfAVolumeThatReturnsAfterTheLossWasDeclared(boolean isAccepted) {
+        Version version = writeWhileNode2IsDown();
+        restartNodes(SimulatedNode::unmountVolume, 0, 1);
+        cluster.getNode(2).runAction(protocol -> protocol.declareLoss(0, isAccepted));
+        cluster.runUntil(cluster.getNode(0)::hasRebuiltReplicas, 5 * SECOND);
+
+        restartNodes(SimulatedNode::remountVolume, 0);
+        declareLoss(2, true);
+
+        cluster.awaitConvergence();
+        assertThat(writer.getValue(MESSAGE).version()).isEqualTo(version);
+        assertThat(cluster.getCount("event.divergence_repaired")).isZero();
+    }
+
     @Test
     void needsNoOperatorIfARemountedMemberHasCaughtUpBeforeTheOriginIsWiped() {
         Version version = writeWhileNode1LacksItsVolume();

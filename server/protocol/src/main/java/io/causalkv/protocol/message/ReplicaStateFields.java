@@ -20,6 +20,8 @@ final class ReplicaStateFields {
             ReplicaPhase.COLLECTED,
             ReplicaPhase.REPLACED);
 
+    private static final List<Remount.Phase> REMOUNT_PHASES = List.of(Remount.Phase.values());
+
     private static final int INITIALIZED_BIT = 1;
     private static final int LOSS_BIT = 2;
     private static final int MISSING_ROWS_BIT = 4;
@@ -34,19 +36,25 @@ final class ReplicaStateFields {
     }
 
     static ReplicaPhase readPhase(ByteBuf input) {
+        return readElement(input, PHASES);
+    }
+
+    private static <T> T readElement(ByteBuf input, List<T> phases) {
         int number = input.readUnsignedByte();
-        if (number >= PHASES.size()) {
+        if (number >= phases.size()) {
             throw createMalformed("unknown replica phase " + number);
         }
-        return PHASES.get(number);
+        return phases.get(number);
     }
 
     static void writeLoss(ByteBuf output, ShardLoss loss) {
         writeVarLong(output, loss.fromPosition());
         writeVarLong(output, loss.recordedThrough());
         writeVarLong(output, loss.acceptedThrough());
+        writeVarLong(output, loss.offeredAtMicros());
         writeVarLong(output, loss.suspectedThrough());
-        ContextCodec.writeNodeSet(output, loss.lackedOriginIds());
+        output.writeByte(REMOUNT_PHASES.indexOf(loss.remount().phase()));
+        ContextCodec.writeNodeSet(output, loss.remount().lackedOriginIds());
     }
 
     static ShardLoss readLoss(ByteBuf input) {
@@ -55,7 +63,8 @@ final class ReplicaStateFields {
                 readVarLong(input),
                 readVarLong(input),
                 readVarLong(input),
-                ContextCodec.readNodeSet(input));
+                readVarLong(input),
+                new Remount(readElement(input, REMOUNT_PHASES), ContextCodec.readNodeSet(input)));
     }
 
     static void writeCopyState(ByteBuf output, boolean initialized, ShardLoss loss, boolean hasAllRows) {

@@ -1,7 +1,6 @@
 package io.causalkv.protocol.message;
 
 import io.causalkv.core.Version;
-import io.causalkv.core.context.NodeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,14 +10,19 @@ import org.jspecify.annotations.Nullable;
  * @param fromPosition no write of the recorded loss is at or below this position
  * @param recordedThrough the streams may pass the lost writes up to this position, which makes the loss final
  * @param acceptedThrough an operator has accepted the loss of writes up to this position
+ * @param offeredAtMicros when a returned disk last offered writes of the recorded loss, or 0
  * @param suspectedThrough a bound on the writes of two members that this replica has seen without their data, or 0. Their
  *     disks may still return, so it can fall, and does not spread to peers
- * @param lackedOriginIds the origins whose writes this node may have acknowledged on another disk, and with which this
- *     replica has not caught up since. It does not spread either
+ * @param remount does not spread either
  */
 public record ShardLoss(
-        long fromPosition, long recordedThrough, long acceptedThrough, long suspectedThrough, NodeSet lackedOriginIds) {
-    public static final ShardLoss NONE = new ShardLoss(0, 0, 0, 0, NodeSet.EMPTY);
+        long fromPosition,
+        long recordedThrough,
+        long acceptedThrough,
+        long offeredAtMicros,
+        long suspectedThrough,
+        Remount remount) {
+    public static final ShardLoss NONE = new ShardLoss(0, 0, 0, 0, 0, Remount.NONE);
 
     /** Returns whether a loss is recorded or suspected, and not accepted. */
     public boolean isOpen() {
@@ -41,17 +45,20 @@ public record ShardLoss(
 
     /** Returns whether {@link #uniteWith} would take nothing from {@code other}. */
     public boolean includes(ShardLoss other) {
-        return recordedThrough >= other.recordedThrough && acceptedThrough >= other.acceptedThrough;
+        return recordedThrough >= other.recordedThrough
+                && acceptedThrough >= other.acceptedThrough
+                && offeredAtMicros >= other.offeredAtMicros;
     }
 
-    /** Adds what another replica has recorded and accepted. */
+    /** Adds what another replica has recorded, accepted and offered. */
     public ShardLoss uniteWith(ShardLoss other) {
         return new ShardLoss(
                 other.recordedThrough > recordedThrough ? other.fromPosition : fromPosition,
                 Math.max(recordedThrough, other.recordedThrough),
                 Math.max(acceptedThrough, other.acceptedThrough),
+                Math.max(offeredAtMicros, other.offeredAtMicros),
                 suspectedThrough,
-                lackedOriginIds);
+                getRemountAfter(other.recordedThrough));
     }
 
     /** Adds the positions in {@code (startPosition, endPosition]} to the recorded loss. */
@@ -60,19 +67,33 @@ public record ShardLoss(
                 isFinal() ? Math.min(fromPosition, startPosition) : startPosition,
                 Math.max(recordedThrough, endPosition),
                 acceptedThrough,
+                offeredAtMicros,
                 suspectedThrough,
-                lackedOriginIds);
+                getRemountAfter(endPosition));
     }
 
     public ShardLoss acceptRecordedRange() {
-        return new ShardLoss(fromPosition, recordedThrough, recordedThrough, suspectedThrough, lackedOriginIds);
+        return new ShardLoss(
+                fromPosition, recordedThrough, recordedThrough, offeredAtMicros, suspectedThrough, remount);
+    }
+
+    public ShardLoss withOfferedAt(long timeMicros) {
+        return new ShardLoss(fromPosition, recordedThrough, acceptedThrough, timeMicros, suspectedThrough, remount);
     }
 
     public ShardLoss withSuspectedThrough(long position) {
-        return new ShardLoss(fromPosition, recordedThrough, acceptedThrough, position, lackedOriginIds);
+        return new ShardLoss(fromPosition, recordedThrough, acceptedThrough, offeredAtMicros, position, remount);
     }
 
-    public ShardLoss withLackedOriginIds(NodeSet originIds) {
-        return new ShardLoss(fromPosition, recordedThrough, acceptedThrough, suspectedThrough, originIds);
+    public ShardLoss withRemount(Remount changed) {
+        return new ShardLoss(
+                fromPosition, recordedThrough, acceptedThrough, offeredAtMicros, suspectedThrough, changed);
+    }
+
+    /** Returns {@link #remount} as it is once the replica knows of a loss that is recorded up to {@code position}. */
+    private Remount getRemountAfter(long position) {
+        return position > recordedThrough && remount.retainsWrites()
+                ? remount.withPhase(Remount.Phase.HAS_LOST_WRITES)
+                : remount;
     }
 }

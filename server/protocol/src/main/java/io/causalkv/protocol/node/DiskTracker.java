@@ -13,8 +13,8 @@ import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.DiskHistory;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.Remount;
 import io.causalkv.protocol.message.ReplicaStatus;
-import io.causalkv.protocol.message.ShardLoss;
 import io.causalkv.protocol.state.CommitQueue;
 import io.causalkv.protocol.state.DurableState;
 import io.causalkv.protocol.state.Replica;
@@ -64,21 +64,26 @@ public final class DiskTracker {
         history = state.getDiskHistory();
         knownEpoch = state.getMap().getEpoch();
         clock.raiseOrigin(history.timeOriginMicros());
-        boolean isReturning = history.diskId() != NO_DISK && history.diskId() != savedRecord.lastDiskId();
+        boolean isReturning =
+                host.records() != null && history.diskId() != NO_DISK && history.diskId() != savedRecord.lastDiskId();
         boolean hasOpenStream = !state.getReplicas().stream().allMatch(Replica::isCollecting);
         if (history.diskId() == NO_DISK) {
             stageHistory(new DiskHistory(incarnation, 0, List.of()));
         }
         if (primaryDiskId == NO_DISK && hasOpenStream) {
             primaryDiskId = history.diskId();
-            if (isReturning && host.records() != null) {
+            if (isReturning) {
                 // The host record that named this disk is lost, and may have listed any origin.
                 acknowledgedOriginIds = acknowledgedOriginIds.uniteWith(NodeSet.of(
                         state.getMap().getNodes().stream().mapToInt(Node::id).toArray()));
             }
         }
-        if (primaryDiskId == history.diskId()) {
-            state.getReplicas().forEach(this::stageLackedOrigins);
+        boolean isPrimary = primaryDiskId == history.diskId();
+        if (isReturning) {
+            state.getReplicas()
+                    .forEach(replica -> stageRemount(replica, isPrimary ? acknowledgedOriginIds : NodeSet.EMPTY));
+        }
+        if (isPrimary) {
             acknowledgedOriginIds = NodeSet.EMPTY;
         } else if (primaryDiskId != NO_DISK && (isReturning || hasOpenStream)) {
             stageRollback();
@@ -155,15 +160,15 @@ public final class DiskTracker {
                 .anyMatch(join -> join.joinEpoch() == self.joinEpoch() && join.timeMicros() > position);
     }
 
-    private void stageLackedOrigins(Replica replica) {
-        if (replica.isInitialized() && !acknowledgedOriginIds.isEmpty()) {
-            ShardLoss loss = replica.getLoss();
-            commits.stageRecord(new LogRecord.LossChanged(
-                    replica.getShard().id(),
-                    loss.withLackedOriginIds(loss.lackedOriginIds()
-                            .uniteWith(acknowledgedOriginIds)
-                            .subtract(NodeSet.of(replica.getSelf().nodeId())))));
-        }
+    private void stageRemount(Replica replica, NodeSet originIds) {
+        Remount previous = replica.getLoss().remount();
+        var remount = new Remount(
+                previous.retainsWrites() ? previous.phase() : Remount.Phase.RETURNED,
+                previous.lackedOriginIds()
+                        .uniteWith(replica.isInitialized() ? originIds : NodeSet.EMPTY)
+                        .subtract(NodeSet.of(replica.getSelf().nodeId())));
+        commits.stageRecord(new LogRecord.LossChanged(
+                replica.getShard().id(), replica.getLoss().withRemount(remount)));
     }
 
     private void stageRollback() {

@@ -76,12 +76,14 @@ final class IncomingRanges extends IncomingTransfer {
         return suppliedRanges;
     }
 
-    /** New damage may have hit the rows received so far, and new bounds may exceed what the source has. */
+    /** New damage may have hit the rows received so far, and new bounds or a new offer may exceed what the source has. */
     @Override
     boolean isObsolete() {
         return closed
                 || super.isObsolete()
                 || node.state().getDamageCount() != damageCount
+                || getReplica().getLoss().offeredAtMicros()
+                        != request.status().loss().offeredAtMicros()
                 || !(isPartRestored
                         || getReplica().getMissingParts().stream().anyMatch(request.missing()::hasSamePositions));
     }

@@ -5,12 +5,11 @@ import io.causalkv.core.map.Member;
 import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.Remount;
 import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.ShardLoss;
-import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.PeerMonitor;
-import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -47,7 +46,7 @@ public final class LossMonitor {
             Replica replica = node.state().findReplica(theirs.shardId());
             if (replica != null
                     && (theirs.collecting()
-                            || !theirs.loss().lackedOriginIds().isEmpty()
+                            || !theirs.loss().remount().lackedOriginIds().isEmpty()
                             || !replica.getLoss().includes(theirs.loss()))) {
                 watchedShardIds.set(theirs.shardId());
                 incarnationByPeerId.put(senderId, status.incarnation());
@@ -102,7 +101,7 @@ public final class LossMonitor {
         }
         ShardLoss loss = extendLoss(
                 replica,
-                Math.max(node.clock().getTimeMicros(), replica.getLoss().getEndPosition()));
+                Math.max(node.clock().getTimeMicros(), getCurrentLoss(replica).getEndPosition()));
         stageLoss(replica, accepted ? loss.acceptRecordedRange() : loss);
     }
 
@@ -119,8 +118,10 @@ public final class LossMonitor {
                 leavingIdsByShardId.getOrDefault(replica.getShard().id(), NodeSet.EMPTY));
     }
 
-    private static ShardLoss extendLoss(Replica replica, long endPosition) {
-        return replica.getLoss().recordRange(replica.isInitialized() ? replica.getMinComplete() : 0, endPosition);
+    private ShardLoss extendLoss(Replica replica, long endPosition) {
+        return assessLoss(replica)
+                .loss()
+                .recordRange(replica.isInitialized() ? replica.getMinComplete() : 0, endPosition);
     }
 
     private void trackLeavingMembers(Replica replica) {
@@ -140,17 +141,18 @@ public final class LossMonitor {
         return watchedShardIds.get(replica.getShard().id())
                 || replica.isCollecting()
                 || replica.getLoss().suspectedThrough() > 0
-                || !replica.getLoss().lackedOriginIds().isEmpty();
+                || !replica.getLoss().remount().equals(Remount.NONE);
     }
 
     private void updateLoss(Replica replica) {
         int shardId = replica.getShard().id();
         trackLeavingMembers(replica);
         Assessment assessment = assessLoss(replica);
-        watchedShardIds.set(
-                shardId, !assessment.loss().equals(replica.getLoss()) || leavingIdsByShardId.containsKey(shardId));
-        stageLoss(replica, assessment.loss());
-        if (assessment.loss().suspectedThrough() == 0) {
+        ShardLoss loss = new RemountRecovery(node, replica, peers.collectKnownStatuses(replica))
+                .advanceRemount(assessment.loss());
+        watchedShardIds.set(shardId, !loss.equals(replica.getLoss()) || leavingIdsByShardId.containsKey(shardId));
+        stageLoss(replica, loss);
+        if (loss.suspectedThrough() == 0) {
             coveredCopiesByShardId.remove(shardId);
         } else if (!areCovered(replica, assessment.lostCopies()) && node.clock().isEstablished()) {
             node.commits().runAfterCommit(() -> coveredCopiesByShardId.put(shardId, assessment.lostCopies()));
@@ -159,7 +161,7 @@ public final class LossMonitor {
 
     private Assessment assessLoss(Replica replica) {
         Map<Integer, ReplicaStatus> statuses = peers.collectKnownStatuses(replica);
-        ShardLoss loss = replica.getLoss().withLackedOriginIds(findLackedOrigins(replica, statuses));
+        ShardLoss loss = replica.getLoss();
         for (ReplicaStatus status : statuses.values()) {
             loss = loss.uniteWith(status.loss());
         }
@@ -203,28 +205,6 @@ public final class LossMonitor {
         return statuses;
     }
 
-    /** Returns those of the replica's {@link ShardLoss#lackedOriginIds} with which it has still not caught up. */
-    private NodeSet findLackedOrigins(Replica replica, Map<Integer, ReplicaStatus> statuses) {
-        return NodeSet.of(replica.getLoss().lackedOriginIds().stream()
-                .filter(originId -> !hasCaughtUp(replica, originId, statuses))
-                .toArray());
-    }
-
-    private boolean hasCaughtUp(Replica replica, int originId, Map<Integer, ReplicaStatus> statuses) {
-        OriginStream stream = replica.findStream(originId);
-        if (stream == null) {
-            // The origin may have a stream in a newer map, unless all peers have this one.
-            return statuses.size() > replica.listPeers().size();
-        }
-        ReplicaStatus origin = statuses.get(originId);
-        // An origin that has extended its stream since this node's start has all of its earlier writes.
-        return stream.getComplete() == Watermarks.SEALED
-                || (origin != null
-                        && !origin.collecting()
-                        && node.clock().isEstablished()
-                        && stream.getComplete() > StreamCollector.computeOwnPositionBound(node));
-    }
-
     private void stageLoss(Replica replica, ShardLoss loss) {
         ShardLoss previous = replica.getLoss();
         if (loss.equals(previous)) {
@@ -238,6 +218,8 @@ public final class LossMonitor {
                     "shard=" + shardId + " from=" + loss.fromPosition() + " through=" + loss.recordedThrough());
         } else if (loss.acceptedThrough() > previous.acceptedThrough()) {
             node.reportEvent(NodeEvent.Type.LOSS_ACCEPTED, "shard=" + shardId + " through=" + loss.acceptedThrough());
+        } else if (loss.offeredAtMicros() > previous.offeredAtMicros()) {
+            node.reportEvent(NodeEvent.Type.LOST_WRITES_RETURNED, "shard=" + shardId);
         } else if (loss.isOpen() != previous.isOpen()) {
             node.reportEvent(
                     loss.isOpen() ? NodeEvent.Type.COPIES_MISSING : NodeEvent.Type.COPIES_RETURNED, "shard=" + shardId);

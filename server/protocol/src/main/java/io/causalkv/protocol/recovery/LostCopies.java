@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 /**
  * Decides whether the members of a shard together still hold every acknowledged write. Such a write was durable at two
  * sites, so they do unless members at two sites have lost their copies. A member whose volume was remounted has lost only its
- * copies of the writes of {@link io.causalkv.protocol.message.ShardLoss#lackedOriginIds some origins}.
+ * copies of the writes of {@link io.causalkv.protocol.message.Remount#lackedOriginIds some origins}.
  *
  * @param statuses those that are known, by node id, including that of {@code replica}
  * @param leavingIds the members that were LEAVING after {@code replica} lost its disk. They seal their own streams,
@@ -55,7 +55,7 @@ record LostCopies(ClusterMap map, Replica replica, Map<Integer, ReplicaStatus> s
     /** Returns whether a write can have no copy if the members that {@code isLost} selects have none. */
     private boolean canLoseWrite(Predicate<Member> isLost) {
         NodeSet lackedOriginIds = statuses.values().stream()
-                .map(status -> status.loss().lackedOriginIds())
+                .map(status -> status.loss().remount().lackedOriginIds())
                 .reduce(NodeSet.EMPTY, NodeSet::uniteWith);
         return spansTwoSites(isLost)
                 || replica.getShard().members().stream()

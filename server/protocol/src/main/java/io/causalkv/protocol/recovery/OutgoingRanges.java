@@ -110,6 +110,7 @@ final class OutgoingRanges extends OutgoingTransfer {
                 ? new MissingRows(request.missing().ranges(), request.missing().bounds())
                 : request.missing();
         if (!replica.isInitialized()
+                || replica.getLoss().offeredAtMicros() < request.status().loss().offeredAtMicros()
                 || replica.getStreams().stream()
                         .anyMatch(stream -> stream.getComplete() < requested.getBound(stream.getOrigin()))) {
             return RangeOffer.NOTHING;

@@ -203,7 +203,7 @@ final class ShardRepair {
                 .subtractRanges(missing.ranges().selectOverlapping(node.state().getLocators(replica)))
                 .uniteWith(intersectSources(accepted, source -> source.mergedRanges));
         if (!accepted.isEmpty()) {
-            mergeRetainedWrites(accepted);
+            mergeRetainedWrites(node, replica, write -> accepted.contains(write.getLocator()));
         }
         if (!complete.isEmpty()) {
             Shard shard = replica.getShard();
@@ -228,10 +228,11 @@ final class ShardRepair {
         }
     }
 
-    private void mergeRetainedWrites(LocatorRanges accepted) {
+    /** Stages the retained writes that {@code filter} selects as rows. */
+    static void mergeRetainedWrites(LocalNode node, Replica replica, Predicate<Entry.Write> filter) {
         var rows = new ArrayList<Row>();
         for (HeldEntry held : replica.listRetainedWrites()) {
-            if (held.entry() instanceof Entry.Write write && accepted.contains(write.getLocator())) {
+            if (held.entry() instanceof Entry.Write write && filter.test(write)) {
                 rows.add(new Row(write.key(), write.version(), write.value(), write.position(), List.of()));
             }
         }

@@ -1,6 +1,7 @@
 package io.causalkv.protocol.request;
 
 import io.causalkv.core.Key;
+import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.ReadValidity;
 import io.causalkv.core.wire.Reply;
@@ -46,6 +47,7 @@ public final class GetService {
             return Refusal.forMissingReplica(node, key);
         }
         Refusal refusal = admission.checkReplica(replica, key, context, true);
+        refusal = refusal != null ? refusal : admission.checkLoss(replica, new Version(Long.MAX_VALUE, 0));
         return refusal != null ? refusal : Guard.checkDots(node, replica, context, key.getLocator(), WHOLE_LOCATOR);
     }
 

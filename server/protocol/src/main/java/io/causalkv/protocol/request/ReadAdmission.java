@@ -106,10 +106,11 @@ public final class ReadAdmission {
     @Nullable
     Refusal checkLoss(Replica replica, @Nullable Version version) {
         ShardLoss loss = losses.getCurrentLoss(replica);
-        return loss.isOpen()
-                ? LossCheck.checkVersion(
-                        replica.getShard().id(), loss, losses.isBounded(replica, loss) ? version : null)
-                : null;
+        if (loss.isOpen()) {
+            return LossCheck.checkVersion(
+                    replica.getShard().id(), loss, losses.isBounded(replica, loss) ? version : null);
+        }
+        return loss.remount().isAheadOfPeers() ? Guard.refuseMissingRows(node, replica) : null;
     }
 
     /** Refuses to report a key as absent while the replica is known to have missed writes. */

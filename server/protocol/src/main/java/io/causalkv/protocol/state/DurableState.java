@@ -18,6 +18,7 @@ import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.MissingRows;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.Remount;
 import io.causalkv.protocol.message.ReplicaPhase;
 import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.Row;
@@ -304,6 +305,11 @@ public final class DurableState {
             case LogRecord.LossChanged changed -> {
                 Replica replica = findReplica(changed.shardId());
                 if (replica != null) {
+                    // Only the record with this replica's own offer leaves the phase HAS_LOST_WRITES for OFFERED.
+                    if (!replica.getLoss().remount().retainsWrites()
+                            || changed.loss().remount().phase() != Remount.Phase.OFFERED) {
+                        replica.adoptLoss(changed.loss());
+                    }
                     replica.changeLoss(changed.loss());
                 }
             }
@@ -518,7 +524,7 @@ public final class DurableState {
     /** A map drops a stream only after every serving member has settled all of it, so the contrary proves an old disk. */
     private static boolean lacksDroppedStream(Replica old, Shard shard) {
         return old.getSelf().isServing()
-                && old.isInitialized()
+                && (old.isInitialized() || old.getLoss().remount().retainsWrites())
                 && old.getShard().members().stream().anyMatch(former -> {
                     Member member = shard.findMember(former.nodeId());
                     OriginStream stream = old.findStream(former.nodeId());

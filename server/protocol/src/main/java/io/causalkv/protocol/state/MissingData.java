@@ -97,6 +97,11 @@ final class MissingData {
                         : part));
     }
 
+    /** Returns whether an undecided write that a peer has passed may have its last copy here. */
+    boolean mustRetainWrites() {
+        return !missingRows.isEmpty() || replica.getLoss().remount().retainsWrites();
+    }
+
     void retainWrites(List<HeldEntry> writes) {
         retainedWrites.addAll(writes);
     }
@@ -113,7 +118,7 @@ final class MissingData {
 
     /** Releases the writes that the replica has received, unless their rows are missing. */
     void releaseReplacedWrites() {
-        if (retainedWrites.isEmpty()) {
+        if (retainedWrites.isEmpty() || replica.getLoss().remount().retainsWrites()) {
             return;
         }
         retainedWrites.removeIf(held -> replica.holdsDot(held.toDot())

@@ -3,6 +3,7 @@ package io.causalkv.protocol.state;
 import io.causalkv.core.Invariants;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
+import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.LocatorSet;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
@@ -351,8 +352,11 @@ public final class Replica {
         commonSettledPosition = Math.max(commonSettledPosition, position);
     }
 
-    /** Adds what {@code other} has recorded and accepted. */
+    /** Adds what {@code other} has recorded and accepted. The replica lacks any rows that it has newly offered. */
     void adoptLoss(ShardLoss other) {
+        if (other.offeredAtMicros() > loss.offeredAtMicros() && isInitialized()) {
+            getMissingData().addMissingRanges(LocatorRanges.FULL, other.recordedThrough());
+        }
         loss = loss.uniteWith(other);
     }
 

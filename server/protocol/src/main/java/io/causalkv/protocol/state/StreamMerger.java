@@ -74,7 +74,7 @@ final class StreamMerger {
         for (Watermarks adopted : watermarks) {
             OriginStream stream = replica.findStream(adopted.origin());
             if (stream != null) {
-                if (!replica.hasAllRows()) {
+                if (replica.getMissingData().mustRetainWrites()) {
                     // Even above the bounds, the source may have replaced a write by a row that is missing here.
                     retainUndecidedWrites(stream, adopted.complete());
                 }
@@ -101,7 +101,8 @@ final class StreamMerger {
             OriginStream stream = replica.findStream(source.origin());
             if (stream != null) {
                 List<HeldEntry> droppedWrites = stream.discardPassedGaps(source);
-                replica.getMissingData().retainWrites(replica.hasAllRows() ? List.of() : droppedWrites);
+                replica.getMissingData()
+                        .retainWrites(replica.getMissingData().mustRetainWrites() ? droppedWrites : List.of());
             }
         }
         meetRequirements();

@@ -1,0 +1,82 @@
+package io.causalkv.protocol.recovery;
+
+import io.causalkv.core.context.NodeSet;
+import io.causalkv.protocol.message.Remount;
+import io.causalkv.protocol.message.ReplicaStatus;
+import io.causalkv.protocol.message.ShardLoss;
+import io.causalkv.protocol.message.Watermarks;
+import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.state.OriginStream;
+import io.causalkv.protocol.state.Replica;
+import java.util.Map;
+
+/**
+ * Computes the next step of a replica's {@link Remount}.
+ *
+ * <p>If a loss was recorded while the disk was absent, the streams have passed writes that only this disk has, so no catch-up
+ * sends them. The replica therefore first copies all that its peers have, and settles its own writes. It then raises {@link
+ * ShardLoss#offeredAtMicros}, at which each peer takes all its ranges for missing, and repairs them from a replica that has
+ * the offered rows.
+ *
+ * @param statuses those that are known, by node id, including that of {@code replica}
+ */
+record RemountRecovery(LocalNode node, Replica replica, Map<Integer, ReplicaStatus> statuses) {
+    /** Returns {@code loss}, which includes the peers' losses, after the step. The caller must stage it in this batch. */
+    ShardLoss advanceRemount(ShardLoss loss) {
+        var remount = new Remount(
+                loss.remount().phase(),
+                NodeSet.of(loss.remount().lackedOriginIds().stream()
+                        .filter(originId -> !hasCaughtUp(originId))
+                        .toArray()));
+        if (remount.phase() != Remount.Phase.HAS_LOST_WRITES) {
+            boolean isFinished = haveAllAnswered()
+                    && statuses.values().stream()
+                            .allMatch(status -> status.loss().offeredAtMicros() == loss.offeredAtMicros());
+            return loss.withRemount(isFinished ? remount.withPhase(Remount.Phase.NONE) : remount);
+        }
+        if (!canOfferRows(loss)) {
+            return loss.withRemount(remount);
+        }
+        // An undecided write may have been acknowledged. One below the purge horizon may have been deleted since.
+        ShardRepair.mergeRetainedWrites(
+                node,
+                replica,
+                write -> write.position() <= loss.recordedThrough()
+                        && write.version().timestamp() > replica.getPurgeHorizon());
+        return loss.withOfferedAt(
+                        Math.max(loss.offeredAtMicros() + 1, node.clock().getTimeMicros()))
+                .withRemount(remount.withPhase(Remount.Phase.OFFERED));
+    }
+
+    /** Several remounted replicas offer one after another, in the order of their ids, so each offer includes the earlier ones. */
+    private boolean canOfferRows(ShardLoss loss) {
+        return haveAllAnswered()
+                && replica.getSettledThrough() >= loss.recordedThrough()
+                && node.state().getSettleFrontier().getTimestamp() >= loss.recordedThrough()
+                && statuses.entrySet().stream().allMatch(entry -> {
+                    ShardLoss theirs = entry.getValue().loss();
+                    return entry.getValue().isWholeCopy()
+                            && theirs.offeredAtMicros() == loss.offeredAtMicros()
+                            && !(entry.getKey() < node.id() && theirs.remount().retainsWrites());
+                });
+    }
+
+    private boolean hasCaughtUp(int originId) {
+        OriginStream stream = replica.findStream(originId);
+        if (stream == null) {
+            // The origin may have a stream in a newer map, unless all peers have this one.
+            return haveAllAnswered();
+        }
+        ReplicaStatus origin = statuses.get(originId);
+        // An origin that has extended its stream since this node's start has all of its earlier writes.
+        return stream.getComplete() == Watermarks.SEALED
+                || (origin != null
+                        && !origin.collecting()
+                        && node.clock().isEstablished()
+                        && stream.getComplete() > StreamCollector.computeOwnPositionBound(node));
+    }
+
+    private boolean haveAllAnswered() {
+        return statuses.size() > replica.listPeers().size();
+    }
+}
