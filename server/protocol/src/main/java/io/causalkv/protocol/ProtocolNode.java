@@ -1,5 +1,6 @@
 package io.causalkv.protocol;
 
+import static io.causalkv.protocol.frontier.RoundSchedule.STATUS_INTERVAL_TICKS;
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.NodeSet;
@@ -65,7 +66,7 @@ import org.jspecify.annotations.Nullable;
  * {@link StreamWriter}, to the peers' {@link StreamFollower}s, and at last to each replica's {@link Settler}.
  */
 public final class ProtocolNode {
-    private static final int STATUS_INTERVAL_TICKS = 3;
+    
     private static final int GARBAGE_INTERVAL_TICKS = 24;
 
     private final LocalNode node;
@@ -289,8 +290,11 @@ public final class ProtocolNode {
             frontier.aggregateReports();
             return;
         }
+        boolean busy = frontier.pollActivity();
+        if (++tickCount % STATUS_INTERVAL_TICKS != 0 && !busy) {
+            return;
+        }
         tickAwaitsCommit = true;
-        tickCount++;
         streams.requestHeartbeats();
         if (tickCount % STATUS_INTERVAL_TICKS == 0) {
             if (isStreaming()) {
@@ -298,7 +302,7 @@ public final class ProtocolNode {
             }
             peers.sendStatuses(frontier::listContactIds);
         }
-        node.commits().runAfterCommit(this::finishTick);
+        node.commits().runAfterCommit(() -> finishTick(busy));
     }
 
     /** Returns whether {@link #flush()} would start a log batch. */
@@ -511,8 +515,11 @@ public final class ProtocolNode {
     }
 
     /** The part of a tick that reads durable state, and so follows the commit of the tick's heartbeats. */
-    private void finishTick() {
+    private void finishTick(boolean busy) {
         tickAwaitsCommit = false;
+        // A busy node spreads the periodic work over the ticks of a status interval. An idle one runs only the first.
+        boolean isRecoveryDue = !busy || tickCount % STATUS_INTERVAL_TICKS ==  1;
+        boolean isSettlingDue = !busy || tickCount % STATUS_INTERVAL_TICKS ==  2;
         gapCloser.publishGaps();
         changeLists.handleTick();
         frontier.sendReport(verifier.isVerified());
@@ -521,7 +528,7 @@ public final class ProtocolNode {
             fencer.repeatPromises();
             verifier.handleTick();
         }
-        if (tickCount % STATUS_INTERVAL_TICKS == 1) {
+        if (isRecoveryDue) {
             losses.updateLosses();
         }
         if (!verifier.isVerified()) {
@@ -532,14 +539,14 @@ public final class ProtocolNode {
         repair.handleTick();
         transferSource.closeObsoleteTransfers();
         handoffRequester.sendRequests(this::sendOrDeliver);
-        if (tickCount % STATUS_INTERVAL_TICKS == 1 && node.clock().isEstablished()) {
+        if (isRecoveryDue && node.clock().isEstablished()) {
 
             creator.createShards();
             collector.collectStreams();
             gapCloser.closeGaps();
             resubmitter.resubmitWrites();
         }
-        if (tickCount % STATUS_INTERVAL_TICKS == 2 && !node.host().store().isFull()) {
+        if (isSettlingDue && !node.host().store().isFull()) {
             settler.settleBlockedWrites();
         }
         if (tickCount % GARBAGE_INTERVAL_TICKS == 0) {

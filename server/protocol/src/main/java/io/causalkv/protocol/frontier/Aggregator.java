@@ -34,6 +34,7 @@ final class Aggregator {
 
     private final LocalNode node;
     private final TakeoverOrder order;
+private final RoundSchedule schedule;
     private final int incarnation;
     private final Map<Integer, HeardReport> reportsByNodeId = new TreeMap<>();
     /** The hash of the {@link NodeStates} that each node of the site has. */
@@ -52,13 +53,19 @@ final class Aggregator {
     private long connectedSinceMicros = NEVER;
     private long isolatedSinceMicros;
     private long sequence;
+
+    /** The last round in which the cluster was idle, this site was isolated, or {@link #states} changed. */
+    private long changedAtSequence;
+
+
     private int quorumEpoch;
     private GroupQuorum quorum;
 
     /** Creates an aggregator that continues {@code lastView}, which is disconnected if it is not recent. */
-    Aggregator(LocalNode node, TakeoverOrder order, PeerMessage.FrontierView lastView) {
+    Aggregator(LocalNode node, TakeoverOrder order, RoundSchedule schedule, PeerMessage.FrontierView lastView) {
         this.node = node;
         this.order = order;
+this.schedule = schedule;
         incarnation = node.host().random().nextInt();
         summaries = new SummaryTable(node);
         frontier = lastView.frontier();
@@ -99,7 +106,11 @@ final class Aggregator {
         frontier = frontier.uniteWith(ownFrontier);
         summaries.addSummary(node.id(), summarizeReports());
         summaries.selectCurrent();
+        NodeStates previousStates = states;
         updateView();
+        if (!states.busy() || connectedSinceMicros == NEVER || !states.equals(previousStates)) {
+            changedAtSequence = sequence;
+        }
         sendSiteReports();
         // If only this machine has lost its links to the other sites, a successor reconnects the site.
         boolean resigning = shuttingDown
@@ -216,11 +227,18 @@ final class Aggregator {
             }
         });
         targetIds.stream()
-                .filter(id -> id != node.id() && node.getMap().findNode(id) != null)
+                .filter(id -> id != node.id() && node.getMap().findNode(id) != null && isSummaryDue(id))
                 .forEach(id -> node.sendMessage(
                         id,
                         new PeerMessage.SiteReport(
                                 node.getMap().getEpoch(), frontier, summaries.listSummariesFor(id))));
+    }
+
+    /** Summaries are skipped only while the cluster is busy and stable. */
+    private boolean isSummaryDue(int aggregatorId) {
+        return sequence - changedAtSequence < RoundSchedule.STATUS_INTERVAL_TICKS
+                || !aggregatorIds.contains(aggregatorId)
+                || sequence % schedule.computeSummaryIntervalTicks(aggregatorId) == 0;
     }
 
     private long getCapWindowMicros() {

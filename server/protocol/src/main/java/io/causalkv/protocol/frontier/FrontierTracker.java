@@ -22,6 +22,7 @@ public final class FrontierTracker {
     private final LocalNode node;
     private final Reporter reporter;
     private final TakeoverOrder order;
+private final RoundSchedule schedule;
     private @Nullable Aggregator aggregator;
     private int aggregatorId = NO_AGGREGATOR;
     private PeerMessage.FrontierView view =
@@ -42,6 +43,7 @@ public final class FrontierTracker {
         this.node = node;
         reporter = new Reporter(node);
         order = new TakeoverOrder(node);
+schedule = new RoundSchedule(node);
         viewAtMicros = node.getMonotonicMicros();
         lastTickMicros = viewAtMicros;
         postponeTakeover();
@@ -91,6 +93,12 @@ public final class FrontierTracker {
         return reporter.isCurrent() && isConnected() && liveNodes.contains(node.id());
     }
 
+    /** Returns whether any node is busy, in the sense of {@link RoundSchedule}. Call it every tick. */
+    public boolean pollActivity() {
+        schedule.updateActivity(isCurrent());
+        return schedule.isBusy() || states.busy() || node.getMonotonicMicros() >= takeoverAtMicros;
+    }
+
     public void raiseFrontier(Context other) {
         // Only a map raises the epoch, so that this node never hands out a context that it would itself refuse.
         frontier = frontier.uniteWith(other.removeDots().withEpoch(0));
@@ -135,7 +143,7 @@ public final class FrontierTracker {
         Holdings holdings = null;
         if (diskVerified && !shuttingDown && isConnected() && node.clock().isEstablished()) {
             holdings = reporter.createReport(
-                    liveNodes, frontier.uniteWith(node.state().getFrontier()));
+                    liveNodes, frontier.uniteWith(node.state().getFrontier()), schedule.isBusy());
         } else {
             reporter.withdrawReport();
         }
@@ -159,9 +167,7 @@ public final class FrontierTracker {
         lastTickMicros = node.getMonotonicMicros();
         if (aggregator == null && !shuttingDown && isTakeoverDue()) {
             aggregator = new Aggregator(
-                    node,
-                    order,
-                    new PeerMessage.FrontierView(
+                    node, order, schedule, new PeerMessage.FrontierView(
                             view.epoch(), frontier, states, isConnected(), false, view.aggregators()));
             aggregatorId = node.id();
             node.reportEvent(NodeEvent.Type.BECAME_AGGREGATOR, "node=" + node.id());

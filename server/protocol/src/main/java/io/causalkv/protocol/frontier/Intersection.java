@@ -25,19 +25,21 @@ final class Intersection {
         var lags = new ArrayList<ReplicaLag>();
         NodeSet reporting = NodeSet.EMPTY;
         NodeSet stopped = NodeSet.EMPTY;
-        Context hiddenLimits = Context.EMPTY;
+        boolean busy = false;
+Context hiddenLimits = Context.EMPTY;
         for (Holdings part : parts) {
             timestamp = Math.min(timestamp, part.limits().getTimestamp());
             caps.addAll(part.limits().getCaps());
             lags.addAll(part.lags());
             reporting = reporting.uniteWith(part.nodes().reporting());
             stopped = stopped.uniteWith(part.nodes().stopped());
-            hiddenLimits = hiddenLimits.uniteWith(part.hiddenLimits());
+            busy |= part.nodes().busy();
+hiddenLimits = hiddenLimits.uniteWith(part.hiddenLimits());
         }
         return parts.isEmpty()
                 ? null
                 : new Holdings(
-                        new NodeStates(reporting, stopped),
+                        new NodeStates(reporting, stopped, busy),
                         mergeCaps(timestamp, caps, windowMicros),
                         lags,
                         hiddenLimits);

@@ -47,7 +47,7 @@ final class Reporter {
         setLive(false, "cause=not_reporting");
     }
 
-    Holdings createReport(NodeSet liveNodes, Context frontier) {
+    Holdings createReport(NodeSet liveNodes, Context frontier, boolean busy) {
         var draft = new Draft(liveNodes, frontier);
         boolean hasReplica = false;
         boolean hasBoundingReplica = false;
@@ -72,7 +72,7 @@ final class Reporter {
         NodeSet self = NodeSet.of(node.id());
         Context hiddenLimits = node.state().getHiddenWrites().limits();
         return new Holdings(
-                hasReplica && !hasBoundingReplica ? NodeStates.NONE : new NodeStates(self, live ? NodeSet.EMPTY : self),
+                hasReplica && !hasBoundingReplica ? NodeStates.NONE : new NodeStates(self, live ? NodeSet.EMPTY : self, busy),
                 Context.of(0, draft.timestamp, draft.caps),
                 List.copyOf(draft.lags.values()),
                 frontier.containsLimits(hiddenLimits) ? Context.EMPTY : hiddenLimits);

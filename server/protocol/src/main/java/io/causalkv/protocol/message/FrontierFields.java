@@ -117,10 +117,11 @@ final class FrontierFields {
     private static void writeStates(ByteBuf output, NodeStates states) {
         writeNodeSet(output, states.reporting());
         writeNodeSet(output, states.stopped());
+output.writeBoolean(states.busy());
     }
 
     private static NodeStates readStates(ByteBuf input) {
-        return new NodeStates(readNodeSet(input), readNodeSet(input));
+        return new NodeStates(readNodeSet(input), readNodeSet(input), input.readBoolean());
     }
 
     private static void writeLag(ByteBuf output, ReplicaLag lag) {

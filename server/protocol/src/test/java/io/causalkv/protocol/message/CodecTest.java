@@ -55,7 +55,7 @@ class CodecTest {
             .withFinishedPart(1)
             .withEnd(300);
     private static final Holdings HOLDINGS = new Holdings(
-            new NodeStates(NodeSet.of(1, 2), NodeSet.of(2)),
+            new NodeStates(NodeSet.of(1, 2), NodeSet.of(2), true),
             FRONTIER,
             List.of(new ReplicaLag(1, 2, true, NodeSet.of(3))),
             Context.of(0, 4));

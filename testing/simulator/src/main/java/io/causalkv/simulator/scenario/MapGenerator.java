@@ -69,7 +69,7 @@ public final class MapGenerator {
         return new Topology("random", sites, List.of(new Keyspace("", replicaCount, List.of())));
     }
 
-    static ClusterMap createProductionMap(Topology topology, int nodesPerSite) {
+    public static ClusterMap createProductionMap(Topology topology, int nodesPerSite) {
         return Placement.createMap(topology, nodesPerSite, CLUSTER_ID, SimulatedClient.ADDRESSES);
     }
 

@@ -1,0 +1,70 @@
+package io.causalkv.simulator;
+
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.simulator.host.MessageFilter;
+import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.protocol.host.Lane;
+import io.causalkv.simulator.scenario.MapGenerator;
+import io.causalkv.topology.TopologyReader;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** The periodic messages of the reference deployment, with one node at each of 12 sites. */
+class FrontierTrafficTest {
+    private static final int NODE_COUNT = 12;
+    private static final int MEASURED_SECONDS = 3;
+
+    /** The messages of one tick on one connection. */
+    private record Packet(int senderId, int receiverId, Lane lane, long tick) {}
+
+    private final ScriptedCluster cluster = ScriptedCluster.startCluster(
+            MapGenerator.createProductionMap(TopologyReader.readDefault(), 1), ProtocolConfig.DEFAULT);
+    private final Set<Packet> packets = new HashSet<>();
+    private long maxLagMicros;
+
+    @Test
+    void idleClusterSendsEveryThirdTick() {
+        cluster.runFor(7 * SECOND);
+        long takeoverCount = cluster.getCount("event.became_aggregator");
+        measureTraffic();
+
+        assertThat(computePacketRate(Lane.FRONTIER)).isLessThan(95);
+        assertThat(computePacketRate(Lane.REPLICATION)).isLessThan(95);
+        assertThat(maxLagMicros).isLessThan(SECOND);
+        assertThat(cluster.getCount("event.became_aggregator")).isEqualTo(takeoverCount);
+    }
+
+    @Test
+    void oneWriteRestoresTheLagOfABusyClusterWithFewerSummariesThanTicks() {
+        cluster.runFor(7 * SECOND);
+        cluster.startWorkload(ScriptedCluster.KEYS, 1);
+        cluster.runFor(2 * SECOND);
+        measureTraffic();
+
+        assertThat(maxLagMicros).isLessThan(480 * MILLISECOND);
+        assertThat(computePacketRate(Lane.FRONTIER)).isLessThan(170);
+    }
+
+    private void measureTraffic() {
+        cluster.getCluster().setFilter(new MessageFilter() {
+@Override
+public PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
+            long tick = cluster.getCluster().getTrueTimeMicros() / ProtocolConfig.DEFAULT.tickMicros();
+            packets.add(new Packet(senderId, receiverId, Lane.selectFor(message), tick));
+            return message; }});
+        for (int step = 0; step < MEASURED_SECONDS * 1000; step++) {
+            cluster.runFor(MILLISECOND);
+            maxLagMicros = Math.max(maxLagMicros, cluster.getFrontierLagMicros(step % NODE_COUNT));
+        }
+    }
+
+    /** Returns the packets that one node sends in a second. */
+    private long computePacketRate(Lane lane) {
+        return packets.stream().filter(packet -> packet.lane() == lane).count() / (NODE_COUNT * MEASURED_SECONDS);
+    }
+}
