@@ -36,7 +36,15 @@ public final class TokenBudget {
 
     /** Returns a context that covers {@code context}, and that fits a token unless too many dots cannot be merged. */
     static Context shrinkContext(Context context, ClusterMap map) {
-        Context merged = mergeDots(context, map);
+        if (fitsToken(context)) {
+            return context;
+        }
+        Context merged = mergeDots(
+                context.removeDots()
+                        .addDots(context.getDots().stream()
+                                .map(Dot::removeDigest)
+                                .toArray(Dot[]::new)),
+                map);
         // Without a cap, a session is refused that origin's shards until the heal. So caps never make room for dots.
         if (fitsToken(merged.removeDots())) {
             return merged;

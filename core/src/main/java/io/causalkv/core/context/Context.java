@@ -82,7 +82,7 @@ public final class Context {
 
     /** Returns the approximate size of the caps and dots in memory, which exceeds that of their encoding. */
     public int getByteCount() {
-        int byteCount = 40 * dots.length;
+        int byteCount = 48 * dots.length;
         for (Cap cap : caps) {
             byteCount += 40 + cap.origins().getByteCount();
         }
@@ -127,6 +127,14 @@ public final class Context {
             }
         }
         return containsLimits(other);
+    }
+
+    /** Returns whether the context lists the write of {@code dot}, with any digest. */
+    public boolean listsWrite(Dot dot) {
+        Dot first = dot.removeDigest();
+        int index = Arrays.binarySearch(dots, first);
+        return index >= 0
+                || (~index < dots.length && dots[~index].removeDigest().equals(first));
     }
 
     public boolean listsDot(Dot dot) {

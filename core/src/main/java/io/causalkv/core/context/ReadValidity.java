@@ -31,7 +31,7 @@ public record ReadValidity(
             Dot dot = united.getDot(index);
             if (dot.position() > maxPosition
                     && (dot.isShardDot() || wasRead.test(dot.locator()))
-                    && !verified.listsDot(dot)
+                    && !verified.listsWrite(dot)
                     && (capped == null || hasNewerMap || !capped.coversDot(dot))) {
                 return false;
             }

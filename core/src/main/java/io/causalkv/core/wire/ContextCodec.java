@@ -12,15 +12,30 @@ import io.causalkv.core.context.Cap;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.context.SortKeyDigest;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 
-/** The encoding of a {@link Context}: 10 bytes, plus about 12 for each dot and 8 for each cap. */
+/**
+ * The encoding of a {@link Context}: 10 bytes, plus about 12 for each dot, 2 or 8 for its digest, and 8 for each cap.
+ *
+ * <p>The digests precede the caps, in the order of their dots. Each is encoded as a cap with no origin, which release 0.1.0
+ * ignores, so its clients read every reply and token.
+ */
 public final class ContextCodec {
     public static final long MAX_POSITION = (1L << 56) - 1;
+
+    /** Later dots lose their digests, so that the count of digests and caps stays within what 0.1.0 accepts. */
+    private static final int MAX_DIGEST_COUNT = 1024;
+
+    /** Marks the position of a single dot that is followed by its digest. */
+    private static final long DIGEST_FLAG = Long.MIN_VALUE;
+
+    private static final long[] NO_DIGESTS = {};
 
     private ContextCodec() {}
 
@@ -37,7 +52,17 @@ public final class ContextCodec {
             writeVarLong(output, context.getDotCount());
         }
         writeVarLong(output, context.getEpoch());
-        writeVarLong(output, context.getCapCount());
+        int digestCount = Math.min(context.getDotCount(), MAX_DIGEST_COUNT);
+        while (digestCount > 0 && !context.getDot(digestCount - 1).hasDigest()) {
+            digestCount--;
+        }
+        writeVarLong(output, digestCount + context.getCapCount());
+        for (int index = 0; index < digestCount; index++) {
+            // The position of a cap is the timestamp minus this value, and must not be negative.
+            long digest = context.getDot(index).digest();
+            writeVarLong(output, digest <= timestamp ? digest : -digest);
+            output.writeByte(0);
+        }
         for (int index = 0; index < context.getCapCount(); index++) {
             writeVarLong(output, timestamp - context.getCap(index).position());
             writeNodeSet(output, context.getCap(index).origins());
@@ -71,7 +96,12 @@ public final class ContextCodec {
                 ? (int) header & 0xFF
                 : readVarInt(input, Math.min(input.readableBytes(), maxDotCount));
         int epoch = readVarInt(input);
-        int capCount = readVarInt(input, maxCapCount);
+        int capCount = readVarInt(input, maxCapCount + Math.min(dotCount, MAX_DIGEST_COUNT));
+        long[] digests = capCount == 0 ? NO_DIGESTS : readDigests(input, Math.min(capCount, dotCount));
+        capCount -= digests.length;
+        if (capCount > maxCapCount) {
+            throw createMalformed("a context has " + capCount + " caps; the limit is " + maxCapCount);
+        }
         Context limits = capCount == 0 ? Context.of(epoch, timestamp) : readLimits(input, epoch, timestamp, capCount);
         if (dotCount == 0) {
             return limits;
@@ -81,9 +111,28 @@ public final class ContextCodec {
         for (int index = 0; index < dotCount; index++) {
             long zigzag = readVarLong(input);
             position = checkPosition(position + (zigzag >>> 1 ^ -(zigzag & 1)));
-            dots[index] = new Dot(readNodeId(input), position, input.readLong());
+            dots[index] = new Dot(
+                    readNodeId(input),
+                    position,
+                    input.readLong(),
+                    index < digests.length ? digests[index] : SortKeyDigest.UNKNOWN);
         }
         return limits.addDots(dots);
+    }
+
+    /** Reads up to {@code maxCount} digests, and stops before the first cap. */
+    private static long[] readDigests(ByteBuf input, int maxCount) {
+        long[] digests = new long[maxCount];
+        for (int index = 0; index < maxCount; index++) {
+            int offset = input.readerIndex();
+            long value = readVarLong(input);
+            if (input.readByte() != 0) {
+                input.readerIndex(offset);
+                return Arrays.copyOf(digests, index);
+            }
+            digests[index] = checkDigest(value < 0 ? -value : value);
+        }
+        return digests;
     }
 
     /** A method of its own, so that the first cap does not deoptimize the caller. See journal/jit-compilation.md. */
@@ -97,11 +146,18 @@ public final class ContextCodec {
 
     public static void writeDot(ByteBuf output, Dot dot) {
         writeVarLong(output, dot.origin());
-        output.writeLong(dot.position()).writeLong(dot.locator());
+        output.writeLong(dot.position() | (dot.hasDigest() ? DIGEST_FLAG : 0)).writeLong(dot.locator());
+        if (dot.hasDigest()) {
+            output.writeLong(dot.digest());
+        }
     }
 
     public static Dot readDot(ByteBuf input) {
-        return new Dot(readNodeId(input), input.readLong(), input.readLong());
+        int origin = readNodeId(input);
+        long position = input.readLong();
+        return (position & DIGEST_FLAG) == 0
+                ? new Dot(origin, position, input.readLong())
+                : new Dot(origin, position & ~DIGEST_FLAG, input.readLong(), checkDigest(input.readLong()));
     }
 
     /** Writes the runs of consecutive ids as pairs of length and preceding gap, and then a zero. */
@@ -128,6 +184,13 @@ public final class ContextCodec {
             end = start + length;
             bits.set(start, end);
         }
+    }
+
+    private static long checkDigest(long digest) {
+        if (digest < 0 || digest > SortKeyDigest.MAX_VALUE) {
+            throw createMalformed("digest " + digest + " is outside [0, " + SortKeyDigest.MAX_VALUE + "]");
+        }
+        return digest;
     }
 
     private static long checkPosition(long position) {

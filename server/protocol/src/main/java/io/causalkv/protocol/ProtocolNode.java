@@ -1,6 +1,7 @@
 package io.causalkv.protocol;
 
 import static io.causalkv.protocol.frontier.RoundSchedule.STATUS_INTERVAL_TICKS;
+
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.NodeSet;
@@ -66,7 +67,7 @@ import org.jspecify.annotations.Nullable;
  * {@link StreamWriter}, to the peers' {@link StreamFollower}s, and at last to each replica's {@link Settler}.
  */
 public final class ProtocolNode {
-    
+
     private static final int GARBAGE_INTERVAL_TICKS = 24;
 
     private final LocalNode node;
@@ -518,8 +519,8 @@ public final class ProtocolNode {
     private void finishTick(boolean busy) {
         tickAwaitsCommit = false;
         // A busy node spreads the periodic work over the ticks of a status interval. An idle one runs only the first.
-        boolean isRecoveryDue = !busy || tickCount % STATUS_INTERVAL_TICKS ==  1;
-        boolean isSettlingDue = !busy || tickCount % STATUS_INTERVAL_TICKS ==  2;
+        boolean isRecoveryDue = !busy || tickCount % STATUS_INTERVAL_TICKS == 1;
+        boolean isSettlingDue = !busy || tickCount % STATUS_INTERVAL_TICKS == 2;
         gapCloser.publishGaps();
         changeLists.handleTick();
         frontier.sendReport(verifier.isVerified());

@@ -110,7 +110,7 @@ final class StoreModelTest {
             random.nextBytes(value);
         }
         List<Dot> dots =
-                random.nextInt(20) == 0 ? List.of(new Dot(5, clock, 64), new Dot(6, clock + 1, -2)) : List.of();
+                random.nextInt(20) == 0 ? List.of(new Dot(5, clock, 64, clock), new Dot(6, clock + 1, -2)) : List.of();
         var row = new Row(
                 chooseKey(), new Version(timestamp, random.nextLong()), value, timestamp + random.nextInt(500), dots);
         node.store.mergeRow(row);

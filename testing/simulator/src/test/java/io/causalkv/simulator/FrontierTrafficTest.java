@@ -1,13 +1,13 @@
 package io.causalkv.simulator;
 
-import io.causalkv.protocol.message.PeerMessage;
-import io.causalkv.simulator.host.MessageFilter;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.protocol.host.Lane;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.simulator.host.MessageFilter;
 import io.causalkv.simulator.scenario.MapGenerator;
 import io.causalkv.topology.TopologyReader;
 import java.util.HashSet;
@@ -52,11 +52,13 @@ class FrontierTrafficTest {
 
     private void measureTraffic() {
         cluster.getCluster().setFilter(new MessageFilter() {
-@Override
-public PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
-            long tick = cluster.getCluster().getTrueTimeMicros() / ProtocolConfig.DEFAULT.tickMicros();
-            packets.add(new Packet(senderId, receiverId, Lane.selectFor(message), tick));
-            return message; }});
+            @Override
+            public PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
+                long tick = cluster.getCluster().getTrueTimeMicros() / ProtocolConfig.DEFAULT.tickMicros();
+                packets.add(new Packet(senderId, receiverId, Lane.selectFor(message), tick));
+                return message;
+            }
+        });
         for (int step = 0; step < MEASURED_SECONDS * 1000; step++) {
             cluster.runFor(MILLISECOND);
             maxLagMicros = Math.max(maxLagMicros, cluster.getFrontierLagMicros(step % NODE_COUNT));

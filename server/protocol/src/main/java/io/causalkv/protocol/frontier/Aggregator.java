@@ -34,7 +34,7 @@ final class Aggregator {
 
     private final LocalNode node;
     private final TakeoverOrder order;
-private final RoundSchedule schedule;
+    private final RoundSchedule schedule;
     private final int incarnation;
     private final Map<Integer, HeardReport> reportsByNodeId = new TreeMap<>();
     /** The hash of the {@link NodeStates} that each node of the site has. */
@@ -57,7 +57,6 @@ private final RoundSchedule schedule;
     /** The last round in which the cluster was idle, this site was isolated, or {@link #states} changed. */
     private long changedAtSequence;
 
-
     private int quorumEpoch;
     private GroupQuorum quorum;
 
@@ -65,7 +64,7 @@ private final RoundSchedule schedule;
     Aggregator(LocalNode node, TakeoverOrder order, RoundSchedule schedule, PeerMessage.FrontierView lastView) {
         this.node = node;
         this.order = order;
-this.schedule = schedule;
+        this.schedule = schedule;
         incarnation = node.host().random().nextInt();
         summaries = new SummaryTable(node);
         frontier = lastView.frontier();

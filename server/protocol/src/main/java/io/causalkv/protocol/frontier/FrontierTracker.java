@@ -22,7 +22,7 @@ public final class FrontierTracker {
     private final LocalNode node;
     private final Reporter reporter;
     private final TakeoverOrder order;
-private final RoundSchedule schedule;
+    private final RoundSchedule schedule;
     private @Nullable Aggregator aggregator;
     private int aggregatorId = NO_AGGREGATOR;
     private PeerMessage.FrontierView view =
@@ -43,7 +43,7 @@ private final RoundSchedule schedule;
         this.node = node;
         reporter = new Reporter(node);
         order = new TakeoverOrder(node);
-schedule = new RoundSchedule(node);
+        schedule = new RoundSchedule(node);
         viewAtMicros = node.getMonotonicMicros();
         lastTickMicros = viewAtMicros;
         postponeTakeover();
@@ -143,7 +143,10 @@ schedule = new RoundSchedule(node);
         Holdings holdings = null;
         if (diskVerified && !shuttingDown && isConnected() && node.clock().isEstablished()) {
             holdings = reporter.createReport(
-                    liveNodes, frontier.uniteWith(node.state().getFrontier()), schedule.isBusy());
+                    liveNodes,
+                    frontier.uniteWith(node.state().getFrontier()),
+                    states.hiddenLimits(),
+                    schedule.isBusy());
         } else {
             reporter.withdrawReport();
         }
@@ -167,7 +170,10 @@ schedule = new RoundSchedule(node);
         lastTickMicros = node.getMonotonicMicros();
         if (aggregator == null && !shuttingDown && isTakeoverDue()) {
             aggregator = new Aggregator(
-                    node, order, schedule, new PeerMessage.FrontierView(
+                    node,
+                    order,
+                    schedule,
+                    new PeerMessage.FrontierView(
                             view.epoch(), frontier, states, isConnected(), false, view.aggregators()));
             aggregatorId = node.id();
             node.reportEvent(NodeEvent.Type.BECAME_AGGREGATOR, "node=" + node.id());

@@ -26,7 +26,7 @@ final class Intersection {
         NodeSet reporting = NodeSet.EMPTY;
         NodeSet stopped = NodeSet.EMPTY;
         boolean busy = false;
-Context hiddenLimits = Context.EMPTY;
+        Context hiddenLimits = Context.EMPTY;
         for (Holdings part : parts) {
             timestamp = Math.min(timestamp, part.limits().getTimestamp());
             caps.addAll(part.limits().getCaps());
@@ -34,15 +34,14 @@ Context hiddenLimits = Context.EMPTY;
             reporting = reporting.uniteWith(part.nodes().reporting());
             stopped = stopped.uniteWith(part.nodes().stopped());
             busy |= part.nodes().busy();
-hiddenLimits = hiddenLimits.uniteWith(part.hiddenLimits());
+            hiddenLimits = hiddenLimits.uniteWith(part.nodes().hiddenLimits());
         }
         return parts.isEmpty()
                 ? null
                 : new Holdings(
-                        new NodeStates(reporting, stopped, busy),
+                        new NodeStates(reporting, stopped, busy, hiddenLimits),
                         mergeCaps(timestamp, caps, windowMicros),
-                        lags,
-                        hiddenLimits);
+                        lags);
     }
 
     /**

@@ -47,8 +47,8 @@ final class Reporter {
         setLive(false, "cause=not_reporting");
     }
 
-    Holdings createReport(NodeSet liveNodes, Context frontier, boolean busy) {
-        var draft = new Draft(liveNodes, frontier);
+    Holdings createReport(NodeSet liveNodes, Context frontier, Context requestedLimits, boolean busy) {
+        var draft = new Draft(liveNodes, frontier, requestedLimits);
         boolean hasReplica = false;
         boolean hasBoundingReplica = false;
         long ownComplete = draft.nowMicros;
@@ -72,10 +72,15 @@ final class Reporter {
         NodeSet self = NodeSet.of(node.id());
         Context hiddenLimits = node.state().getHiddenWrites().limits();
         return new Holdings(
-                hasReplica && !hasBoundingReplica ? NodeStates.NONE : new NodeStates(self, live ? NodeSet.EMPTY : self, busy),
+                hasReplica && !hasBoundingReplica
+                        ? NodeStates.NONE
+                        : new NodeStates(
+                                self,
+                                live ? NodeSet.EMPTY : self,
+                                busy,
+                                frontier.containsLimits(hiddenLimits) ? Context.EMPTY : hiddenLimits),
                 Context.of(0, draft.timestamp, draft.caps),
-                List.copyOf(draft.lags.values()),
-                frontier.containsLimits(hiddenLimits) ? Context.EMPTY : hiddenLimits);
+                List.copyOf(draft.lags.values()));
     }
 
     private void updateLiveness(long ownLagMicros, boolean isCapped) {
@@ -96,14 +101,16 @@ final class Reporter {
     private final class Draft {
         private final NodeSet liveNodes;
         private final Context frontier;
+        private final Context requestedLimits;
         private final long nowMicros = node.clock().getTimeMicros();
         private final List<Cap> caps = new ArrayList<>();
         private final Map<Integer, ReplicaLag> lags = new TreeMap<>();
         private long timestamp = nowMicros;
 
-        Draft(NodeSet liveNodes, Context frontier) {
+        Draft(NodeSet liveNodes, Context frontier, Context requestedLimits) {
             this.liveNodes = liveNodes;
             this.frontier = frontier;
+            this.requestedLimits = frontier.uniteWith(requestedLimits);
         }
 
         /** Adds the replica's bounds and its lag, and returns false if the frontier has passed it. */
@@ -120,7 +127,7 @@ final class Reporter {
             NodeSet stalledOrigins = NodeSet.EMPTY;
             for (OriginStream stream : replica.getStreams()) {
                 int origin = stream.getOrigin();
-                long position = replica.getListedPosition(stream);
+                long position = getPosition(replica, stream);
                 if (!isAwaited(replica, origin)) {
                     caps.add(new Cap(position, NodeSet.of(origin)));
                     continue;
@@ -142,6 +149,14 @@ final class Reporter {
             return true;
         }
 
+        /** A witness's list raises a cap only as far as hidden writes need, because each listed write that it passes is refused. */
+        private long getPosition(Replica replica, OriginStream stream) {
+            return Math.clamp(
+                    requestedLimits.getLimit(stream.getOrigin()),
+                    replica.getReadablePosition(stream),
+                    replica.getListedPosition(stream));
+        }
+
         private boolean isAwaited(Replica replica, int origin) {
             return (origin == node.id() ? live : liveNodes.contains(origin))
                     && !frontier.hasCap(origin)
@@ -153,7 +168,7 @@ final class Reporter {
         private boolean isPassed(Replica replica, long maxStallMicros) {
 
             for (OriginStream stream : replica.getStreams()) {
-                long position = replica.getListedPosition(stream);
+                long position = getPosition(replica, stream);
                 long toleranceMicros = nowMicros - position > maxStallMicros ? 0 : maxStallMicros / 2;
                 if (position < Math.min(nowMicros, frontier.getLimit(stream.getOrigin())) - toleranceMicros) {
                     return true;

@@ -47,7 +47,8 @@ public final class RoundSchedule {
      * site, so a nearer site's may be older by the difference of the transit times.
      */
     int computeSummaryIntervalTicks(int aggregatorId) {
-        long maxRoundTripMicros = Collections.max(node.getMap().getSiteOf(aggregatorId).roundTripMicros());
+        long maxRoundTripMicros =
+                Collections.max(node.getMap().getSiteOf(aggregatorId).roundTripMicros());
         double slackMicros = (maxRoundTripMicros - node.getRoundTripMicros(aggregatorId)) / 2.0;
         return Math.clamp(1 + Math.round(slackMicros / node.config().tickMicros()), 1, maxIntervalTicks);
     }

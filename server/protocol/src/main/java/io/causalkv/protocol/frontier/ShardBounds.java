@@ -40,7 +40,7 @@ final class ShardBounds {
         if (frozenOrigins.isEmpty()) {
             return List.of();
         }
-        Context granted = frontier.uniteWith(holdings.hiddenLimits());
+        Context granted = frontier.uniteWith(holdings.nodes().hiddenLimits());
         var caps = new ArrayList<Cap>();
         caps.add(new Cap(granted.getTimestamp(), frozenOrigins));
         granted.getCaps()

@@ -13,6 +13,7 @@ import static io.causalkv.core.wire.Fields.writeVarLong;
 import static io.causalkv.protocol.message.ReplicaFields.readNullable;
 import static io.causalkv.protocol.message.ReplicaFields.writeNullable;
 
+import io.causalkv.core.wire.ContextCodec;
 import io.netty.buffer.ByteBuf;
 
 /** The encodings of the messages of the frontier computation, without their type bytes. */
@@ -65,7 +66,8 @@ final class FrontierFields {
                 (buffer, range) -> buffer.writeShort(range.origin())
                         .writeLong(range.start())
                         .writeLong(range.end()));
-        writeList(output, list.partitions(), ByteBuf::writeLong);
+        writeList(output, list.dots(), ContextCodec::writeDot);
+        writeList(output, list.undecidedDots(), ContextCodec::writeDot);
     }
 
     static PeerMessage.ChangeList readChangeList(ByteBuf input) {
@@ -78,7 +80,8 @@ final class FrontierFields {
                         input,
                         buffer -> new PeerMessage.StreamRange(
                                 buffer.readUnsignedShort(), buffer.readLong(), buffer.readLong())),
-                readList(input, ByteBuf::readLong));
+                readList(input, ContextCodec::readDot),
+                readList(input, ContextCodec::readDot));
     }
 
     private static void writeSummary(ByteBuf output, SiteSummary summary) {
@@ -106,22 +109,20 @@ final class FrontierFields {
         writeStates(output, holdings.nodes());
         writeContext(output, holdings.limits());
         writeList(output, holdings.lags(), FrontierFields::writeLag);
-        writeContext(output, holdings.hiddenLimits());
     }
 
     private static Holdings readHoldings(ByteBuf input) {
-        return new Holdings(
-                readStates(input), readContext(input), readList(input, FrontierFields::readLag), readContext(input));
+        return new Holdings(readStates(input), readContext(input), readList(input, FrontierFields::readLag));
     }
 
     private static void writeStates(ByteBuf output, NodeStates states) {
         writeNodeSet(output, states.reporting());
         writeNodeSet(output, states.stopped());
-output.writeBoolean(states.busy());
+        writeContext(output.writeBoolean(states.busy()), states.hiddenLimits());
     }
 
     private static NodeStates readStates(ByteBuf input) {
-        return new NodeStates(readNodeSet(input), readNodeSet(input), input.readBoolean());
+        return new NodeStates(readNodeSet(input), readNodeSet(input), input.readBoolean(), readContext(input));
     }
 
     private static void writeLag(ByteBuf output, ReplicaLag lag) {

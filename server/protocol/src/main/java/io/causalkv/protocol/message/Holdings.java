@@ -7,6 +7,5 @@ import java.util.List;
  * What one node, or a set of nodes, contributes to the frontier.
  *
  * @param limits the writes that their replicas hold, apart from {@code lags}
- * @param hiddenLimits limits above a cap that hidden writes depend on, or an empty context
  */
-public record Holdings(NodeStates nodes, Context limits, List<ReplicaLag> lags, Context hiddenLimits) {}
+public record Holdings(NodeStates nodes, Context limits, List<ReplicaLag> lags) {}

@@ -1,6 +1,8 @@
 package io.causalkv.protocol.message;
 
+import io.causalkv.core.context.Context;
 import io.causalkv.core.context.NodeSet;
+import it.unimi.dsi.fastutil.HashCommon;
 
 /**
  * The nodes that take part in the frontier.
@@ -8,11 +10,10 @@ import io.causalkv.core.context.NodeSet;
  * @param reporting the nodes with a replica that bounds the frontier, or with no replica
  * @param stopped those of them whose own streams have stopped or are capped; the others are <em>live</em>
  * @param busy whether any of them needs the frontier to advance every tick
+ * @param hiddenLimits limits above a cap that their hidden writes depend on, or an empty context
  */
-public record NodeStates(NodeSet reporting, NodeSet stopped, boolean busy) {
-    public static final NodeStates NONE = new NodeStates(NodeSet.EMPTY, NodeSet.EMPTY, false);
-
-    private static final long BUSY_HASH_SEED = 0x9E3779B97F4A7C15L;
+public record NodeStates(NodeSet reporting, NodeSet stopped, boolean busy, Context hiddenLimits) {
+    public static final NodeStates NONE = new NodeStates(NodeSet.EMPTY, NodeSet.EMPTY, false, Context.EMPTY);
 
     public NodeSet computeLiveNodes() {
         return reporting.subtract(stopped);
@@ -20,6 +21,7 @@ public record NodeStates(NodeSet reporting, NodeSet stopped, boolean busy) {
 
     /** Returns a 64-bit hash, by which an aggregator tells whether a node has these states. */
     public long computeHash() {
-        return stopped.computeHash(reporting.computeHash(busy ? BUSY_HASH_SEED : 0));
+        return stopped.computeHash(
+                reporting.computeHash(HashCommon.murmurHash3(2L * hiddenLimits.hashCode() + (busy ? 1 : 0))));
     }
 }

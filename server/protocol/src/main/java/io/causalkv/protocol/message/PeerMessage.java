@@ -46,16 +46,23 @@ public sealed interface PeerMessage {
     record StreamRange(int origin, long start, long end) {}
 
     /**
-     * A part of the list of all partitions that the writes in {@code ranges} have changed.
+     * A part of the list of all writes in {@code ranges}. Each of {@code dots} that has a digest is committed. One without may stand for earlier writes of its origin and locator too.
      *
-     * @param offset the number of partitions in the earlier parts
+     * @param offset the number of {@code dots} in the earlier parts
+     * @param undecidedDots the writes whose decision the sender lacks; they replace those of the earlier parts
      */
     record ChangeList(
-            int shardId, int rangeEpoch, long listId, int offset, List<StreamRange> ranges, List<Long> partitions)
+            int shardId,
+            int rangeEpoch,
+            long listId,
+            int offset,
+            List<StreamRange> ranges,
+            List<Dot> dots,
+            List<Dot> undecidedDots)
             implements PeerMessage {
-        /** Returns a list with the same ranges whose only part is {@code allPartitions}. */
-        public ChangeList withPartitions(List<Long> allPartitions) {
-            return new ChangeList(shardId, rangeEpoch, listId, 0, ranges, allPartitions);
+        /** Returns a list with the same ranges whose only part has {@code allDots}. */
+        public ChangeList withDots(List<Dot> allDots) {
+            return new ChangeList(shardId, rangeEpoch, listId, 0, ranges, allDots, undecidedDots);
         }
     }
 
@@ -211,7 +218,7 @@ public sealed interface PeerMessage {
      */
     record TransferAcknowledge(int shardId, int rangeEpoch, long transferId, int nextSequence, boolean resend)
             implements ShardMessage {
-        /** As {@code nextSequence} from the source, states that the request has not arrived. */
+        /** As {@code nextSequence} from the source, states that the request has not arrived, or that the source has restarted. */
         public static final int UNKNOWN_TRANSFER = -1;
     }
 

@@ -20,6 +20,6 @@ public record Row(Key key, Version version, byte @Nullable [] value, long positi
 
     /** Returns the approximate encoded size. */
     public int getByteCount() {
-        return 32 + key.getEncoded().length + (value == null ? 0 : value.length) + 20 * residualDots.size();
+        return 32 + key.getEncoded().length + (value == null ? 0 : value.length) + 28 * residualDots.size();
     }
 }

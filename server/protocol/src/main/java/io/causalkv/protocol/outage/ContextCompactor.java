@@ -4,6 +4,7 @@ import io.causalkv.core.Limits;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.ShardDots;
+import io.causalkv.core.context.SortKeyDigest;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.state.DotCoverage;
 import java.util.ArrayList;
@@ -44,6 +45,10 @@ public final class ContextCompactor {
         // A session with caps takes those of the frontier, so that it sheds them after the outage.
         long position =
                 context.getCapCount() == 0 ? settledPosition : Math.max(settledPosition, context.getTimestamp());
+        if (context.getDotCount() > 0) {
+            // No write is this old, and a digest above the timestamp has a longer encoding.
+            position = Math.max(position, SortKeyDigest.MAX_VALUE);
+        }
         int passedCount = 0;
         boolean hasCappedDots = false;
         for (;

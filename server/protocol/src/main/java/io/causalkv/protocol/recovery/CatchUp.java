@@ -66,7 +66,7 @@ public final class CatchUp {
         if (receipt.nextSequence() == PeerMessage.TransferAcknowledge.UNKNOWN_TRANSFER) {
             transfersByShardId
                     .values()
-                    .removeIf(transfer -> transfer.transferId == receipt.transferId() && !transfer.hasStarted());
+                    .removeIf(transfer -> transfer.transferId == receipt.transferId() && !transfer.hasStagedChunk());
         } else {
             streamTransfers().forEach(transfer -> transfer.handleReceipt(receipt.transferId()));
         }

@@ -65,7 +65,7 @@ public final class TransferSource {
                 return;
             }
         }
-        if (acknowledge.nextSequence() == 0 && !catchUp.hasTransfer(acknowledge.transferId())) {
+        if (!catchUp.hasTransfer(acknowledge.transferId())) {
             node.sendMessage(
                     senderId,
                     new PeerMessage.TransferAcknowledge(

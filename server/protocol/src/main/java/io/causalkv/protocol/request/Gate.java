@@ -96,7 +96,7 @@ final class Gate {
         Context dependencies = write.getEntry().dependencies();
         for (int index = 0; index < dependencies.getDotCount(); index++) {
             Dot dot = dependencies.getDot(index);
-            if (dot.position() > viewTimestamp && !context.listsDot(dot)) {
+            if (dot.position() > viewTimestamp && !context.listsWrite(dot)) {
                 return false;
             }
         }

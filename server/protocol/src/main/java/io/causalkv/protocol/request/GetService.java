@@ -48,7 +48,21 @@ public final class GetService {
         }
         Refusal refusal = admission.checkReplica(replica, key, context, true);
         refusal = refusal != null ? refusal : admission.checkLoss(replica, new Version(Long.MAX_VALUE, 0));
-        return refusal != null ? refusal : Guard.checkDots(node, replica, context, key.getLocator(), WHOLE_LOCATOR);
+        Context extended = Guard.addListedCommits(replica, context, key.getLocator(), WHOLE_LOCATOR);
+        return refusal != null
+                ? refusal
+                : checkMissingWrites(
+                        Guard.findMissingWrites(node.state(), replica, extended, key.getLocator(), WHOLE_LOCATOR, true),
+                        key,
+                        null);
+    }
+
+    private @Nullable Refusal checkMissingWrites(@Nullable MissingWrites missing, Key key, @Nullable Version version) {
+        if (missing == null) {
+            return null;
+        }
+        missing.restrictToKey(key, version);
+        return missing.toRefusal(node);
     }
 
     /** One get. The gate runs before the store is read, so a version that settles meanwhile is not lost. */
@@ -60,7 +74,7 @@ public final class GetService {
         private Context context;
 
         private int round;
-        private long missingPosition;
+        private @Nullable MissingWrites missingWrites;
 
         /** Those at the start of the read. A repair that ends during it may not be in its result. */
         private List<MissingRows> missingParts = List.of();
@@ -88,13 +102,13 @@ public final class GetService {
                 refuseRead(refusal);
                 return;
             }
-            missingPosition =
-                    Guard.findMissingPosition(node.getMap(), replica, context, key.getLocator(), WHOLE_LOCATOR);
+            context = Guard.addListedCommits(replica, context, key.getLocator(), WHOLE_LOCATOR);
+            missingWrites = Guard.findMissingWrites(
+                    node.state(), replica, context, key.getLocator(), WHOLE_LOCATOR, request.lastResort());
             missingParts = replica.getMissingParts();
             selectWrite(replica);
             // The settle frontier covers every row, so a version above it is newer than any.
             boolean needsRow = selected == null
-                    || missingPosition != Guard.NONE_MISSING
                     || selected.getTimestamp()
                             < node.state().getSettleFrontier().getTimestamp();
             VersionStore.Lookup lookup = needsRow ? node.host().store().findCached(key) : VersionStore.Lookup.ABSENT;
@@ -141,21 +155,16 @@ public final class GetService {
         }
 
         private void finishRead(Replica replica, @Nullable Row row) {
-            // A settled version that is newer than the missing write makes that write irrelevant.
-            if (missingPosition != Guard.NONE_MISSING
-                    && (row == null || row.version().timestamp() <= missingPosition)) {
-                refuseRead(Guard.refuseMissingDot(node, missingPosition));
-                return;
-            }
             var result = new ReadResult(context, request.stable());
             result.observeKey(replica, selected, row);
             if (mayLackVersion(missingParts, result) || mayLackVersion(replica.getMissingParts(), result)) {
                 refuseRead(Guard.refuseMissingRows(node, replica));
                 return;
             }
-            Refusal refusal = admission.checkLoss(replica, result.getVersion());
+            Refusal refusal = checkMissingWrites(missingWrites, request.key(), result.getVersion());
+            refusal = refusal != null ? refusal : admission.checkLoss(replica, result.getVersion());
             if (refusal == null && request.lastResort() && result.getVersion() == null) {
-                refusal = admission.checkAbsence(replica, request.key().getLocator());
+                refusal = admission.checkAbsence(replica);
             }
             if (refusal != null) {
                 refuseRead(refusal);

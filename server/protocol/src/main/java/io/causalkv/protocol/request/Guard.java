@@ -3,26 +3,25 @@ package io.causalkv.protocol.request;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
-import io.causalkv.core.map.ClusterMap;
 import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.state.DurableState;
 import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
 import io.causalkv.protocol.state.UnsettledWrite;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a replica holds everything that a session may have seen of the keys that it reads. */
 final class Guard {
-    /** The result of {@link #findMissingPosition} when the replica holds every dot. */
-    static final long NONE_MISSING = -1;
 
     private Guard() {}
 
     /** Refuses a context with a limit above the replica's {@code complete} watermark for that origin. */
-    static @Nullable Refusal checkLimits(LocalNode node, Replica replica, Context context, long locator) {
-        OriginStream behind = replica.findStreamBehindAt(context, locator);
+    static @Nullable Refusal checkLimits(LocalNode node, Replica replica, Context context) {
+        OriginStream behind = replica.findUnlistedStream(context);
         if (behind == null) {
             return null;
         }
@@ -36,42 +35,67 @@ final class Guard {
     }
 
     /**
-     * Returns the highest position of a dot that the context depends on, explicitly or through a requirement, that the
-     * replica does not hold, and whose locator equals {@code locator} in the bits of {@code locatorMask}.
+     * Adds to {@code context} the writes that the replica has received without their decision, and that a witness lists
+     * as committed. The gate then shows them.
      */
-    static long findMissingPosition(ClusterMap map, Replica replica, Context context, long locator, long locatorMask) {
-        long position = NONE_MISSING;
+    static Context addListedCommits(Replica replica, Context context, long locator, long locatorMask) {
+        Context extended = context;
+        List<Dot> listedDots = replica.getMissedChanges().listDots(locator);
+        for (int index = 0; index < listedDots.size(); index++) {
+            Dot dot = listedDots.get(index);
+            if (dot.hasDigest()
+                    && matchesLocator(dot, locator, locatorMask)
+                    && replica.holdsDot(dot)
+                    && !holdsListedWrite(replica, context, dot)) {
+                extended = extended.addDot(dot);
+            }
+        }
+        return extended;
+    }
+
+    /**
+     * Returns the writes that the replica lacks and whose locators equal {@code locator} in the bits of {@code locatorMask}, or null if there is none.
+     * It knows them from the context, from requirements, from gaps and from witnesses.
+     */
+    static @Nullable MissingWrites findMissingWrites(
+            DurableState state, Replica replica, Context context, long locator, long locatorMask, boolean lastResort) {
+        MissingWrites missing = null;
         for (int index = 0; index < context.getDotCount(); index++) {
             Dot dot = context.getDot(index);
             boolean matches = dot.isShardDot()
-                    ? map.isDescendant(replica.getShard().id(), dot.getShardId())
-                    : ((dot.locator() ^ locator) & locatorMask) == 0;
+                    ? state.getMap().isDescendant(replica.getShard().id(), dot.getShardId())
+                    : matchesLocator(dot, locator, locatorMask);
             if (matches && !replica.holdsDot(dot)) {
-                position = Math.max(position, dot.position());
+                missing = MissingWrites.addDot(missing, dot, true);
             }
         }
-        for (int index = 0; index < replica.getStreams().size(); index++) {
-            position = Math.max(
-                    position, findHiddenPosition(replica.getStreams().get(index), context, locator, locatorMask));
+        // The gate hides an undecided write inside a gap, although the limits of its own session may cover it.
+        for (int streamIndex = 0; streamIndex < replica.getStreams().size(); streamIndex++) {
+            List<UnsettledWrite> writes = replica.getStreams().get(streamIndex).getUndecidedGapWrites();
+            for (int index = 0; index < writes.size(); index++) {
+                Dot dot = writes.get(index).toDot();
+                if (matchesLocator(dot, locator, locatorMask)
+                        && context.coversByLimit(dot)
+                        && !context.listsWrite(dot)) {
+                    missing = MissingWrites.addDot(missing, dot, true);
+                }
+            }
+        }
+        if (!replica.getMissedChanges().getListIds().isEmpty()
+                && replica.findStreamBehind(context.uniteWith(state.getFrontier())) != null) {
+            missing = addListedWrites(missing, replica, context, locator, locatorMask, lastResort);
         }
         if (replica.getUnmetRequirements().isEmpty()) {
-            return position;
+            return missing;
         }
         for (HeldEntry held : replica.getUnmetRequirements()) {
             if (held.entry() instanceof Entry.Requirement(long requirementPosition, Dot target)
-                    && ((target.locator() ^ locator) & locatorMask) == 0
+                    && matchesLocator(target, locator, locatorMask)
                     && requirementPosition <= context.getLimit(held.origin())) {
-                position = Math.max(position, target.position());
+                missing = MissingWrites.addDot(missing, target, true);
             }
         }
-        return position;
-    }
-
-    /** Refuses a context with a dot that {@link #findMissingPosition} finds. */
-    static @Nullable Refusal checkDots(
-            LocalNode node, Replica replica, Context context, long locator, long locatorMask) {
-        long missingPosition = findMissingPosition(node.getMap(), replica, context, locator, locatorMask);
-        return missingPosition == NONE_MISSING ? null : refuseMissingDot(node, missingPosition);
+        return missing;
     }
 
     static Refusal refuseMissingRows(LocalNode node, Replica replica) {
@@ -81,26 +105,43 @@ final class Guard {
                         + node.id());
     }
 
-    static Refusal refuseMissingDot(LocalNode node, long missingPosition) {
-        return new Refusal(
-                ErrorCode.REPLICA_BEHIND,
-                "node " + node.id() + " has not received a write at position " + missingPosition
-                        + " that the session depends on",
-                node.clock().getTimeMicros() - missingPosition < node.getTimeoutMicros());
+    private static boolean matchesLocator(Dot dot, long locator, long locatorMask) {
+        return ((dot.locator() ^ locator) & locatorMask) == 0;
     }
 
-    /** The gate hides an undecided write inside a gap, although the limits of its own session may cover it. */
-    private static long findHiddenPosition(OriginStream stream, Context context, long locator, long locatorMask) {
-        long position = NONE_MISSING;
-        List<UnsettledWrite> writes = stream.getUndecidedGapWrites();
-        for (int index = 0; index < writes.size(); index++) {
-            Dot dot = writes.get(index).toDot();
-            if (((dot.locator() ^ locator) & locatorMask) == 0
-                    && context.coversByLimit(dot)
-                    && !context.listsDot(dot)) {
-                position = Math.max(position, dot.position());
+    /** Returns whether the gate can show the writes for which a witness has listed {@code dot}. */
+    private static boolean holdsListedWrite(Replica replica, Context context, Dot dot) {
+        OriginStream stream = replica.findStream(dot.origin());
+        if (stream == null || dot.position() <= replica.getReadablePosition(stream)) {
+            return stream == null
+                    || replica.holdsDot(dot)
+                    || !stream.getWatermarks().isInsideGap(dot.position());
+        }
+        UnsettledWrite write = stream.findWrite(dot.position());
+        return dot.hasDigest()
+                && replica.holdsDot(dot)
+                && (write == null || write.isCommitted() || context.listsWrite(dot));
+    }
+
+    /** Adds the writes that witnesses have listed. They matter only while the replica is behind. */
+    private static @Nullable MissingWrites addListedWrites(
+            @Nullable MissingWrites known,
+            Replica replica,
+            Context context,
+            long locator,
+            long locatorMask,
+            boolean lastResort) {
+        MissingWrites missing = known;
+        boolean required = !lastResort || replica.findStreamBehind(context) != null;
+        var dots = new ArrayList<>(replica.getMissedChanges().listDots(locator));
+        replica.getMissedChanges().getUndecidedDots().stream()
+                .filter(context::coversByLimit)
+                .forEach(dots::add);
+        for (Dot dot : dots) {
+            if (matchesLocator(dot, locator, locatorMask) && !holdsListedWrite(replica, context, dot)) {
+                missing = MissingWrites.addDot(missing, dot, required);
             }
         }
-        return position;
+        return missing;
     }
 }

@@ -23,9 +23,6 @@ public final class ReadAdmission {
     /** For how many failure timeouts after a snapshot read the node keeps older versions. */
     private static final int SNAPSHOT_ACTIVITY_TIMEOUTS = 30;
 
-    /** Is in no partition, and so stands for those that have not changed. */
-    private static final long NO_LOCATOR = -1;
-
     private final LocalNode node;
     private final FrontierTracker tracker;
     private final DiskVerifier verifier;
@@ -59,7 +56,7 @@ public final class ReadAdmission {
     /** Returns whether {@code replica} would answer a session that has seen the frontier, at least as a last resort. */
     public boolean canServeShard(Replica replica) {
         return replica.getSelf().isServing()
-                && checkServingReplica(replica, NO_LOCATOR, node.state().getFrontier(), true) == null;
+                && checkServingReplica(replica, node.state().getFrontier(), true) == null;
     }
 
     void recordSnapshotRead() {
@@ -78,11 +75,11 @@ public final class ReadAdmission {
             return refusal;
         }
         return replica.getSelf().isServing()
-                ? checkServingReplica(replica, key.getLocator(), context, lastResort)
+                ? checkServingReplica(replica, context, lastResort)
                 : Refusal.forMissingReplica(node, key);
     }
 
-    private @Nullable Refusal checkServingReplica(Replica replica, long locator, Context context, boolean lastResort) {
+    private @Nullable Refusal checkServingReplica(Replica replica, Context context, boolean lastResort) {
         if (!replica.isInitialized() && replica.getLoss().isOpen()) {
             return checkLoss(replica, null);
         }
@@ -94,12 +91,12 @@ public final class ReadAdmission {
         }
         if (!lastResort
                 && (!tracker.isReporting()
-                        || replica.findStreamBehindAt(node.state().getFrontier(), locator) != null)) {
+                        || replica.findUnlistedStream(node.state().getFrontier()) != null)) {
             return Refusal.of(
                     ErrorCode.REPLICA_BEHIND,
                     "node " + node.id() + " lags the frontier and answers only if no other replica can");
         }
-        return Guard.checkLimits(node, replica, context, locator);
+        return Guard.checkLimits(node, replica, context);
     }
 
     /** Checks one key's {@code version}. It is null for an absent key, and for a scan, which omits the absent keys. */
@@ -115,8 +112,8 @@ public final class ReadAdmission {
 
     /** Refuses to report a key as absent while the replica is known to have missed writes. */
     @Nullable
-    Refusal checkAbsence(Replica replica, long locator) {
-        return verifier.isVerified() && replica.findStreamBehindAt(node.state().getFrontier(), locator) == null
+    Refusal checkAbsence(Replica replica) {
+        return verifier.isVerified() && replica.findUnlistedStream(node.state().getFrontier()) == null
                 ? null
                 : Refusal.of(
                         ErrorCode.REPLICA_BEHIND,

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +83,9 @@ public final class ScanService {
         private long reservedBytes;
         private long storedItemBytes;
 
+        /** The partition's first stored keys. They are read only if the range does not account for a missing write. */
+        private @Nullable List<Key> partitionKeys;
+
         Attempt(Request.Scan request, Consumer<Reply> onReply) {
             this.request = request;
             this.onReply = onReply;
@@ -95,7 +99,7 @@ public final class ScanService {
             Replica replica = node.state().findReplicaByLocator(partition);
             Refusal refusal = replica == null
                     ? Refusal.forMissingReplica(node, request.range().start())
-                    : checkGuard(replica);
+                    : checkBeforeRead(replica);
             if (refusal != null) {
                 admission.parkOrRefuse(refusal, request, onReply, deadlineMicros, this);
             } else if (replica != null) {
@@ -176,18 +180,64 @@ public final class ScanService {
             }
             Refusal refusal = admission.checkReplica(replica, request.range().start(), context, request.lastResort());
             refusal = refusal != null ? refusal : admission.checkLoss(replica, null);
-            refusal = refusal != null ? refusal : admission.checkAbsence(replica, partition);
-            return refusal != null ? refusal : Guard.checkDots(node, replica, context, partition, PARTITION_MASK);
+            return refusal != null ? refusal : admission.checkAbsence(replica);
         }
 
-        /** Runs the gate for every key of the range that has an unsettled write. */
-        private void selectWrites(Replica replica) {
-            var gate = new Gate(replica, context, node.state().getFrontier());
+        /** A missing write that is about to arrive is awaited without a disk read. The rows may supersede any other. */
+        private @Nullable Refusal checkBeforeRead(Replica replica) {
+            MissingWrites missing = findMissingWrites(replica);
+            Refusal refusal = missing == null ? null : missing.toRefusal(node);
+            Refusal guardRefusal = checkGuard(replica);
+            return guardRefusal == null && refusal != null && refusal.imminent() ? refusal : guardRefusal;
+        }
+
+        private @Nullable MissingWrites findMissingWrites(Replica replica) {
+            context = Guard.addListedCommits(replica, context, partition, PARTITION_MASK);
+            return Guard.findMissingWrites(
+                    node.state(), replica, context, partition, PARTITION_MASK, request.lastResort());
+        }
+
+        /** Refuses the page unless each missing write is superseded in it, or is to a key outside it. */
+        private @Nullable Refusal checkMissingWrites(
+                MissingWrites missing, Set<Key> unsettledKeys, VersionStore.RowPage stored) {
+            selected.forEach((key, write) ->
+                    missing.removeSuperseded(key, write.getEntry().version()));
+            stored.rows().forEach(row -> missing.removeSuperseded(row.key(), row.version()));
+            KeyRange pageRange = stored.nextKey() == null
+                    ? request.range()
+                    : new KeyRange(request.range().start(), stored.nextKey());
+            Stream.concat(unsettledKeys.stream(), partitionKeys == null ? Stream.empty() : partitionKeys.stream())
+                    .filter(key -> key.isInSamePartition(pageRange.start()) && !pageRange.containsKey(key))
+                    .forEach(missing::removeKey);
+            return missing.toRefusal(node);
+        }
+
+        /** Reads {@link #partitionKeys} and starts again. Returns false if that cannot help. */
+        private boolean tryReadPartitionKeys(VersionStore.RowPage stored) {
+            var whole = new KeyRange(request.range().start().withSortKey(new byte[0]), null);
+            if (partitionKeys != null
+                    || (whole.equals(request.range()) && stored.nextKey() == null)
+                    || admission.beginDiskRead(request) != null) {
+                return false;
+            }
+            node.host().store().scanRows(whole, Limits.MAX_SCAN_ITEMS, page -> {
+                admission.endDiskRead(request);
+                partitionKeys = page.rows().stream().map(Row::key).toList();
+                run();
+            });
+            return true;
+        }
+
+        /** Runs the gate for those of {@code unsettledKeys} that are in the range. */
+        private void selectWrites(Gate gate, Set<Key> unsettledKeys) {
             selected.clear();
             newestUntil = Long.MAX_VALUE;
             int optionalCount =
                     round == 0 && !request.stable() ? node.config().shortContextDots() - context.getDotCount() : 0;
-            for (Key key : listUnsettledKeys(replica, gate)) {
+            for (Key key : unsettledKeys) {
+                if (!request.range().containsKey(key)) {
+                    continue;
+                }
                 UnsettledWrite write = gate.selectWrite(key, optionalCount > 0);
                 newestUntil = Math.min(newestUntil, gate.findNewestUntil(key, write));
                 if (write != null) {
@@ -213,7 +263,6 @@ public final class ScanService {
                     keys.add(named.getEntry().key());
                 }
             }
-            keys.removeIf(key -> !request.range().containsKey(key));
             return keys;
         }
 
@@ -223,7 +272,19 @@ public final class ScanService {
                 admission.parkOrRefuse(refusal, request, onReply, deadlineMicros, this);
                 return;
             }
-            selectWrites(replica);
+            MissingWrites missing = findMissingWrites(replica);
+            var gate = new Gate(replica, context, node.state().getFrontier());
+            Set<Key> unsettledKeys = listUnsettledKeys(replica, gate);
+            selectWrites(gate, unsettledKeys);
+            refusal = missing == null ? null : checkMissingWrites(missing, unsettledKeys, stored);
+            if (refusal == null) {
+                finishRound(replica, stored);
+            } else if (refusal.imminent() || !tryReadPartitionKeys(stored)) {
+                admission.parkOrRefuse(refusal, request, onReply, deadlineMicros, this);
+            }
+        }
+
+        private void finishRound(Replica replica, VersionStore.RowPage stored) {
             var result = new ReadResult(context, request.stable());
             result.observeAbsence(replica);
             var items = new ArrayList<Reply.Item>();

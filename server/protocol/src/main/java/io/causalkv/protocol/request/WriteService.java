@@ -127,8 +127,7 @@ public final class WriteService {
                                 ? new Reply.Done(
                                         id,
                                         compactor.compactContext(
-                                                dependencies.addDot(new Dot(node.id(), position, entry.getLocator())),
-                                                0))
+                                                dependencies.addDot(Dot.forWrite(node.id(), position, entry.key())), 0))
                                 : new Reply.Failure(
                                         id,
                                         ErrorCode.WRITE_ABORTED,

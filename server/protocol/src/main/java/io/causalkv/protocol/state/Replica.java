@@ -214,21 +214,19 @@ public final class Replica {
         missedChanges = changes;
     }
 
-    /** Returns the highest limit of the stream's origin that the replica can serve for the partitions that have not changed. */
+    /** Returns the highest limit of the stream's origin that the replica can serve for the keys that have not changed. */
     public long getListedPosition(OriginStream stream) {
         return Math.max(getReadablePosition(stream), missedChanges.getEnd(stream.getOrigin()));
     }
 
-    /** As {@link #findStreamBehind(Context)}, but ignores the writes that are known to be in other partitions. */
-    public @Nullable OriginStream findStreamBehindAt(Context context, long locator) {
-        OriginStream behind = findStreamBehind(context);
-        if (behind == null || missedChanges.containsLocator(locator)) {
-            return behind;
-        }
-        return streams.stream()
-                .filter(stream -> getListedPosition(stream) < context.getLimit(stream.getOrigin()))
-                .findFirst()
-                .orElse(null);
+    /** As {@link #findStreamBehind}, but ignores the writes that witnesses have listed. */
+    public @Nullable OriginStream findUnlistedStream(Context context) {
+        return findStreamBehind(context) == null
+                ? null
+                : streams.stream()
+                        .filter(stream -> getListedPosition(stream) < context.getLimit(stream.getOrigin()))
+                        .findFirst()
+                        .orElse(null);
     }
 
     /** Returns the fences that still have an effect. */

@@ -124,8 +124,8 @@ public final class Settler {
     private static boolean isSuperseded(UnsettledWrite write, Context frontier) {
         UnsettledWrite successor = Objects.requireNonNull(write.getVersions()).findSuccessor(write);
         return successor != null
-                && frontier.coversByLimit(write.toDot())
-                && frontier.coversByLimit(successor.toDot())
+                && write.isCoveredBy(frontier)
+                && successor.isCoveredBy(frontier)
                 && successor.hasDependenciesWithin(frontier);
     }
 }

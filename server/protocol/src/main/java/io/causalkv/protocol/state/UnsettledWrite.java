@@ -78,7 +78,11 @@ public final class UnsettledWrite {
     }
 
     public Dot toDot() {
-        return new Dot(origin, position, locator);
+        return Dot.forWrite(origin, position, key);
+    }
+
+    boolean isCoveredBy(Context limits) {
+        return position <= limits.getLimit(origin);
     }
 
     HeldEntry toHeldEntry() {

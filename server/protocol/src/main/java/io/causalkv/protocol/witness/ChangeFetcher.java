@@ -33,7 +33,7 @@ final class ChangeFetcher {
             }
             if (!needsList(replica)) {
                 replica.setMissedChanges(MissedChanges.NONE);
-            } else if ((hasJustReturned && countResponsivePeers(replica) == 0)
+            } else if (hasJustReturned
                     || replica.getStreams().stream()
                             .anyMatch(stream -> replica.getListedPosition(stream) < getLimit(stream))) {
                 Shard shard = replica.getShard();
@@ -57,23 +57,16 @@ final class ChangeFetcher {
             replica.setMissedChanges(isContiguous ? missed.addList(list) : missed.skipList(list.listId()));
             node.reportEvent(
                     NodeEvent.Type.CHANGE_LIST_RECEIVED,
-                    "shard=" + list.shardId() + " partitions="
-                            + list.partitions().size() + " usable=" + isContiguous);
+                    "shard=" + list.shardId() + " dots=" + list.dots().size() + " usable=" + isContiguous);
         }
     }
 
     private boolean needsList(Replica replica) {
         return replica.isInitialized()
-                && countResponsivePeers(replica) < replica.listPeers().size()
+                && !replica.listPeers().stream().allMatch(peer -> peers.isResponsive(peer.nodeId()))
                 && replica.listPeers().stream()
                         .noneMatch(peer -> peers.isResponsive(peer.nodeId())
                                 && isCloserToFrontier(replica, peers.findStatus(peer.nodeId(), replica)));
-    }
-
-    private long countResponsivePeers(Replica replica) {
-        return replica.listPeers().stream()
-                .filter(peer -> peers.isResponsive(peer.nodeId()))
-                .count();
     }
 
     private boolean isCloserToFrontier(Replica replica, @Nullable ReplicaStatus status) {

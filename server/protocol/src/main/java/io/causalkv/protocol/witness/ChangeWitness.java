@@ -1,9 +1,10 @@
 package io.causalkv.protocol.witness;
 
+import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.node.LocalNode;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +20,7 @@ final class ChangeWitness {
     private record Source(int shardId, int senderId) {}
 
     private static final class KeptList {
-        private final LongArrayList partitions = new LongArrayList();
+        private final List<Dot> dots = new ArrayList<>();
         private PeerMessage.ChangeList lastPart;
         private long heardAtMicros;
 
@@ -47,9 +48,9 @@ final class ChangeWitness {
             list = new KeptList(part);
             listsBySource.put(source, list);
         }
-        if (list != null && list.lastPart.listId() == part.listId() && list.partitions.size() == part.offset()) {
-            list.partitions.addAll(part.partitions());
-            list.lastPart = part.withPartitions(List.of());
+        if (list != null && list.lastPart.listId() == part.listId() && list.dots.size() == part.offset()) {
+            list.dots.addAll(part.dots());
+            list.lastPart = part.withDots(List.of());
             list.heardAtMicros = node.getMonotonicMicros();
         } else if (askedSources.add(source)) {
             node.sendMessage(senderId, new PeerMessage.ChangeListRequest(part.shardId(), List.of()));
@@ -61,7 +62,7 @@ final class ChangeWitness {
             if (source.shardId == request.shardId()
                     && !request.knownListIds().contains(list.lastPart.listId())
                     && node.getMonotonicMicros() - list.heardAtMicros > node.getTimeoutMicros() / 2) {
-                node.sendMessage(senderId, list.lastPart.withPartitions(list.partitions.clone()));
+                node.sendMessage(senderId, list.lastPart.withDots(List.copyOf(list.dots)));
             }
         });
     }

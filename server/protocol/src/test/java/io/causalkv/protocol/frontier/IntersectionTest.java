@@ -54,7 +54,7 @@ class IntersectionTest {
     }
 
     private static Holdings createHoldings(Context limits) {
-        return new Holdings(NodeStates.NONE, limits, List.of(), Context.EMPTY);
+        return new Holdings(NodeStates.NONE, limits, List.of());
     }
 
     private static Cap createCap(long position, int... origins) {

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** The fields of each sample differ from each other, so a codec that swaps two of them fails. */
 class CodecTest {
     private static final Key KEY = Key.of("items", "home", "partition", "sort");
-    private static final Dot DOT = new Dot(7, 2000, KEY.getLocator());
+    private static final Dot DOT = Dot.forWrite(7, 2000, KEY);
     private static final Context FRONTIER = Context.of(3, 1000, List.of(new Cap(500, NodeSet.of(1, 2, 70))));
     private static final Watermarks FROM = new Watermarks(65_535, 900, 800);
     private static final Watermarks TO = new Watermarks(65_535, Watermarks.SEALED, 850);
@@ -55,10 +55,9 @@ class CodecTest {
             .withFinishedPart(1)
             .withEnd(300);
     private static final Holdings HOLDINGS = new Holdings(
-            new NodeStates(NodeSet.of(1, 2), NodeSet.of(2), true),
+            new NodeStates(NodeSet.of(1, 2), NodeSet.of(2), true, Context.of(0, 4)),
             FRONTIER,
-            List.of(new ReplicaLag(1, 2, true, NodeSet.of(3))),
-            Context.of(0, 4));
+            List.of(new ReplicaLag(1, 2, true, NodeSet.of(3))));
     private static final Fence FENCE = new Fence(1, 500, 900, 800, 700);
     private static final StreamGap GAP = new StreamGap(100, 150, 200, NodeSet.of(2), NodeSet.of(1, 3));
     private static final List<GapTable.OriginGaps> GAPS =
@@ -71,7 +70,14 @@ class CodecTest {
                 new PeerMessage.Acknowledge(1, 2, 3),
                 new PeerMessage.GapEnvelope(0, 5, GAPS, new PeerMessage.MapRequest()),
                 new PeerMessage.GapTableRequest(),
-                new PeerMessage.ChangeList(1, 2, -3, 4, List.of(new PeerMessage.StreamRange(5, 6, 7)), List.of(8L)),
+                new PeerMessage.ChangeList(
+                        1,
+                        2,
+                        -3,
+                        4,
+                        List.of(new PeerMessage.StreamRange(5, 6, 7)),
+                        List.of(DOT),
+                        List.of(DOT.removeDigest())),
                 new PeerMessage.ChangeListRequest(1, List.of(-2L)),
                 new PeerMessage.Status(
                         1,

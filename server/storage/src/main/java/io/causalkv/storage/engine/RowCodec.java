@@ -3,10 +3,12 @@ package io.causalkv.storage.engine;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Dot;
+import io.causalkv.core.context.SortKeyDigest;
 import io.causalkv.protocol.message.Row;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -24,15 +26,21 @@ public final class RowCodec {
     private static final int POSITION_OFFSET = 16;
     private static final int VALUE_LENGTH_OFFSET = 24;
     private static final int DOT_BYTES = 20;
+
+    /** Marks the position of a dot that is followed by its digest. */
+    private static final long DIGEST_FLAG = Long.MIN_VALUE;
+
     private static final int TOMBSTONE = -1;
 
     private RowCodec() {}
 
     public static int computeLength(Row row) {
         byte[] value = row.value();
-        return HEADER_BYTES
-                + (value == null ? 0 : value.length)
-                + DOT_BYTES * row.residualDots().size();
+        int length = HEADER_BYTES + (value == null ? 0 : value.length);
+        for (int index = 0; index < row.residualDots().size(); index++) {
+            length += computeDotLength(row.residualDots().get(index));
+        }
+        return length;
     }
 
     public static void writePayload(MemorySegment memory, long offset, Row row) {
@@ -46,11 +54,15 @@ public final class RowCodec {
             MemorySegment.copy(value, 0, memory, ValueLayout.JAVA_BYTE, dotOffset, value.length);
             dotOffset += value.length;
         }
-        for (int index = 0; index < row.residualDots().size(); index++, dotOffset += DOT_BYTES) {
+        for (int index = 0; index < row.residualDots().size(); index++) {
             Dot dot = row.residualDots().get(index);
-            memory.set(LONG, dotOffset, dot.position());
+            memory.set(LONG, dotOffset, dot.position() | (dot.hasDigest() ? DIGEST_FLAG : 0));
             memory.set(LONG, dotOffset + Long.BYTES, dot.locator());
             memory.set(INT, dotOffset + 2 * Long.BYTES, dot.origin());
+            if (dot.hasDigest()) {
+                memory.set(LONG, dotOffset + DOT_BYTES, dot.digest());
+            }
+            dotOffset += computeDotLength(dot);
         }
     }
 
@@ -88,14 +100,19 @@ public final class RowCodec {
     }
 
     private static List<Dot> readDots(MemorySegment memory, long startOffset, long endOffset) {
-        Dot[] dots = new Dot[(int) ((endOffset - startOffset) / DOT_BYTES)];
-        for (int index = 0; index < dots.length; index++) {
-            long offset = startOffset + (long) index * DOT_BYTES;
-            dots[index] = new Dot(
+        var dots = new ArrayList<Dot>();
+        for (long offset = startOffset; offset < endOffset; offset += computeDotLength(dots.getLast())) {
+            long position = memory.get(LONG, offset);
+            dots.add(new Dot(
                     memory.get(INT, offset + 2 * Long.BYTES),
-                    memory.get(LONG, offset),
-                    memory.get(LONG, offset + Long.BYTES));
+                    position & ~DIGEST_FLAG,
+                    memory.get(LONG, offset + Long.BYTES),
+                    (position & DIGEST_FLAG) == 0 ? SortKeyDigest.UNKNOWN : memory.get(LONG, offset + DOT_BYTES)));
         }
-        return List.of(dots);
+        return List.copyOf(dots);
+    }
+
+    private static int computeDotLength(Dot dot) {
+        return DOT_BYTES + (dot.hasDigest() ? Long.BYTES : 0);
     }
 }

@@ -23,8 +23,11 @@ record RefusalClassifier(SimulatedCluster cluster, WriteLedger ledger, FaultHist
         if (!keys.stream().allMatch(key -> isReadable(key, past))) {
             return "necessary_refusals";
         }
-        if (keys.stream().anyMatch(key -> listsStrandedWrite(token, key) || coversMissedWrite(token, key))) {
+        if (keys.stream().anyMatch(key -> coversStrandedWrite(token, key))) {
             return "unavoidable_refusals.token_covers_stranded_write";
+        }
+        if (keys.stream().anyMatch(key -> coversStrandedWrite(addOtherResults(token, keys, key), key))) {
+            return "unavoidable_refusals.snapshot_covers_stranded_write";
         }
         if (keys.stream().anyMatch(key -> viewCoversMissedWrite(token, key))) {
             return "avoidable_refusals.frontier_covers_stranded_write";
@@ -83,8 +86,28 @@ record RefusalClassifier(SimulatedCluster cluster, WriteLedger ledger, FaultHist
                                 && faults.computeLastOverlapMicros(replica, peer) < CATCH_UP_MICROS));
     }
 
+    private boolean coversStrandedWrite(Context token, Key key) {
+        return listsStrandedWrite(token, key) || coversMissedWrite(token, key);
+    }
+
+    /** Returns the token under which a snapshot must read {@code key}: it includes the pasts of the other results. */
+    private Context addOtherResults(Context token, List<Key> keys, Key key) {
+        return keys.stream()
+                .filter(other -> !other.equals(key))
+                .flatMap(other ->
+                        getHealthyReplicas(other).stream().map(replica -> ReplicaContents.computePast(replica, other)))
+                .reduce(token, Context::uniteWith);
+    }
+
+    /** A stranded write explains no refusal once a healthy replica has settled a newer version. */
     private boolean listsStrandedWrite(Context token, Key key) {
+        long settledTimestamp = getHealthyReplicas(key).stream()
+                .map(replica -> replica.findRow(key))
+                .mapToLong(row -> row == null ? 0 : row.version().timestamp())
+                .max()
+                .orElse(0);
         return streamStrandedPositions(key)
+                .filter(position -> position >= settledTimestamp)
                 .anyMatch(position -> token.getDots().stream().anyMatch(dot -> dot.position() == position));
     }
 

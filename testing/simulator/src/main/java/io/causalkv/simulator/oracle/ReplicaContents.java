@@ -3,6 +3,7 @@ package io.causalkv.simulator.oracle;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.context.Dot;
 import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.message.ReplicaStatus;
@@ -38,6 +39,26 @@ final class ReplicaContents {
             }
         }
         return false;
+    }
+
+    /** Returns what a session can inherit from the versions of {@code key} at {@code node}. */
+    static Context computePast(SimulatedNode node, Key key) {
+        Row row = node.findRow(key);
+        Context past = row == null
+                ? Context.EMPTY
+                : node.getProtocol()
+                        .getDiagnostics()
+                        .frontier()
+                        .truncateAt(row.position())
+                        .addDots(row.residualDots().toArray(Dot[]::new));
+        for (HeldEntry held : node.getProtocol().listUnsettled()) {
+            if (held.committed()
+                    && held.entry() instanceof Entry.Write entry
+                    && entry.key().equals(key)) {
+                past = past.uniteWith(entry.dependencies());
+            }
+        }
+        return past;
     }
 
     static boolean isInGap(SimulatedNode node, int origin, Entry.Write write) {
