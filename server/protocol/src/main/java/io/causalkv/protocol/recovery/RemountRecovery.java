@@ -34,14 +34,16 @@ record RemountRecovery(LocalNode node, Replica replica, Map<Integer, ReplicaStat
                             .allMatch(status -> status.loss().offeredAtMicros() == loss.offeredAtMicros());
             return loss.withRemount(isFinished ? remount.withPhase(Remount.Phase.NONE) : remount);
         }
-        if (!canOfferRows(loss)) {
+        // If cluster time was reused, the disk has writes above the recorded loss.
+ long endPosition = Math.max(loss.recordedThrough(), StreamCollector.computeOwnPositionBound(node));
+ if (!canOfferRows(loss, endPosition)) {
             return loss.withRemount(remount);
         }
         // An undecided write may have been acknowledged. One below the purge horizon may have been deleted since.
         ShardRepair.mergeRetainedWrites(
                 node,
                 replica,
-                write -> write.position() <= loss.recordedThrough()
+                write -> write.position() <= endPosition
                         && write.version().timestamp() > replica.getPurgeHorizon());
         return loss.withOfferedAt(
                         Math.max(loss.offeredAtMicros() + 1, node.clock().getTimeMicros()))
@@ -49,10 +51,10 @@ record RemountRecovery(LocalNode node, Replica replica, Map<Integer, ReplicaStat
     }
 
     /** Several remounted replicas offer one after another, in the order of their ids, so each offer includes the earlier ones. */
-    private boolean canOfferRows(ShardLoss loss) {
+    private boolean canOfferRows(ShardLoss loss, long endPosition) {
         return haveAllAnswered()
-                && replica.getSettledThrough() >= loss.recordedThrough()
-                && node.state().getSettleFrontier().getTimestamp() >= loss.recordedThrough()
+                && replica.getSettledThrough() >= endPosition
+                && node.state().getSettleFrontier().getTimestamp() >= endPosition
                 && statuses.entrySet().stream().allMatch(entry -> {
                     ShardLoss theirs = entry.getValue().loss();
                     return entry.getValue().isWholeCopy()
