@@ -58,6 +58,14 @@ class SeedTest {
     }
 
     @Test
+    void findsNoViolationWhenVolumesAreMissingAndClocksAreWrong() {
+        SimulationReport report = runSeeds(ScenarioKind.VOLUME_FAULTS, 20);
+
+        assertThat(report.violations()).isEmpty();
+        assertThat(report.coverage()).containsKeys("clock.full_restarts", "oracle.lost_writes_probed");
+    }
+
+    @Test
     void runsSeveralNodesPerSiteOfTheReferenceDeployment() {
         SeedResult result = Simulation.runScenario(
                 0,

@@ -74,7 +74,8 @@ public final class GapCloser {
                 continue;
             }
             // While a loss is only suspected, a missing disk may still return with entries inside the gap.
- if (haveAllMerged(replica) && replica.getLoss().suspectedThrough() <= replica.getLoss().recordedThrough()) {
+            if (haveAllMerged(replica)
+                    && replica.getLoss().suspectedThrough() <= replica.getLoss().recordedThrough()) {
                 for (OriginStream stream : replica.getStreams()) {
                     stream.getGaps().forEach(gap -> closeGap(replica, stream.getOrigin(), gap));
                 }

@@ -66,7 +66,8 @@ public final class StreamResumer {
                 node.reportEvent(NodeEvent.Type.ROLLBACK_DETECTED, "shard=" + shardId + " peer=" + peer.nodeId());
                 node.commits().stageRecord(new LogRecord.ReplicaMarked(shardId, false, true));
                 return;
-            } else if (status != null && status.phase().mayLackAcknowledgedWrites()
+            } else if (status != null
+                    && status.phase().mayLackAcknowledgedWrites()
                     && replica.getLoss().remount().lackedOriginIds().contains(peer.nodeId())) {
                 // Only the peer's missing disk may know that this node has extended its stream on another disk.
                 unansweredIds.set(peer.nodeId());
