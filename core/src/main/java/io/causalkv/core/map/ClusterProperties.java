@@ -10,11 +10,16 @@ import java.util.List;
  * @param nextNodeId above every node id that the cluster has used, or 0 if no change has recorded it
  * @param nextIndexes by site id, above every node index that the site has used; empty if no change has recorded them
  * @param resets the resets of the control plane, oldest first
+ * @param registrarTerms the terms of each site whose registrars have changed, oldest first
  */
 public record ClusterProperties(
-        int featureLevel, int nextNodeId, List<Integer> nextIndexes, List<ControlReset> resets) {
+        int featureLevel,
+        int nextNodeId,
+        List<Integer> nextIndexes,
+        List<ControlReset> resets,
+        List<RegistrarTerm> registrarTerms) {
     /** The properties of a map of format version 1. Level 2 is the first that a map can state, so it is implied. */
-    public static final ClusterProperties DEFAULT = new ClusterProperties(2, 0, List.of(), List.of());
+    public static final ClusterProperties DEFAULT = new ClusterProperties(2, 0, List.of(), List.of(), List.of());
 
     /**
      * A reset continued from the map of {@code baseEpoch} with that of {@code firstEpoch}. The replaced Raft group may
@@ -25,6 +30,7 @@ public record ClusterProperties(
     public ClusterProperties {
         nextIndexes = List.copyOf(nextIndexes);
         resets = List.copyOf(resets);
+        registrarTerms = List.copyOf(registrarTerms);
     }
 
     /** Returns the lowest generation of a Raft group that may commit a successor of the map. */
@@ -38,14 +44,18 @@ public record ClusterProperties(
     }
 
     public ClusterProperties withFeatureLevel(int newFeatureLevel) {
-        return new ClusterProperties(newFeatureLevel, nextNodeId, nextIndexes, resets);
+        return new ClusterProperties(newFeatureLevel, nextNodeId, nextIndexes, resets, registrarTerms);
     }
 
     public ClusterProperties withNextIds(int newNextNodeId, List<Integer> newNextIndexes) {
-        return new ClusterProperties(featureLevel, newNextNodeId, newNextIndexes, resets);
+        return new ClusterProperties(featureLevel, newNextNodeId, newNextIndexes, resets, registrarTerms);
     }
 
     public ClusterProperties withResets(List<ControlReset> newResets) {
-        return new ClusterProperties(featureLevel, nextNodeId, nextIndexes, newResets);
+        return new ClusterProperties(featureLevel, nextNodeId, nextIndexes, newResets, registrarTerms);
+    }
+
+    public ClusterProperties withRegistrarTerms(List<RegistrarTerm> newTerms) {
+        return new ClusterProperties(featureLevel, nextNodeId, nextIndexes, resets, newTerms);
     }
 }

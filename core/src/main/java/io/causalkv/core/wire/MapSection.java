@@ -11,6 +11,7 @@ import io.causalkv.core.map.ClusterProperties;
 import io.causalkv.core.map.ClusterProperties.ControlReset;
 import io.causalkv.core.map.HomePolicy;
 import io.causalkv.core.map.Keyspace;
+import io.causalkv.core.map.RegistrarTerm;
 import io.causalkv.core.map.Site;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
@@ -104,6 +105,30 @@ enum MapSection {
                 sites.add(base.withHomePolicy(new HomePolicy(readVarInt(input), readVarInt(input))));
             }
             return map.withSites(sites);
+        }
+    },
+    REGISTRAR_TERMS(9) {
+        @Override
+        void writeFields(ByteBuf output, ClusterMap map) {
+            List<RegistrarTerm> terms = map.getProperties().registrarTerms();
+            if (!terms.isEmpty()) {
+                writeList(output, terms, (buffer, term) -> {
+                    writeVarLong(buffer, term.siteId());
+                    writeVarLong(buffer, term.firstEpoch());
+                    writeList(buffer, term.nodeIds(), (element, nodeId) -> writeVarLong(element, nodeId));
+                });
+            }
+        }
+
+        @Override
+        ClusterMap readFields(ByteBuf input, ClusterMap map) {
+            List<RegistrarTerm> terms = readList(
+                    input,
+                    buffer -> new RegistrarTerm(
+                            readVarInt(buffer),
+                            readVarInt(buffer),
+                            readList(buffer, element -> readVarInt(element, Limits.MAX_NODE_ID))));
+            return map.withProperties(map.getProperties().withRegistrarTerms(terms));
         }
     };
 

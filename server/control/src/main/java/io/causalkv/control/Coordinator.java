@@ -219,7 +219,7 @@ final class Coordinator implements AutoCloseable {
         waitReasons = step instanceof Step.Wait(List<Step.Reason> reasons) ? reasons : List.of();
     }
 
-    /** Returns the live nodes that are or will be members of unfinished shards, and those that are or may be voters. */
+    /** Returns the live nodes that are or will be members of unfinished shards, are leaving the map, or may be voters. */
     private List<Node> listInvolvedNodes(ControlState state) {
         ClusterMap placement = state.target().placement();
         Stream<Integer> memberIds = ChangeStepper.listPendingShards(state.map(), state.target()).stream()
@@ -231,7 +231,9 @@ final class Coordinator implements AutoCloseable {
                         ? placement.getNodes().stream().map(Node::id)
                         : Stream.empty());
         NodeSet deadNodes = state.target().deadNodes().subtract(runningNodes);
-        return Stream.concat(memberIds, voterIds)
+        Stream<Integer> departingIds = ChangeStepper.listDepartingNodes(state.map(), state.target()).stream()
+                .map(Node::id);
+        return Stream.concat(Stream.concat(memberIds, departingIds), voterIds)
                 .distinct()
                 .filter(nodeId -> !deadNodes.contains(nodeId) && state.map().findNode(nodeId) != null)
                 .map(state.map()::getNode)

@@ -11,25 +11,29 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.stream.IntStream;
+import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Mirrors each site's past in a file beside the {@link FirstStartMarker}: a context and its CRC-32C. A file is
- * overwritten in place, with one sync. If that fails or is torn, the log still has the past.
+ * overwritten in place, with one sync. One that cannot be written is deleted, and a torn one counts as missing.
  */
 final class SitePastFiles implements SitePastMirror {
     private static final Logger LOGGER = LoggerFactory.getLogger(SitePastFiles.class);
+    private static final long RETRY_DELAY_SECONDS = 1;
 
     private final Path markerFile;
     private final Executor blockingExecutor;
     private final Executor nodeExecutor;
-    private final List<Context> initialPasts;
+    /** The contents of the files. Only the node's thread uses it. */
+    private final Map<Integer, Context> pastsBySiteId = new HashMap<>();
 
     // Writes run one after another.
     private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
@@ -40,31 +44,46 @@ final class SitePastFiles implements SitePastMirror {
         this.markerFile = markerFile;
         this.blockingExecutor = blockingExecutor;
         this.nodeExecutor = nodeExecutor;
-        initialPasts = IntStream.range(0, siteCount)
-                .mapToObj(siteId -> readPast(getFile(siteId)))
-                .toList();
+        for (int siteId = 0; siteId < siteCount; siteId++) {
+            pastsBySiteId.compute(siteId, (id, _) -> readPast(getFile(id)));
+        }
     }
 
     @Override
-    public Context getPast(int siteId) {
-        return siteId < initialPasts.size() ? initialPasts.get(siteId) : Context.EMPTY;
+    public @Nullable Context findPast(int siteId) {
+        return pastsBySiteId.get(siteId);
     }
 
     @Override
     public void savePast(int siteId, Context past, Runnable onSaved) {
-        lastWrite = lastWrite.thenRunAsync(
-                () -> {
-                    writePast(getFile(siteId), past);
-                    nodeExecutor.execute(onSaved);
-                },
-                blockingExecutor);
+        var finished = new CompletableFuture<Boolean>();
+        lastWrite = lastWrite
+                .thenRun(() -> replaceFile(getFile(siteId), past, finished))
+                .thenCompose(_ -> finished)
+                .thenAccept(written -> nodeExecutor.execute(() -> {
+                    pastsBySiteId.compute(siteId, (_, _) -> written ? past : null);
+                    onSaved.run();
+                }));
+    }
+
+    /** Completes {@code finished}, with whether the file has {@code past}, once it no longer has an older one. */
+    private void replaceFile(Path file, Context past, CompletableFuture<Boolean> finished) {
+        blockingExecutor.execute(() -> {
+            boolean written = writePast(file, past);
+            if (written || deleteFile(file)) {
+                finished.complete(written);
+            } else {
+                CompletableFuture.delayedExecutor(RETRY_DELAY_SECONDS, TimeUnit.SECONDS, nodeExecutor)
+                        .execute(() -> replaceFile(file, past, finished));
+            }
+        });
     }
 
     private Path getFile(int siteId) {
         return markerFile.resolveSibling(markerFile.getFileName() + "-site-" + siteId);
     }
 
-    private void writePast(Path file, Context past) {
+    private boolean writePast(Path file, Context past) {
         ByteBuf output = Unpooled.buffer();
         ContextCodec.writeContext(output, past);
         output.writeInt(computeChecksum(output, output.writerIndex()));
@@ -81,11 +100,29 @@ final class SitePastFiles implements SitePastMirror {
             }
             lastWriteFailed = true;
         }
+        return !lastWriteFailed;
     }
 
-    private static Context readPast(Path file) {
+    private static boolean deleteFile(Path file) {
+        try {
+            if (Files.exists(file)) {
+                Files.delete(file);
+                FirstStartMarker.syncDirectory(file.resolveSibling("."));
+            }
+            return true;
+        } catch (IOException e) {
+            LOGGER.error(
+                    "event=site_past_not_deleted file={} cause=\"{}\" detail=\"the node confirms no Redis"
+                            + " command of the site's session until it can write or delete the file\"",
+                    file,
+                    e.toString());
+            return false;
+        }
+    }
+
+    private static @Nullable Context readPast(Path file) {
         if (Files.notExists(file)) {
-            return Context.EMPTY;
+            return null;
         }
         try {
             ByteBuf input = Unpooled.wrappedBuffer(Files.readAllBytes(file));
@@ -96,7 +133,7 @@ final class SitePastFiles implements SitePastMirror {
             return past;
         } catch (IOException | InvalidInputException | IndexOutOfBoundsException e) {
             LOGGER.warn("event=site_past_unreadable file={} cause=\"{}\"", file, e.toString());
-            return Context.EMPTY;
+            return null;
         }
     }
 

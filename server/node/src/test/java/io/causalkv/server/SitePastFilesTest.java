@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,9 +28,9 @@ class SitePastFilesTest {
         files.savePast(1, Context.of(1, 300), () -> {});
 
         SitePastFiles reopened = openFiles(directory);
-        assertThat(reopened.getPast(0)).isEqualTo(PAST);
-        assertThat(reopened.getPast(1)).isEqualTo(Context.of(1, 300));
-        assertThat(reopened.getPast(2)).isEqualTo(Context.EMPTY);
+        assertThat(reopened.findPast(0)).isEqualTo(PAST);
+        assertThat(reopened.findPast(1)).isEqualTo(Context.of(1, 300));
+        assertThat(reopened.findPast(2)).isNull();
     }
 
     @Test
@@ -40,9 +42,9 @@ class SitePastFilesTest {
             byte[] damaged = intact.clone();
             damaged[index] ^= 1;
             Files.write(file, damaged);
-            assertThat(openFiles(directory).getPast(0)).isEqualTo(Context.EMPTY);
+            assertThat(openFiles(directory).findPast(0)).isNull();
             Files.write(file, Arrays.copyOf(intact, index));
-            assertThat(openFiles(directory).getPast(0)).isEqualTo(Context.EMPTY);
+            assertThat(openFiles(directory).findPast(0)).isNull();
         }
     }
 
@@ -51,6 +53,23 @@ class SitePastFilesTest {
         var continued = new AtomicBoolean();
         openFiles(directory.resolve("absent")).savePast(0, PAST, () -> continued.set(true));
         assertThat(continued).isTrue();
+    }
+
+    @Test
+    void waitsUntilAnUnwritableFileIsDeleted() throws Exception {
+        // A nonempty directory can be neither written nor deleted, whatever the user's rights.
+        Path file = directory.resolve("marker-site-0");
+        Path child = Files.createDirectories(file.resolve("child"));
+        SitePastFiles files = openFiles(directory);
+        var saved = new CompletableFuture<Boolean>();
+
+        files.savePast(0, PAST, () -> saved.complete(true));
+        assertThat(saved).isNotDone();
+
+        Files.delete(child);
+        saved.get(30, TimeUnit.SECONDS);
+        assertThat(file).doesNotExist();
+        assertThat(files.findPast(0)).isNull();
     }
 
     private static SitePastFiles openFiles(Path markerDirectory) {

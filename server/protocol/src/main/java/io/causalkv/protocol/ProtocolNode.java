@@ -110,7 +110,6 @@ public final class ProtocolNode {
     private int knownEpoch = -1;
     private long tickCount;
     private boolean tickAwaitsCommit;
-    private boolean firstStart;
     private boolean shuttingDown;
     private @Nullable BackupSource backup;
 
@@ -146,7 +145,7 @@ public final class ProtocolNode {
         replaySettler = new Settler(node.state(), DotCoverage.createWithoutHandoffs(node.state()));
         checkpointer = new Checkpointer(node.state(), host.log(), host.store());
         compactor = new ContextCompactor(node, handoffRequester);
-        siteSession = new SiteSession(node, compactor, handoffRequester, verifier);
+        siteSession = new SiteSession(node, compactor, handoffRequester, verifier, maps);
         parked = new ParkedRequests(node);
         readAdmission = new ReadAdmission(node, frontier, verifier, losses, parked);
         gets = new GetService(node, readAdmission, compactor);
@@ -173,15 +172,11 @@ public final class ProtocolNode {
             node.commits().stageRecord(new LogRecord.FirstStarted());
             // Only the initial map makes replicas NEW, so a newer one must not replace it in the first batch.
             node.commits().stageRecord(new PeerMessage.MapUpdate(initialMap));
-            firstStart = true;
         }
         node.commits().runAfterCommit(onLogged);
     }
 
     public void start() {
-        if (!firstStart && !node.state().isMapLogged()) {
-            node.commits().stageRecord(new LogRecord.SitePastsMarked(true));
-        }
         if (node.state().finishReplay()) {
             node.commits().stageRecord(new LogRecord.ReplayFinished());
         }

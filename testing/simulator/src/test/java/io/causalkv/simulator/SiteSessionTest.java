@@ -11,6 +11,7 @@ import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
+import io.causalkv.core.map.RegistrarTerm;
 import io.causalkv.core.map.Site;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.ProtocolConfig;
@@ -39,6 +40,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands without a token at site 5, whose nodes have the ids from 5 and no replica. The oracle checks each one. */
@@ -165,12 +167,13 @@ class SiteSessionTest {
                 .isLessThan(250 * MILLISECOND);
     }
 
-    @Test
-    void servesUnderNewRegistrarsOnlyOnceTheFormerOnesHaveStopped() {
+    @ParameterizedTest
+    @ValueSource(ints = {3, 9})
+    void servesUnderNewRegistrarsOnlyOnceTheFormerOnesHaveStopped(int nodeCount) {
         startSite(1);
         assertThat(putValue(FIRST_NODE, MESSAGE)).isPresent();
         cluster.injectFault(LinkAction.dropMessages(Scope.EVERYTHING, Direction.BOTH), 15 * SECOND, FIRST_NODE);
-        growSite(3);
+        growSite(nodeCount);
         cluster.runFor(5 * SECOND);
 
         assertThat(putValue(SECOND_NODE, MESSAGE)).isEmpty();
@@ -258,6 +261,67 @@ class SiteSessionTest {
 
         assertThat(getValue(FIRST_NODE, MESSAGE)).isEmpty();
         assertThat(getVersion(FIRST_NODE, LISTING)).isPresent();
+    }
+
+    @Test
+    void refusesAfterARollbackThatNoPeerExposesIfTheMirrorIsLostToo() {
+        startSite(1);
+        cluster.runFor(2 * SECOND);
+        SimulatedNode node = cluster.getNode(FIRST_NODE);
+        node.takeBackup();
+        readListingWithStrandedDependency();
+
+        node.killNode();
+        node.restoreBackup();
+        node.deleteMirroredPasts();
+        node.startNode();
+
+        assertMessageIsRefusedUntilTheHeal();
+    }
+
+    @Test
+    void refusesAtARebuiltHostThatLooksLikeANewNode() {
+        startSite(1);
+        readListingWithStrandedDependency();
+
+        cluster.getNode(FIRST_NODE).killNode();
+        cluster.getNode(FIRST_NODE).rebuildHost();
+        cluster.getNode(FIRST_NODE).startNode();
+
+        assertMessageIsRefusedUntilTheHeal();
+    }
+
+    @Test
+    void waitsForARegistrarThatGetsItsTimeOnlyAtTheHeal() {
+        startSite(1);
+        Version written = putValue(FIRST_NODE, MESSAGE).orElseThrow();
+        cluster.injectFault(LinkAction.dropMessages(Scope.EVERYTHING, Direction.BOTH), 10 * SECOND, FIRST_NODE);
+        cluster.injectFault(NodeAction.KILL, SECOND, FIRST_NODE);
+        cluster.runFor(2 * SECOND);
+        assertThat(getValue(FIRST_NODE, MESSAGE)).isEmpty();
+
+        cluster.runUntil(
+                () -> cluster.getNode(FIRST_NODE).getProtocol().getDiagnostics().timeMicros() > 0, 5 * SECOND);
+        cluster.runFor(300 * MILLISECOND);
+
+        assertThat(getVersion(FIRST_NODE, MESSAGE)).contains(written);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"WIPE", "OLD_DISK"})
+    void resumesNoEndedTermAtANodeThatHasForgottenTheMap(NodeAction action) {
+        startSite(1);
+        assertThat(putValue(FIRST_NODE, MESSAGE)).isPresent();
+        cluster.getNode(FIRST_NODE).takeBackup();
+        growSite(9);
+        cluster.runFor(8 * SECOND);
+        LinkAction cut = LinkAction.dropMessages(Scope.EVERYTHING, Direction.INBOUND);
+        cluster.injectFault(cut.restrictToType(PeerMessage.MapUpdate.class), 30 * SECOND, FIRST_NODE);
+        cluster.injectFault(action, SECOND, FIRST_NODE);
+        cluster.runFor(5 * SECOND);
+
+        assertThat(putValue(SECOND_NODE, MESSAGE)).isPresent();
+        assertThat(getValue(FIRST_NODE, MESSAGE)).isEmpty();
     }
 
     @Test
@@ -377,6 +441,13 @@ class SiteSessionTest {
         assertThat(maxRequestDotCount).isBetween(1, 40);
     }
 
+    private void assertMessageIsRefusedUntilTheHeal() {
+        cluster.runFor(5 * SECOND);
+        assertThat(getValue(FIRST_NODE, MESSAGE)).isEmpty();
+        cluster.runFor(40 * SECOND);
+        assertThat(getVersion(FIRST_NODE, MESSAGE)).isPresent();
+    }
+
     /** Leaves MESSAGE only on the failed nodes 0 and 1, while its third replica is live and knows nothing of it. */
     private void readListingWithStrandedDependency() {
         assertThat(getValue(FIRST_NODE, LISTING)).isPresent();
@@ -403,8 +474,8 @@ class SiteSessionTest {
 
     private void growSite(int nodeCount) {
         ClusterMap grown = createMap(nodeCount);
-        ClusterMap successor = grown.createSuccessor(
-                grown.getSites(), grown.getNodes(), grown.getKeyspaces(), grown.getShards(), grown.getRings());
+        ClusterMap successor = RegistrarTerm.recordTerms(
+                cluster.getCluster().getMap(), grown.createSuccessor(grown.getShards()), grown.getNodes());
         cluster.getCluster().commitMap(successor);
         cluster.getNode(0).runAction(protocol -> protocol.installMap(successor));
     }

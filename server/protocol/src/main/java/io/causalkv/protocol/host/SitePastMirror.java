@@ -1,6 +1,7 @@
 package io.causalkv.protocol.host;
 
 import io.causalkv.core.context.Context;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A second copy of the site pasts that a registrar logs, outside the data volume. A client without a token brings no
@@ -9,8 +10,8 @@ import io.causalkv.core.context.Context;
 public interface SitePastMirror {
     SitePastMirror NONE = new SitePastMirror() {
         @Override
-        public Context getPast(int siteId) {
-            return Context.EMPTY;
+        public @Nullable Context findPast(int siteId) {
+            return null;
         }
 
         @Override
@@ -19,9 +20,10 @@ public interface SitePastMirror {
         }
     };
 
-    /** Returns what the node's earlier starts have saved, or an empty context. */
-    Context getPast(int siteId);
+    /** Returns the durable copy, from this start or an earlier one, or null if there is none. */
+    @Nullable
+    Context findPast(int siteId);
 
-    /** Replaces the copy. {@code onSaved} runs on the node's thread once it is durable, or has failed. */
+    /** Replaces the copy. {@code onSaved} runs on the node's thread once it is durable or, if it cannot be written, once the previous one is gone. */
     void savePast(int siteId, Context past, Runnable onSaved);
 }

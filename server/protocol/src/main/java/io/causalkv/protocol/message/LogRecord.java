@@ -2,7 +2,6 @@ package io.causalkv.protocol.message;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
-import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.LocatorRanges;
 import java.util.List;
 
@@ -13,7 +12,6 @@ public sealed interface LogRecord
                 DiskHistory,
                 LogRecord.FrontierAdvanced,
                 LogRecord.SitePastAdvanced,
-                LogRecord.SitePastsMarked,
                 LogRecord.RowsReceived,
                 LogRecord.EntriesReceived,
                 LogRecord.TransferFinished,
@@ -46,10 +44,7 @@ public sealed interface LogRecord
     record FenceAdvanced(int shardId, Fence change) implements LogRecord {}
 
     /** Replaces the causal past of the session of {@code siteId}, as one of {@code registrarIds}. */
-    record SitePastAdvanced(int siteId, NodeSet registrarIds, Context past) implements LogRecord {}
-
-    /** Records whether the log may lack a {@link SitePastAdvanced} that the frontier does not cover. */
-    record SitePastsMarked(boolean lost) implements LogRecord {}
+    record SitePastAdvanced(int siteId, int termEpoch, Context past) implements LogRecord {}
 
     /**
      * Settled versions from a peer.

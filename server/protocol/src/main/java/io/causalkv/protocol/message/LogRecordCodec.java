@@ -1,9 +1,7 @@
 package io.causalkv.protocol.message;
 
 import static io.causalkv.core.wire.ContextCodec.readContext;
-import static io.causalkv.core.wire.ContextCodec.readNodeSet;
 import static io.causalkv.core.wire.ContextCodec.writeContext;
-import static io.causalkv.core.wire.ContextCodec.writeNodeSet;
 import static io.causalkv.core.wire.Fields.createMalformed;
 import static io.causalkv.core.wire.Fields.readList;
 import static io.causalkv.core.wire.Fields.writeList;
@@ -49,7 +47,6 @@ public final class LogRecordCodec {
     private static final int LOSS_CHANGED = 42;
     private static final int DISK_HISTORY = 43;
     private static final int SITE_PAST_ADVANCED = 60;
-    private static final int SITE_PASTS_MARKED = 61;
 
     private static final int GAPS_ADVANCED = 70;
     private static final int GAP_CLOSED = 71;
@@ -65,10 +62,8 @@ public final class LogRecordCodec {
                 writeContext(output.writeByte(FRONTIER_ADVANCED), advanced.frontier());
                 writeContext(output, advanced.settleFrontier());
             }
-            case LogRecord.SitePastsMarked marked ->
-                output.writeByte(SITE_PASTS_MARKED).writeBoolean(marked.lost());
             case LogRecord.SitePastAdvanced advanced -> {
-                writeNodeSet(output.writeByte(SITE_PAST_ADVANCED).writeInt(advanced.siteId()), advanced.registrarIds());
+                output.writeByte(SITE_PAST_ADVANCED).writeInt(advanced.siteId()).writeInt(advanced.termEpoch());
                 writeContext(output, advanced.past());
             }
             case LogRecord.FenceAdvanced advanced ->
@@ -147,9 +142,8 @@ public final class LogRecordCodec {
             case APPEND -> readAppend(input);
             case MAP_UPDATE -> new PeerMessage.MapUpdate(ClusterMapCodec.readMap(input));
             case FRONTIER_ADVANCED -> new LogRecord.FrontierAdvanced(readContext(input), readContext(input));
-            case SITE_PASTS_MARKED -> new LogRecord.SitePastsMarked(input.readBoolean());
             case SITE_PAST_ADVANCED ->
-                new LogRecord.SitePastAdvanced(input.readInt(), readNodeSet(input), readContext(input));
+                new LogRecord.SitePastAdvanced(input.readInt(), input.readInt(), readContext(input));
             case FENCE_ADVANCED -> new LogRecord.FenceAdvanced(input.readInt(), ReplicaFields.readFence(input));
             case GAPS_ADVANCED -> new LogRecord.GapsAdvanced(GapFields.readTable(input));
             case GAP_CLOSED -> new LogRecord.GapClosed(input.readInt(), input.readUnsignedShort(), input.readLong());

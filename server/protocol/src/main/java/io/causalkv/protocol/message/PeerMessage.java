@@ -247,8 +247,8 @@ public sealed interface PeerMessage {
      */
     record DigestReply(int shardId, int rangeEpoch, long maxTimestamp, SettledRows settled) implements ShardMessage {}
 
-    /** A message of the session of {@code siteId}. It is ignored unless both nodes have the same {@code registrarIds}. */
-    record SiteSession(int siteId, NodeSet registrarIds, SiteSessionMessage body) implements PeerMessage {}
+    /** A message of the session of {@code siteId}. It is ignored unless both nodes are in the term that began at {@code termEpoch}. */
+    record SiteSession(int siteId, int termEpoch, SiteSessionMessage body) implements PeerMessage {}
 
     /** Asks for the addressee's cluster map. */
     record MapRequest() implements PeerMessage {}

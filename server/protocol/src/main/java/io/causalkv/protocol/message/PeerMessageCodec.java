@@ -1,9 +1,7 @@
 package io.causalkv.protocol.message;
 
 import static io.causalkv.core.wire.ContextCodec.readDot;
-import static io.causalkv.core.wire.ContextCodec.readNodeSet;
 import static io.causalkv.core.wire.ContextCodec.writeDot;
-import static io.causalkv.core.wire.ContextCodec.writeNodeSet;
 import static io.causalkv.core.wire.Fields.createMalformed;
 import static io.causalkv.core.wire.Fields.readList;
 import static io.causalkv.core.wire.Fields.writeList;
@@ -113,7 +111,7 @@ public final class PeerMessageCodec {
                 ReplicaFields.writeSettledRows(
                         writeHeader(output, DIGEST_REPLY, reply).writeLong(reply.maxTimestamp()), reply.settled());
             case PeerMessage.SiteSession session -> {
-                writeNodeSet(output.writeByte(SITE_SESSION).writeInt(session.siteId()), session.registrarIds());
+                output.writeByte(SITE_SESSION).writeInt(session.siteId()).writeInt(session.termEpoch());
                 SiteSessionMessage.writeMessage(output, session.body());
             }
             case PeerMessage.GapEnvelope envelope -> {
@@ -216,7 +214,7 @@ public final class PeerMessageCodec {
                 new PeerMessage.DigestReply(
                         input.readInt(), input.readInt(), input.readLong(), ReplicaFields.readSettledRows(input));
             case SITE_SESSION ->
-                new PeerMessage.SiteSession(input.readInt(), readNodeSet(input), SiteSessionMessage.readMessage(input));
+                new PeerMessage.SiteSession(input.readInt(), input.readInt(), SiteSessionMessage.readMessage(input));
             case GAP_ENVELOPE ->
                 new PeerMessage.GapEnvelope(
                         input.readLong(),

@@ -32,7 +32,7 @@ public sealed interface SiteSessionMessage {
             long leaseId, long leaseStartMicros, long confirmedSequence, long incarnation, long round, Context past)
             implements SiteSessionMessage {}
 
-    /** From a registrar that has just heard of the lease: it will grant it after its recovery. */
+    /** From a registrar that expects to grant the lease soon, after its recovery. */
     record Recovering() implements SiteSessionMessage {}
 
     /** From a holder: it no longer uses any grant of {@code leaseId}. */
@@ -42,12 +42,12 @@ public sealed interface SiteSessionMessage {
     record PastRequest(long requestId) implements SiteSessionMessage {}
 
     /**
-     * The sender's copy of the session. No lease that it granted as one of other registrars is still valid.
+     * The sender's copy of the session. No lease that it granted in an earlier term is still valid.
      *
      * @param intact whether {@code past} covers everything that the sender has ever confirmed
-     * @param takenOver whether {@code past} covers everything that the site's former registrars have confirmed
+     * @param termEpoch the terms before this epoch have ended, and {@code past} covers what they have confirmed
      */
-    record PastReply(long requestId, boolean intact, boolean takenOver, Context past) implements SiteSessionMessage {}
+    record PastReply(long requestId, boolean intact, int termEpoch, Context past) implements SiteSessionMessage {}
 
     static void writeMessage(ByteBuf output, SiteSessionMessage message) {
         switch (message) {
@@ -76,7 +76,7 @@ public sealed interface SiteSessionMessage {
                         output.writeByte(5)
                                 .writeLong(reply.requestId)
                                 .writeBoolean(reply.intact)
-                                .writeBoolean(reply.takenOver),
+                                .writeInt(reply.termEpoch),
                         reply.past);
         }
     }
@@ -96,7 +96,7 @@ public sealed interface SiteSessionMessage {
                         readContext(input));
             case 3 -> new Release(input.readLong());
             case 4 -> new PastRequest(input.readLong());
-            case 5 -> new PastReply(input.readLong(), input.readBoolean(), input.readBoolean(), readContext(input));
+            case 5 -> new PastReply(input.readLong(), input.readBoolean(), input.readInt(), readContext(input));
             case 6 -> new Recovering();
             default -> throw Fields.createMalformed("unknown site session message type " + type);
         };

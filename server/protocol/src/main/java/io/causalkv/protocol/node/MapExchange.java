@@ -15,6 +15,7 @@ public final class MapExchange {
     private long nextExchangeMicros;
     private @Nullable ChunkedMap chunkedMap;
     private int chunkedEpoch;
+    private int maxObservedEpoch;
 
     public MapExchange(LocalNode node) {
         this.node = node;
@@ -60,7 +61,13 @@ public final class MapExchange {
         return map != null;
     }
 
+    /** Returns false if a message has named a higher epoch than that of the node's map. */
+    public boolean hasNewestKnownMap() {
+        return node.getMap().getEpoch() >= maxObservedEpoch;
+    }
+
     public void observeEpoch(int senderId, int epoch) {
+        maxObservedEpoch = Math.max(maxObservedEpoch, epoch);
         if (epoch > node.getMap().getEpoch() && pendingMap == null && tryStartExchange()) {
             node.sendMessage(senderId, new PeerMessage.MapRequest());
         }

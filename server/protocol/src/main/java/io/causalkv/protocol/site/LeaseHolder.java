@@ -105,11 +105,21 @@ final class LeaseHolder {
             newestGrants[index] = grant;
             sendReport(index);
         }
+        if (!continues) {
+            // A confirmation counts only under a lease of the same incarnation, since the next may have lost it.
+            leaseEndsMicros[index] = 0;
+            confirmedSequences[index] = 0;
+        }
         leaseEndsMicros[index] =
                 Math.max(leaseEndsMicros[index], grant.leaseStartMicros() + environment.getLeaseMicros());
         confirmedSequences[index] = Math.max(confirmedSequences[index], grant.confirmedSequence());
         leaseEndMicros = findMajorityValue(leaseEndsMicros);
-        confirmedSequence = findMajorityValue(confirmedSequences);
+        node.host().clock().refreshMonotonicClock();
+        long[] validSequences = new long[registrarIds.length];
+        Arrays.setAll(
+                validSequences,
+                other -> node.getMonotonicMicros() < leaseEndsMicros[other] ? confirmedSequences[other] : 0);
+        confirmedSequence = Math.max(confirmedSequence, findMajorityValue(validSequences));
     }
 
     /** Begins a tick, before its proposals. */

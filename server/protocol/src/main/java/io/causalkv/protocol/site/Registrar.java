@@ -63,6 +63,7 @@ final class Registrar {
     private long round;
 
     private int tickRoundCount;
+    private boolean saved;
 
     Registrar(SiteEnvironment environment, Registrars registrars, Context past, RegistrarRecovery recovery) {
         this.environment = environment;
@@ -74,13 +75,18 @@ final class Registrar {
         round = incarnation;
     }
 
-    boolean isRecovered() {
+    /** Returns whether the registrar has recovered the past, and has saved it since. */
+    boolean hasSavedPast() {
+        return saved;
+    }
+
+    private boolean isRecovered() {
         return recovery == null;
     }
 
     void handleReport(int holderId, SiteSessionMessage.Report report) {
         long nowMicros = node.getMonotonicMicros();
-        if (!isRecovered() && !leasesById.containsKey(report.leaseId())) {
+        if (recovery != null && (!leasesById.containsKey(report.leaseId()) || recovery.isWithinNormalDuration())) {
             environment.sendMessage(holderId, registrars, new SiteSessionMessage.Recovering());
         }
         Lease lease = leasesById.computeIfAbsent(report.leaseId(), id -> new Lease(id, holderId));
@@ -124,7 +130,7 @@ final class Registrar {
         advanceRounds();
     }
 
-    /** Ends the registrar's part, after the site's registrars have changed. It confirms and logs nothing more. */
+    /** Ends the registrar's part, at the end of its term. It confirms and logs nothing more. */
     void stopRegistrar() {
         leasesById.clear();
         roundPast = past;
@@ -132,7 +138,7 @@ final class Registrar {
 
     void handleTick() {
         tickRoundCount = 0;
-        if (!leasesById.isEmpty()) {
+        if (recovery != null || !leasesById.isEmpty()) {
             long expiredBeforeMicros = node.getMonotonicMicros() - environment.getGrantedLeaseMicros();
             leasesById.values().removeIf(lease -> lease.reportedAtMicros < expiredBeforeMicros);
             advanceRounds();
@@ -141,7 +147,9 @@ final class Registrar {
 
     private void advanceRounds() {
         if (recovery != null) {
-            if (!recovery.advanceRecovery()) {
+            recovery.sendDueRequests(!leasesById.isEmpty());
+            // A past with a higher epoch shows that this node has forgotten a map, which may have ended the term.
+            if (!recovery.advanceRecovery() || past.getEpoch() > node.getMap().getEpoch()) {
                 return;
             }
             recovery = null;
@@ -177,9 +185,11 @@ final class Registrar {
             lease.roundSequence = lease.reportedSequence;
             lease.grantOutdated = true;
         }
-        environment.savePast(registrars, roundPast, () -> {
+        environment.records().savePast(registrars, roundPast, () -> {
             roundState = RoundState.AWAITING_HOLDERS;
+            saved = true;
             advanceRounds();
+            environment.localDelivery().run();
         });
     }
 

@@ -1,95 +1,175 @@
 package io.causalkv.protocol.site;
 
+import io.causalkv.core.context.Context;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.protocol.message.SiteSessionMessage;
 import io.causalkv.protocol.node.LocalNode;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a registrar may vote, after its node has started or the site's registrars have changed. It may have lost
- * its disk or be new, and it has forgotten its leases. So it waits until:
+ * Decides when a registrar may vote, after its node has started or a term has begun. It has forgotten its leases, and
+ * may have no record of the past. So it waits until:
  *
  * <ul>
- *   <li>all earlier leases have expired, and no majority of former registrars can still be granting any;
- *   <li>the frontier's timestamp has passed every position that the session can have reached before; and
- *   <li>it has the past of an intact member of every majority, current or former. If those are lost, the frontier must
- *       pass that position for the capped origins too, and then covers whatever they had.
+ *   <li>its own leases have expired, and no majority of an earlier term can still have granted one;
+ *   <li>the frontier's timestamp has passed every position from before, and it has the newest map that it has heard of;
+ *   <li>it has the past of an intact member of every majority, or else the frontier covers every earlier write.
  * </ul>
- *
- * <p>A node that has started after a change does not know the former registrars. It also needs the past of a registrar
- * that has taken over from them, or else that same frontier.
  */
 final class RegistrarRecovery {
     private final SiteEnvironment environment;
     private final LocalNode node;
-    private final List<Registrars> history;
-    private final long changedAtMicros;
+    private final Registrars registrars;
+    private final long startMicros;
     private final long requestId;
-    /** The registrars in the map that have not replied. */
-    private NodeSet silentIds;
+    /** The terms whose past is needed, with the current one last. */
+    private List<Registrars> terms;
+    /** The terms before this epoch have ended, and the registrar has their past. */
+    private int recoveredTermEpoch;
 
+    private NodeSet repliedIds;
     private NodeSet intactIds = NodeSet.EMPTY;
-    private boolean historyComplete;
-    private long nextRequestMicros;
+    /** No earlier term answers a command after this time, which is unknown while a majority of one is silent. */
+    private long earlierTermsEndMicros = Long.MAX_VALUE;
 
-    /**
-     * Creates the recovery, at the first use of the session.
-     *
-     * @param history the site's registrars since the node started or last recovered; the current ones are last
-     * @param changedAtMicros when the node started or adopted the current registrars
-     * @param historyComplete false if earlier registrars than those may have served the site
-     */
-    RegistrarRecovery(
-            SiteEnvironment environment, List<Registrars> history, long changedAtMicros, boolean historyComplete) {
-        this.historyComplete = historyComplete;
+    private long nextRequestMicros;
+    /** The origins that have had a cap ever since the frontier's timestamp passed the lost past; null before that. */
+    private @Nullable NodeSet cappedOrigins;
+
+    /** Creates the recovery of a node that started, or adopted {@code registrars}, at {@code startMicros}. */
+    RegistrarRecovery(SiteEnvironment environment, Registrars registrars, long startMicros) {
         this.environment = environment;
-        this.history = List.copyOf(history);
-        this.changedAtMicros = changedAtMicros;
+        this.registrars = registrars;
+        this.startMicros = startMicros;
         node = environment.node();
         requestId = node.host().random().nextLong();
-        silentIds = listOtherIds();
+        repliedIds = NodeSet.of(node.id());
+        nextRequestMicros = startMicros + environment.getGrantedLeaseMicros();
+        terms = Registrars.listTerms(node.getMap(), registrars.siteId());
+        dropTermsBefore(environment.records().getTermEpoch(registrars.siteId()));
     }
 
     void handleReply(int senderId, SiteSessionMessage.PastReply reply) {
         if (reply.requestId() == requestId) {
-            silentIds = silentIds.subtract(NodeSet.of(senderId));
-            historyComplete |= reply.takenOver();
+            repliedIds = repliedIds.uniteWith(NodeSet.of(senderId));
             intactIds = reply.intact() ? intactIds.uniteWith(NodeSet.of(senderId)) : intactIds;
+            dropTermsBefore(reply.termEpoch());
         }
     }
 
-    /** Sends the requests that are due, and returns whether the recovery is complete. */
+    /**
+     * Asks the members of all needed terms for their pasts. The first request follows the expiry of this node's earlier
+     * leases, after which no holder completes a majority with a confirmation that this node has forgotten.
+     */
+    void sendDueRequests(boolean hasHolders) {
+        if (node.getMonotonicMicros() >= nextRequestMicros && (hasHolders || needsEarlierTerms())) {
+            nextRequestMicros = node.getMonotonicMicros() + environment.getResendIntervalMicros();
+            terms.stream()
+                    .flatMapToInt(term -> term.nodeIds().stream())
+                    .distinct()
+                    .filter(id -> id != node.id())
+                    .forEach(id ->
+                            environment.sendMessage(id, registrars, new SiteSessionMessage.PastRequest(requestId)));
+        }
+    }
+
+    /** Returns whether the recovery is complete. Call it in every tick. */
     boolean advanceRecovery() {
+        return haveEarlierTermsEnded()
+                && node.getMonotonicMicros() - startMicros >= environment.getGrantedLeaseMicros()
+                && node.state().getFrontier().getTimestamp() >= getMaxPositionAt(startMicros)
+                && environment.maps().hasNewestKnownMap()
+                && (hasPastOfEveryMajority() || isPastCoveredByFrontier());
+    }
+
+    /** Returns whether the waits that a recovery has even in a healthy cluster are still running. */
+    boolean isWithinNormalDuration() {
+        return node.clock().isEstablished()
+                && !hasSilentMajorityInMap()
+                && node.clock().getTimeMicros() - environment.getLeaseMicros() < getMaxLostPosition();
+    }
+
+    private void dropTermsBefore(int termEpoch) {
+        recoveredTermEpoch = Math.clamp(termEpoch, recoveredTermEpoch, registrars.termEpoch());
+        terms = terms.stream()
+                .filter(term -> term.termEpoch() >= recoveredTermEpoch)
+                .toList();
+    }
+
+    private boolean needsEarlierTerms() {
+        return recoveredTermEpoch < registrars.termEpoch();
+    }
+
+    /** A node that has replied has no valid lease left. One that has left the map grants no further one. */
+    private boolean haveEarlierTermsEnded() {
         long nowMicros = node.getMonotonicMicros();
-        if (nowMicros >= nextRequestMicros) {
-            nextRequestMicros = nowMicros + environment.getResendIntervalMicros();
-            NodeSet otherIds = listOtherIds();
-            silentIds = silentIds.intersectWith(otherIds);
-            var request = new SiteSessionMessage.PastRequest(requestId);
-            otherIds.subtract(historyComplete ? intactIds : NodeSet.EMPTY).stream()
-                    .forEach(id -> environment.sendMessage(id, history.getLast(), request));
+        if (!hasSilentMajorityInMap()) {
+            boolean expired = hasAllTerms() && !hasEarlierMajority(id -> !repliedIds.contains(id));
+            earlierTermsEndMicros =
+                    Math.min(earlierTermsEndMicros, nowMicros + (expired ? 0 : environment.getGrantedLeaseMicros()));
         }
-        long maxEarlierPosition = environment.getMaxPositionAt(changedAtMicros);
-        NodeSet knownIds = environment.isLogIntact() ? intactIds.uniteWith(NodeSet.of(node.id())) : intactIds;
-        return nowMicros - changedAtMicros >= environment.getGrantedLeaseMicros()
-                && !hasMajority(silentIds::contains)
-                && node.state().getFrontier().getTimestamp() >= maxEarlierPosition
-                && ((historyComplete && !hasMajority(id -> !knownIds.contains(id)))
-                        || environment.isCoveredByFrontier(maxEarlierPosition));
+        return nowMicros >= earlierTermsEndMicros;
     }
 
-    /** Returns whether {@code condition} holds for a majority of the current registrars, or of any former ones. */
-    private boolean hasMajority(IntPredicate condition) {
-        return history.stream()
-                .anyMatch(registrars ->
-                        registrars.nodeIds().stream().filter(condition).count() >= registrars.getMajorityCount());
+    private boolean hasSilentMajorityInMap() {
+        return hasEarlierMajority(
+                id -> !repliedIds.contains(id) && node.getMap().findNode(id) != null);
     }
 
-    private NodeSet listOtherIds() {
-        return NodeSet.of(history.stream()
-                .flatMapToInt(registrars -> registrars.nodeIds().stream())
-                .filter(id -> id != node.id() && node.getMap().findNode(id) != null)
-                .toArray());
+    private boolean hasEarlierMajority(IntPredicate condition) {
+        return terms.stream().limit(terms.size() - 1).anyMatch(term -> term.hasMajority(condition));
+    }
+
+    /** Returns false if the map has dropped a needed term, because a majority of it was removed. */
+    private boolean hasAllTerms() {
+        return terms.getFirst().termEpoch() == recoveredTermEpoch;
+    }
+
+    private boolean hasPastOfEveryMajority() {
+        boolean selfIntact = environment.records().isIntact(registrars.siteId());
+        return hasAllTerms()
+                && terms.stream()
+                        .noneMatch(term ->
+                                term.hasMajority(id -> id == node.id() ? !selfIntact : !intactIds.contains(id)));
+    }
+
+    /**
+     * Any cap leaves its origin uncovered, whatever its position: nodes that all start without their disks can take a
+     * time below the positions on those disks. A gap may hide a write that only a lost dot named.
+     */
+    private boolean isPastCoveredByFrontier() {
+        Context frontier = node.state().getFrontier();
+        long maxLostPosition = getMaxLostPosition();
+        if (frontier.getTimestamp() < maxLostPosition) {
+            cappedOrigins = null;
+            return false;
+        }
+        NodeSet capped = frontier.getCappedOrigins();
+        cappedOrigins = cappedOrigins == null ? capped : cappedOrigins.intersectWith(capped);
+        return cappedOrigins.isEmpty()
+                && frontier.containsLimits(Context.of(0, maxLostPosition))
+                && node.state().getGaps().listOriginGaps().stream()
+                        .flatMap(gaps -> gaps.openRanges().stream())
+                        .noneMatch(range -> range.start() < maxLostPosition);
+    }
+
+    /** Returns a bound on the positions in the past that this registrar must recover. */
+    private long getMaxLostPosition() {
+        return getMaxPositionAt(
+                needsEarlierTerms() ? Math.min(earlierTermsEndMicros, node.getMonotonicMicros()) : startMicros);
+    }
+
+    /** Returns a bound on the positions that existed at the given monotonic time, or none if there is no cluster time. */
+    private long getMaxPositionAt(long monotonicMicros) {
+        long elapsedMicros = node.getMonotonicMicros() - monotonicMicros;
+        // After a restart of all nodes, cluster time resumes at the highest position only when it is established.
+        return node.clock().isEstablished()
+                ? Math.max(
+                                node.clock().getTimeMicros() - elapsedMicros,
+                                node.clock().getEstablishedTimeMicros())
+                        + node.config().maxClockAheadMicros()
+                : Long.MAX_VALUE;
     }
 }

@@ -115,9 +115,13 @@ final class SiteCommands {
         }
     }
 
-    /** Discards the leases of the former registrars, and proposes to the new ones what those have not confirmed. */
-    void replaceRegistrars(Registrars newRegistrars) {
+    /** In a new term, discards the leases and proposes again what the former registrars have not confirmed. */
+    void setRegistrars(Registrars newRegistrars) {
+        boolean sameTerm = newRegistrars.isSameTerm(registrars);
         registrars = newRegistrars;
+        if (sameTerm) {
+            return;
+        }
         holder = holder == null ? null : new LeaseHolder(environment, registrars, holder.getPast());
         while (!proposals.isEmpty()) {
             uncoveredResults.add(proposals.remove().result);

@@ -6,25 +6,22 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Site;
 import io.causalkv.protocol.host.SitePastMirror;
-import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.SiteSessionMessage;
 import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.node.MapExchange;
 import io.causalkv.protocol.outage.ContextCompactor;
 import io.causalkv.protocol.recovery.DiskVerifier;
 import io.causalkv.protocol.request.Refusal;
 import io.causalkv.protocol.state.DotCoverage;
-import io.causalkv.protocol.state.Replica;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's part in the sessions of sites: it serves the commands of its own, and is a registrar of any. Until the first
- * command of a site, no node sends or logs anything for it.
+ * A node's part in the sessions of sites: it serves the commands of its own, and is a registrar of any. While a site
+ * has no commands, nodes send or log something for it only to recover a missing record.
  *
  * <p>The host runs a command in three steps: it takes the context from {@link #findPast}, runs the command's operations
  * under it, and answers once {@link #shareResult} has succeeded for what the command has written or read.
@@ -36,42 +33,32 @@ public final class SiteSession {
         void handleOutcome(@Nullable Refusal refusal);
     }
 
-    /**
-     * The registrars of one site since this node started or last recovered its session. The current ones are last.
-     *
-     * @param changedAtMicros when the node adopted the current ones
-     * @param complete whether no registrars before the first entry can have a past that those lack
-     */
-    private record History(List<Registrars> entries, long changedAtMicros, boolean complete) {}
-
-    private static final long NEVER = -1;
+    /** The current registrars of a site, which this node has known since {@code adoptedAtMicros}. */
+    private record Term(Registrars registrars, long adoptedAtMicros) {}
 
     private final LocalNode node;
     private final SiteEnvironment environment;
+    private final PastRecords records;
     private final DotCoverage coverage;
-    private final Map<Integer, History> historiesBySiteId = new TreeMap<>();
+    private final Map<Integer, Term> termsBySiteId = new TreeMap<>();
     private final Map<Integer, Registrar> registrarsBySiteId = new TreeMap<>();
     /** Null while the map does not have this node. */
     private @Nullable SiteCommands commands;
 
-    /** Whether the node has started with an empty log, and its replicas have yet to show whether it is new. */
-    private boolean startedEmpty;
-
-    private SitePastMirror mirror = SitePastMirror.NONE;
     private @Nullable ClusterMap knownMap;
-    /** When this start of the node learned that its log lacks records, or NEVER. */
-    private long lossFoundAtMicros = NEVER;
 
-    public SiteSession(LocalNode node, ContextCompactor compactor, DotCoverage coverage, DiskVerifier verifier) {
+    public SiteSession(
+            LocalNode node, ContextCompactor compactor, DotCoverage coverage, DiskVerifier verifier, MapExchange maps) {
         this.node = node;
         this.coverage = coverage;
-        environment = new SiteEnvironment(
-                node, compactor, verifier, () -> mirror, new ArrayDeque<>(), this::deliverLocalMessages);
+        records = new PastRecords(node, verifier);
+        environment =
+                new SiteEnvironment(node, compactor, maps, records, new ArrayDeque<>(), this::deliverLocalMessages);
     }
 
     /** Call before the node starts. */
     public void setMirror(SitePastMirror mirror) {
-        this.mirror = mirror;
+        records.setMirror(mirror);
     }
 
     /**
@@ -111,10 +98,7 @@ public final class SiteSession {
     }
 
     public void handleTick() {
-        if (startedEmpty) {
-            detectRebuiltHost();
-        }
-        followLoss();
+        termsBySiteId.values().forEach(this::recoverMissingRecord);
         registrarsBySiteId.values().forEach(Registrar::handleTick);
         if (commands != null) {
             commands.handleTick();
@@ -127,10 +111,10 @@ public final class SiteSession {
         ClusterMap map = node.getMap();
         if (knownMap != null
                 && knownMap.getNodes().equals(map.getNodes())
-                && knownMap.getSites().equals(map.getSites())) {
+                && knownMap.getSites().equals(map.getSites())
+                && knownMap.getProperties().equals(map.getProperties())) {
             return;
         }
-        startedEmpty |= !node.state().isMapLogged();
         knownMap = map;
         Node self = map.findNode(node.id());
         if (self == null && commands != null) {
@@ -139,92 +123,54 @@ public final class SiteSession {
         }
         for (Site site : map.getSites()) {
             Registrars registrars = Registrars.selectFor(map, site.id());
-            boolean changed = recordRegistrars(registrars);
+            Term known = termsBySiteId.get(site.id());
+            if (known == null || !known.registrars.isSameTerm(registrars)) {
+                adoptTerm(registrars);
+            }
             if (self != null && self.siteId() == site.id()) {
                 if (commands == null) {
                     commands = new SiteCommands(environment, coverage, registrars);
-                } else if (changed) {
-                    commands.replaceRegistrars(registrars);
+                } else {
+                    commands.setRegistrars(registrars);
                 }
             }
         }
     }
 
-    /** A host that has lost the record of its first start, too, looks new until a replica turns out to have had a copy. */
-    private void detectRebuiltHost() {
-        List<Replica> replicas = node.state().getReplicas();
-        if (replicas.stream()
-                .anyMatch(replica ->
-                        replica.getSelf().hasStream() && replica.getPhase().mayLackAcknowledgedWrites())) {
-            node.commits().stageRecord(new LogRecord.SitePastsMarked(true));
-            startedEmpty = false;
-        } else if (node.state().isMapLogged() && replicas.stream().noneMatch(Replica::isCollecting)) {
-            startedEmpty = false;
-        }
-    }
-
-    /** Discards the registrars when the disk turns out to be old, and ends the loss once the frontier has passed it. */
-    private void followLoss() {
-        if (!node.state().areSitePastsLost()) {
-            lossFoundAtMicros = NEVER;
-        } else if (lossFoundAtMicros == NEVER) {
-            lossFoundAtMicros = node.getMonotonicMicros();
-            registrarsBySiteId.values().forEach(Registrar::stopRegistrar);
-            registrarsBySiteId.clear();
-            historiesBySiteId.replaceAll(
-                    (_, history) -> new History(history.entries, lossFoundAtMicros, history.complete));
-        } else if (environment.isCoveredByFrontier(environment.getMaxPositionAt(lossFoundAtMicros))
-                && node.commits().getBatchAgeMicros() < node.config().tickMicros()) {
-            node.commits().stageRecord(new LogRecord.SitePastsMarked(false));
-        }
-    }
-
-    /** Returns whether {@code registrars} are other nodes than before. */
-    private boolean recordRegistrars(Registrars registrars) {
-        History history = historiesBySiteId.get(registrars.siteId());
-        var entries = new ArrayList<>(history == null ? List.of() : history.entries);
-        if (!entries.isEmpty() && entries.getLast().nodeIds().equals(registrars.nodeIds())) {
-            return false;
-        }
-        boolean complete = history == null ? node.getMap().getEpoch() == 0 : history.complete;
+    private void adoptTerm(Registrars registrars) {
         Registrar former = registrarsBySiteId.remove(registrars.siteId());
         if (former != null) {
             former.stopRegistrar();
-            if (former.isRecovered()) {
-                entries.subList(0, entries.size() - 1).clear();
-                complete = true;
-            }
         }
-        entries.add(registrars);
-        historiesBySiteId.put(
-                registrars.siteId(),
-                new History(
-                        entries, node.getMonotonicMicros(), complete || environment.hasTakenOver(entries.getFirst())));
-        return true;
+        termsBySiteId.put(registrars.siteId(), new Term(registrars, node.getMonotonicMicros()));
+    }
+
+    /** A registrar without a record of the term recovers before any command, since a later outage could prevent it. */
+    private void recoverMissingRecord(Term term) {
+        if (!term.registrars.nodeIds().contains(node.id())) {
+            return;
+        }
+        int siteId = term.registrars.siteId();
+        Registrar registrar = registrarsBySiteId.get(siteId);
+        if (registrar != null && registrar.hasSavedPast() && !records.isLogged(siteId)) {
+            // The disk has turned out to be an old image, after the registrar recovered from it.
+            adoptTerm(term.registrars);
+        } else if (!records.hasBothCopies(siteId) || records.getTermEpoch(siteId) != term.registrars.termEpoch()) {
+            getRegistrar(term);
+        }
     }
 
     private void dispatchMessage(int senderId, PeerMessage.SiteSession message) {
         int siteId = message.siteId();
-        History history = historiesBySiteId.get(siteId);
-        if (history == null || !history.entries.getLast().nodeIds().equals(message.registrarIds())) {
+        Term term = termsBySiteId.get(siteId);
+        if (term == null || term.registrars.termEpoch() != message.termEpoch()) {
             return;
         }
         switch (message.body()) {
-            case SiteSessionMessage.Report report -> getRegistrar(history).handleReport(senderId, report);
-            case SiteSessionMessage.Release release -> getRegistrar(history).handleRelease(release.leaseId());
-            case SiteSessionMessage.PastReply reply -> getRegistrar(history).handlePastReply(senderId, reply);
-            case SiteSessionMessage.PastRequest request -> {
-                if (node.getMonotonicMicros() - history.changedAtMicros >= environment.getGrantedLeaseMicros()) {
-                    environment.sendMessage(
-                            senderId,
-                            history.entries.getLast(),
-                            new SiteSessionMessage.PastReply(
-                                    request.requestId(),
-                                    environment.isLogIntact(),
-                                    environment.hasTakenOver(history.entries.getLast()),
-                                    getKnownPast(siteId).uniteWith(node.state().getFrontier())));
-                }
-            }
+            case SiteSessionMessage.Report report -> getRegistrar(term).handleReport(senderId, report);
+            case SiteSessionMessage.Release release -> getRegistrar(term).handleRelease(release.leaseId());
+            case SiteSessionMessage.PastReply reply -> getRegistrar(term).handlePastReply(senderId, reply);
+            case SiteSessionMessage.PastRequest request -> handlePastRequest(senderId, term, request);
             case SiteSessionMessage.Recovering _ -> {
                 if (commands != null) {
                     commands.handleRecovering();
@@ -238,20 +184,33 @@ public final class SiteSession {
         }
     }
 
-    private Registrar getRegistrar(History history) {
-        Registrars current = history.entries.getLast();
+    private void handlePastRequest(int senderId, Term term, SiteSessionMessage.PastRequest request) {
+        int siteId = term.registrars.siteId();
+        if (records.fenceEarlierTerms(term.registrars)
+                && node.getMonotonicMicros() - term.adoptedAtMicros >= environment.getGrantedLeaseMicros()) {
+            environment.sendMessage(
+                    senderId,
+                    term.registrars,
+                    new SiteSessionMessage.PastReply(
+                            request.requestId(),
+                            records.isIntact(siteId),
+                            records.getTermEpoch(siteId),
+                            getKnownPast(siteId)));
+        }
+    }
+
+    private Registrar getRegistrar(Term term) {
         return registrarsBySiteId.computeIfAbsent(
-                current.siteId(),
+                term.registrars.siteId(),
                 siteId -> new Registrar(
                         environment,
-                        current,
+                        term.registrars,
                         getKnownPast(siteId),
-                        new RegistrarRecovery(
-                                environment, history.entries, history.changedAtMicros, history.complete)));
+                        new RegistrarRecovery(environment, term.registrars, term.adoptedAtMicros)));
     }
 
     private Context getKnownPast(int siteId) {
-        Context logged = environment.unitePasts(node.state().getSitePast(siteId).past(), mirror.getPast(siteId));
+        Context logged = records.getPast(siteId);
         return commands != null && commands.getSiteId() == siteId
                 ? environment.unitePasts(logged, commands.getKnownPast())
                 : logged;

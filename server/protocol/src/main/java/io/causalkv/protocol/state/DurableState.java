@@ -2,7 +2,6 @@ package io.causalkv.protocol.state;
 
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
-import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.DeletionRule;
 import io.causalkv.core.map.LocatorRanges;
@@ -57,7 +56,6 @@ public final class DurableState {
     private final RowWatchers rowWatchers = new RowWatchers();
     private ClusterMap map;
     private boolean mapLogged;
-    private boolean sitePastsLost;
     private boolean firstStart;
     private DiskHistory diskHistory = DiskHistory.NONE;
     private List<Replica> replicas = List.of();
@@ -135,14 +133,9 @@ public final class DurableState {
         return holds;
     }
 
-    /** Returns whether the node has lost records of {@link #getSitePast}, with its disk or by a rollback. */
-    public boolean areSitePastsLost() {
-        return sitePastsLost;
-    }
-
-    /** Returns the causal past that this node has logged as a registrar of the session of {@code siteId}. */
-    public LogRecord.SitePastAdvanced getSitePast(int siteId) {
-        return pastsBySiteId.getOrDefault(siteId, new LogRecord.SitePastAdvanced(siteId, NodeSet.EMPTY, Context.EMPTY));
+    /** Returns what this node has logged as a registrar of {@code siteId}, or null if it has not since its last rollback. */
+    public LogRecord.@Nullable SitePastAdvanced findSitePast(int siteId) {
+        return pastsBySiteId.get(siteId);
     }
 
     /** Returns the positions below the frontier's limits that it does not cover. */
@@ -218,7 +211,7 @@ public final class DurableState {
             return false;
         }
         salvage.beginRecovery();
-        sitePastsLost = true;
+        pastsBySiteId.clear();
         receivedEntries.values().forEach(salvage::retainWrites);
         receivedEntries.clear();
         for (Replica old : replicas) {
@@ -251,7 +244,6 @@ public final class DurableState {
             }
             case PeerMessage.MapUpdate update -> applyMap(update.map());
             case LogRecord.FrontierAdvanced advanced -> raiseFrontiers(advanced.frontier(), advanced.settleFrontier());
-            case LogRecord.SitePastsMarked marked -> sitePastsLost = marked.lost();
             case LogRecord.SitePastAdvanced advanced -> pastsBySiteId.put(advanced.siteId(), advanced);
             case LogRecord.GapsAdvanced advanced -> gaps = gaps.uniteWith(advanced.changes());
             case LogRecord.FenceAdvanced advanced -> {
@@ -288,7 +280,9 @@ public final class DurableState {
             case LogRecord.RecordsLost _ -> {} // LogSalvage consumes it.
             case LogRecord.ShardCleared cleared -> clearShard(cleared);
             case LogRecord.ReplicaMarked marked -> {
-                sitePastsLost |= !marked.initialized();
+                if (!marked.initialized()) {
+                    pastsBySiteId.clear();
+                }
                 Replica replica = findReplica(marked.shardId());
                 if (replica != null) {
                     replica.restorePhase(ReplicaPhase.fromFlags(marked.initialized(), marked.collecting()));
@@ -335,9 +329,6 @@ public final class DurableState {
             records.add(new LogRecord.GapsAdvanced(gaps.listOriginGaps()));
         }
         records.add(new LogRecord.FrontierAdvanced(frontier, settleFrontier));
-        if (sitePastsLost) {
-            records.add(new LogRecord.SitePastsMarked(true));
-        }
         records.addAll(pastsBySiteId.values());
         holds.listHolds().forEach(hold -> records.add(new LogRecord.HoldChanged(hold)));
         for (Replica replica : replicas) {
@@ -493,7 +484,7 @@ public final class DurableState {
                 if (old != null && lacksDroppedStream(old, shard)) {
                     replica.changeLoss(old.getLoss());
                     retainCopy(old, replica, newMap.getLocators(id -> id == shard.id()));
-                    sitePastsLost = true;
+                    pastsBySiteId.clear();
                 } else if (old != null) {
                     replica.inheritFrom(old, newMap.getLocators(id -> id == shard.id()));
                 } else if (firstStart && !mapLogged && newMap.getEpoch() == 0 && self.isFounder()) {

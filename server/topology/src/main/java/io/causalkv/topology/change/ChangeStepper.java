@@ -1,6 +1,8 @@
 package io.causalkv.topology.change;
 
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Shard;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,9 +28,16 @@ public final class ChangeStepper {
      * @param nowMicros the cluster's time, read after the reports
      */
     public Step computeStep(ClusterMap current, Target target, Map<Integer, NodeProgress> reports, long nowMicros) {
-        ClusterMap layout = Layout.applyLayout(current, target.placement());
+        var registrars = new RegistrarChanges(current, target, reports);
+        List<Node> retainedNodes = listDepartingNodes(current, target).stream()
+                .filter(registrars::mayGrantLeases)
+                .toList();
+        ClusterMap layout = Layout.applyLayout(current, target.placement(), retainedNodes);
         if (layout.getEpoch() != current.getEpoch()) {
-            return new Step.Install(layout);
+            return new Step.Install(registrars.recordTerms(layout));
+        }
+        if (retainedNodes.stream().anyMatch(registrars::isRegistrar)) {
+            return new Step.Install(registrars.recordTerms(current.createSuccessor(current.getShards())));
         }
         // Shards that have lost a copy take the copy slots first.
         List<Shard> pending = listPendingShards(current, target).stream()
@@ -38,7 +47,14 @@ public final class ChangeStepper {
         handovers.keySet().retainAll(target.version() == targetVersion ? Set.copyOf(pending) : Set.of());
         targetVersion = target.version();
         if (pending.isEmpty()) {
-            return new Step.Complete();
+            return retainedNodes.isEmpty()
+                    ? new Step.Complete()
+                    : new Step.Wait(retainedNodes.stream()
+                            .map(node -> new Step.Reason(
+                                    Step.Reason.NO_SHARD,
+                                    node.id(),
+                                    reports.containsKey(node.id()) ? Step.Condition.MAP : Step.Condition.REPORT))
+                            .toList());
         }
         var context = new ShardTransition.StepContext(
                 current, target, reports, nowMicros, new CopySlots(current, target), handovers);
@@ -55,13 +71,23 @@ public final class ChangeStepper {
         if (reasons.size() == pending.size()) {
             return new Step.Wait(reasons);
         }
-        return new Step.Install(current.createSuccessor(shards));
+        return new Step.Install(registrars.recordTerms(current.createSuccessor(shards)));
     }
 
     /** Returns whether {@code current} is the last map of the change. */
     public static boolean isComplete(ClusterMap current, Target target) {
         return Layout.applyLayout(current, target.placement()).getEpoch() == current.getEpoch()
                 && listPendingShards(current, target).isEmpty();
+    }
+
+    /** Returns the nodes that {@code target} removes and that are in no shard any more. */
+    public static List<Node> listDepartingNodes(ClusterMap current, Target target) {
+        NodeSet remainingIds = NodeSet.of(Layout.mergeNodes(current, target.placement(), List.of()).stream()
+                .mapToInt(Node::id)
+                .toArray());
+        return current.getNodes().stream()
+                .filter(node -> !remainingIds.contains(node.id()))
+                .toList();
     }
 
     /** Returns the shards whose members differ from the target's, after the splits that {@code target} calls for. */

@@ -17,9 +17,14 @@ final class Layout {
 
     /** Returns the map of the next epoch with these parts applied, or {@code current} itself if they already are. */
     static ClusterMap applyLayout(ClusterMap current, ClusterMap target) {
+        return applyLayout(current, target, List.of());
+    }
+
+    /** As {@link #applyLayout(ClusterMap, ClusterMap)}, but does not remove {@code retainedNodes}. */
+    static ClusterMap applyLayout(ClusterMap current, ClusterMap target, List<Node> retainedNodes) {
         int epoch = current.getEpoch() + 1;
         List<Shard> shards = splitShards(current, target, epoch);
-        List<Node> nodes = mergeNodes(current, target);
+        List<Node> nodes = mergeNodes(current, target, retainedNodes);
         // Failure groups state which sites fail together now. Under the old groups, nodes would go on acknowledging
         // writes with both copies in one new group for as long as the replicas take to move.
         List<Site> sites = target.getSites();
@@ -55,12 +60,13 @@ final class Layout {
         return shards;
     }
 
-    /** Returns the target's nodes, and the current ones that are still in a shard, by id. */
-    private static List<Node> mergeNodes(ClusterMap current, ClusterMap target) {
+    /** Returns the target's nodes, {@code retainedNodes}, and the current ones that are still in a shard, by id. */
+    static List<Node> mergeNodes(ClusterMap current, ClusterMap target, List<Node> retainedNodes) {
         var memberIds = new BitSet();
         current.getShards().forEach(shard -> shard.members().forEach(member -> memberIds.set(member.nodeId())));
         SortedMap<Integer, Node> nodes = new TreeMap<>();
         memberIds.stream().forEach(nodeId -> nodes.put(nodeId, current.getNode(nodeId)));
+        retainedNodes.forEach(node -> nodes.put(node.id(), node));
         target.getNodes().forEach(node -> nodes.put(node.id(), node));
         return List.copyOf(nodes.values());
     }

@@ -10,18 +10,25 @@ public sealed interface Step {
     /** Commit {@code map}, whose epoch is one above the current one, and then hand it to some nodes. */
     record Install(ClusterMap map) implements Step {}
 
-    /** Ask again with newer reports. {@code reasons} has one element for each shard that is not at its target. */
+    /** Ask again with newer reports. {@code reasons} has one element for each unfinished shard, or else for each unfinished removal. */
     record Wait(List<Reason> reasons) implements Step {}
 
     /** The current map is the target. */
     record Complete() implements Step {}
 
-    /** A shard waits for {@code condition} at the node {@code nodeId}. */
+    /** A shard, or with {@link #NO_SHARD} a node's removal, waits for {@code condition} at the node {@code nodeId}. */
     record Reason(int shardId, int nodeId, Condition condition) {
+        public static final int NO_SHARD = -1;
+
         public String describeReason(ClusterMap map) {
             String node = map.findNode(nodeId) == null ? "a removed node" : PlacementReport.formatNode(map, nodeId);
             return String.format(
-                    Locale.ROOT, "shard %d waits for %s (id %d) %s", shardId, node, nodeId, condition.description);
+                    Locale.ROOT,
+                    "%s waits for %s (id %d) %s",
+                    shardId == NO_SHARD ? "the removal" : "shard " + shardId,
+                    node,
+                    nodeId,
+                    condition.description);
         }
     }
 

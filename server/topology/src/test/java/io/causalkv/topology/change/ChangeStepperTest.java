@@ -3,8 +3,11 @@ package io.causalkv.topology.change;
 import static io.causalkv.topology.AddressAllocator.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Member.Role;
+import io.causalkv.core.map.RegistrarTerm;
+import io.causalkv.core.wire.ClusterMapCodec;
 import io.causalkv.topology.TopologyReader;
 import io.causalkv.topology.change.NodeProgress.ReplicaProgress;
 import io.causalkv.topology.change.Step.Condition;
@@ -31,6 +34,29 @@ class ChangeStepperTest {
         assertThat(cluster.runStep(staleReports)).isEqualTo(createWait(0, Condition.MAP));
         cluster.downNodeIds.add(3);
         assertThat(cluster.runStep()).isEqualTo(createWait(3, Condition.REPORT));
+    }
+
+    @Test
+    void removesARegistrarOnlyAfterItHasLearnedThatItsTermHasEnded() {
+        replaceUntil(0, Role.LEAVING);
+        while (!findMember(0).isEmpty()) {
+            cluster.runStep();
+        }
+        cluster.downNodeIds.add(0);
+
+        assertThat(cluster.runStep())
+                .isEqualTo(new Step.Wait(List.of(new Step.Reason(Step.Reason.NO_SHARD, 0, Condition.REPORT))));
+        assertThat(RegistrarTerm.listTerms(cluster.map, 0))
+                .extracting(term -> term.nodeIds().contains(0))
+                .containsExactly(true, true, false);
+
+        cluster.downNodeIds.clear();
+        cluster.runToCompletion();
+        ClusterMap decoded = ClusterMapCodec.fromBytes(ClusterMapCodec.toBytes(cluster.map));
+        assertThat(RegistrarTerm.listTerms(decoded, 0))
+                .isEqualTo(RegistrarTerm.listTerms(cluster.map, 0))
+                .extracting(term -> term.nodeIds().size())
+                .containsExactly(3, 1);
     }
 
     @Test

@@ -104,11 +104,10 @@ final class NodeProcess {
     }
 
     private SitePastMirror createMirror(Map<Integer, Context> pastsBySiteId, HostProfile profile) {
-        Map<Integer, Context> initialPasts = Map.copyOf(pastsBySiteId);
         return new SitePastMirror() {
             @Override
-            public Context getPast(int siteId) {
-                return initialPasts.getOrDefault(siteId, Context.EMPTY);
+            public @Nullable Context findPast(int siteId) {
+                return pastsBySiteId.get(siteId);
             }
 
             @Override

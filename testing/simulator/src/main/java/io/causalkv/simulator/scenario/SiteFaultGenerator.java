@@ -13,10 +13,14 @@ import io.causalkv.simulator.scenario.Fault.Direction;
 import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** Draws faults of the registrars of {@link Scenario#SESSION_SITE_ID}. */
 final class SiteFaultGenerator {
+    private static final List<NodeAction> RESTART_ACTIONS =
+            List.of(NodeAction.POWER_LOSS, NodeAction.WIPE, NodeAction.OLD_DISK, NodeAction.LOST_SITE_PASTS);
+
     private final SeededRandom random;
     private final ClusterMap map;
     private final List<Integer> registrarIds;
@@ -32,13 +36,13 @@ final class SiteFaultGenerator {
 
     List<Fault> drawFaults(long firstStartMicros) {
         long startMicros = firstStartMicros + random.nextLong(2 * SECOND);
-        for (int remainingCount = random.nextInt(1, 3); remainingCount > 0; remainingCount--) {
-            if (random.drawChance(0.35)) {
-                addIsolation(startMicros + random.nextLong(6 * SECOND));
-            } else {
-                startMicros = addStrandedWrites(startMicros);
-            }
-            startMicros = addRestarts(startMicros) + random.nextLong(6 * SECOND);
+        if (random.drawChance(0.3)) {
+            addIsolation(startMicros);
+        } else {
+            startMicros = addStrandedWrites(startMicros);
+        }
+        if (random.drawChance(0.8)) {
+            addRestarts(startMicros);
         }
         return faults;
     }
@@ -51,42 +55,52 @@ final class SiteFaultGenerator {
                 .toList());
         LinkAction action =
                 LinkAction.dropMessages(siteNodes.invertScope(), Direction.BOTH).restrictToType(PeerMessage.class);
-        faults.add(new Fault(action, siteNodes, startMicros, random.drawBetween(3 * SECOND, 14 * SECOND)));
+        faults.add(new Fault(action, siteNodes, startMicros, random.drawBetween(6 * SECOND, 14 * SECOND)));
     }
 
-    /** Two replicas acknowledge writes that reach no other, and then fail. Returns the time of that failure. */
+    /**
+     * Two replicas acknowledge writes that reach no other, and then fail. One is at the session's site if possible, and no
+     * reachable peer can expose a rollback of its disk. Returns the time of the failure.
+     */
     private long addStrandedWrites(long startMicros) {
-        Scope pair = Scope.ofNodes(
-                random.drawSample(random.drawElement(map.getShards()).members(), 2).stream()
-                        .map(Member::nodeId)
-                        .toList());
-        long leadMicros = random.drawBetween(200 * MILLISECOND, 3 * SECOND);
+        List<Member> members = random.drawElement(map.getShards()).members();
+        List<Integer> pairIds = random.drawSample(members, members.size()).stream()
+                .map(Member::nodeId)
+                .sorted(Comparator.comparing(nodeId -> map.getNode(nodeId).siteId() != Scenario.SESSION_SITE_ID))
+                .limit(2)
+                .toList();
+        Scope pair = Scope.ofNodes(pairIds);
+        long leadMicros = random.drawBetween(300 * MILLISECOND, 3 * SECOND);
+        long failureMicros = startMicros + leadMicros;
         LinkAction action = LinkAction.dropMessages(pair.invertScope(), Direction.OUTBOUND)
                 .restrictToType(PeerMessage.ShardMessage.class);
         faults.add(new Fault(action, pair, startMicros, leadMicros));
-        pair.nodeIds().stream()
-                .forEach(nodeId -> faults.add(new Fault(
-                        random.drawOne(NodeAction.POWER_LOSS, NodeAction.POWER_LOSS, NodeAction.OLD_DISK),
-                        Scope.ofNodes(nodeId),
-                        startMicros + leadMicros,
-                        random.drawBetween(SECOND, 12 * SECOND))));
-        return startMicros + leadMicros;
+        faults.add(new Fault(NodeAction.COPY_DISK, Scope.ofNodes(registrarIds), startMicros, 1));
+        faults.add(new Fault(
+                random.drawElement(RESTART_ACTIONS),
+                Scope.ofNodes(pairIds.getFirst()),
+                failureMicros,
+                random.drawBetween(MILLISECOND, random.drawOne(SECOND, 10 * SECOND))));
+        faults.add(new Fault(
+                NodeAction.POWER_LOSS,
+                Scope.ofNodes(pairIds.getLast()),
+                failureMicros,
+                random.drawBetween(4 * SECOND, 12 * SECOND)));
+        return failureMicros;
     }
 
-    /** Some or all registrars restart repeatedly, each with its own loss. Returns the time of the last start. */
-    private long addRestarts(long firstStartMicros) {
+    /** Some or all registrars restart repeatedly, each with its own loss. */
+    private void addRestarts(long firstStartMicros) {
         long endMicros = firstStartMicros;
         for (int remainingCount = random.nextInt(1, 4); remainingCount > 0; remainingCount--) {
             long startMicros = endMicros + random.nextLong(random.drawOne(100 * MILLISECOND, 3 * SECOND));
             long durationMicros = random.drawBetween(MILLISECOND, SECOND);
             int failedCount = random.nextBoolean() ? registrarIds.size() : random.nextInt(1, registrarIds.size() + 1);
             for (int nodeId : random.drawSample(registrarIds, failedCount)) {
-                NodeAction action = random.drawOne(
-                        NodeAction.POWER_LOSS, NodeAction.WIPE, NodeAction.OLD_DISK, NodeAction.LOST_SITE_PASTS);
-                faults.add(new Fault(action, Scope.ofNodes(nodeId), startMicros, durationMicros));
+                faults.add(new Fault(
+                        random.drawElement(RESTART_ACTIONS), Scope.ofNodes(nodeId), startMicros, durationMicros));
             }
             endMicros = startMicros + durationMicros;
         }
-        return endMicros;
     }
 }

@@ -100,7 +100,7 @@ public final class TopologyChanger {
         if (nodes.isEmpty() || (nodes.size() <= 2 && random.drawChance(0.4))) {
             String siteName =
                     cluster.getMap().getSites().get(Scenario.SESSION_SITE_ID).name();
-            for (int remainingCount = random.nextInt(1, 5); remainingCount > 0; remainingCount--) {
+            for (int remainingCount = random.drawOne(1, 2, 5); remainingCount > 0; remainingCount--) {
                 submitChange(planner -> planner.addNode(siteName, SimulatedClient.ADDRESSES));
             }
         } else {
