@@ -35,14 +35,20 @@ public final class CausalKvClient implements AutoCloseable {
     private final List<EngineThread> threads;
     private final CallbackExecutor callbacks;
     private final TokenCodec tokenCodec;
+    private final boolean exchangesTokens;
     private final AtomicInteger sessionCount = new AtomicInteger();
 
     CausalKvClient(
-            EventLoopGroup group, List<EngineThread> threads, CallbackExecutor callbacks, TokenCodec tokenCodec) {
+            EventLoopGroup group,
+            List<EngineThread> threads,
+            CallbackExecutor callbacks,
+            TokenCodec tokenCodec,
+            boolean exchangesTokens) {
         this.callbacks = callbacks;
         this.group = group;
         this.threads = List.copyOf(threads);
         this.tokenCodec = tokenCodec;
+        this.exchangesTokens = exchangesTokens;
     }
 
     public static ClientBuilder createBuilder() {
@@ -51,7 +57,7 @@ public final class CausalKvClient implements AutoCloseable {
 
     /** Returns a session with no past. This sends nothing, and a session needs no closing. */
     public Session openSession() {
-        return new Session(selectThread(), tokenCodec);
+        return new Session(selectThread(), tokenCodec, exchangesTokens);
     }
 
     /**

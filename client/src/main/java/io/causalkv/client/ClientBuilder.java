@@ -77,7 +77,8 @@ public final class ClientBuilder {
 
     /**
      * Signs exported tokens with the first key, and accepts only tokens that one of the keys signed. With no key, a
-     * token has only a checksum. The default is the cluster's own keys if TLS is enabled, and otherwise none.
+     * token has only a checksum. The default is none or, with TLS, the user's keys from the cluster, whose nodes then verify
+     * the tokens of other users.
      */
     public ClientBuilder setTokenKeys(List<TokenKey> keys) {
         tokenKeys = List.copyOf(keys);
@@ -146,15 +147,20 @@ public final class ClientBuilder {
                     group,
                     threads,
                     callbacks,
-                    new TokenCodec(clusterId, loadTokenKeys(threads.get(0)), unsignedTokensAccepted));
+                    new TokenCodec(clusterId, loadTokenKeys(threads.get(0)), unsignedTokensAccepted),
+                    usesClusterKeys());
         } catch (RuntimeException e) {
             CausalKvClient.stopThreads(group, threads, callbacks);
             throw e;
         }
     }
 
+    private boolean usesClusterKeys() {
+        return tokenKeys == null && sslContexts.get() != null;
+    }
+
     private Supplier<List<TokenKey>> loadTokenKeys(EngineThread thread) {
-        if (tokenKeys != null || sslContexts.get() == null) {
+        if (!usesClusterKeys()) {
             List<TokenKey> fixedKeys = Objects.requireNonNullElse(tokenKeys, List.of());
             return () -> fixedKeys;
         }

@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** The token keys of a secured cluster, as an engine last fetched them. Thread-safe. */
+/** The token keys that a secured cluster derives for the client's user, as an engine last fetched them. Thread-safe. */
 final class ClusterTokenKeys implements Callback<byte[]> {
     private final CompletableFuture<Optional<Failure>> firstOutcome = new CompletableFuture<>();
     private volatile List<TokenKey> keys = List.of();

@@ -46,11 +46,15 @@ public final class Session {
 
     private final EngineThread thread;
     private final TokenCodec tokenCodec;
+    /** Whether a node is asked about a token that {@code tokenCodec} has no key for. */
+    private final boolean exchangesTokens;
+
     private final SessionState state = new SessionState();
 
-    Session(EngineThread thread, TokenCodec tokenCodec) {
+    Session(EngineThread thread, TokenCodec tokenCodec, boolean exchangesTokens) {
         this.thread = thread;
         this.tokenCodec = tokenCodec;
+        this.exchangesTokens = exchangesTokens;
     }
 
     /** Reads a key. An absent key is a result, and a refused read is an exception; neither is reported as the other. */
@@ -200,15 +204,25 @@ public final class Session {
     }
 
     /**
-     * Adds the causal past in {@code token} to this session's. An invalid token leaves the session unchanged.
+     * Adds the causal past in {@code token} to this session's. An invalid token leaves the session unchanged. On a
+     * secured cluster, a node verifies the token of another user, which can fail as a read can.
      *
      * @throws CausalKvException with the code TOKEN_INVALID, UNSUPPORTED_VERSION, FOREIGN_CLUSTER or TOKEN_FROM_FUTURE
      */
     public void importToken(String token) {
+        EngineThread.Task<Session> task = beginImport(token);
+        if (task != null) {
+            thread.runTask(task);
+        }
+    }
+
+    /** As {@link #importToken}, without blocking. The result is this session. */
+    public CompletableFuture<Session> importTokenAsync(String token) {
         try {
-            state.mergeState(tokenCodec.decodeText(token, thread.getClusterTimeMicros()));
-        } catch (InvalidInputException e) {
-            throw new CausalKvException(new Failure(e.getCode(), String.valueOf(e.getMessage())));
+            EngineThread.Task<Session> task = beginImport(token);
+            return task == null ? CompletableFuture.completedFuture(this) : thread.submitTask(task);
+        } catch (CausalKvException e) {
+            return CompletableFuture.failedFuture(e);
         }
     }
 
@@ -265,6 +279,39 @@ public final class Session {
 
     private static KeyRange toPartitionRange(Key key) {
         return new KeyRange(key.withSortKey(new byte[0]), null);
+    }
+
+    /** Returns a task that imports the token, or null if it is imported already. */
+    private EngineThread.@Nullable Task<Session> beginImport(String token) {
+        try {
+            byte[] bytes = TokenCodec.decodeBase64(token);
+            long timeMicros = thread.getClusterTimeMicros();
+            SessionState imported = exchangesTokens
+                    ? tokenCodec.tryDecodeBytes(bytes, timeMicros)
+                    : tokenCodec.decodeBytes(bytes, timeMicros);
+            if (imported == null) {
+                return (engine, callback) -> engine.exchangeToken(
+                        bytes, Callback.of(exchanged -> finishImport(exchanged, callback), callback::handleFailure));
+            }
+            state.mergeState(imported);
+            return null;
+        } catch (InvalidInputException e) {
+            throw new CausalKvException(toFailure(e));
+        }
+    }
+
+    private void finishImport(byte[] exchangedToken, Callback<Session> callback) {
+        try {
+            state.mergeState(tokenCodec.decodeBytes(exchangedToken, thread.getClusterTimeMicros()));
+        } catch (InvalidInputException e) {
+            callback.handleFailure(toFailure(e));
+            return;
+        }
+        callback.handleSuccess(this);
+    }
+
+    private static Failure toFailure(InvalidInputException exception) {
+        return new Failure(exception.getCode(), String.valueOf(exception.getMessage()));
     }
 
     /** Returns null if the session does not fit a token without a compaction. */

@@ -210,7 +210,12 @@ public final class ClientEngine {
         }
     }
 
-    /** Reports the cluster's token keys repeatedly, in the format of {@link io.causalkv.core.wire.TokenKeysCodec}. */
+    /** Reports a token of the engine's user that covers {@code token}, which another user or the cluster has signed. */
+    public void exchangeToken(byte[] token, Callback<byte[]> callback) {
+        new TokenExchange(dispatcher, token, callback).startOperation();
+    }
+
+    /** Reports the user's token keys repeatedly, in the format of {@link io.causalkv.core.wire.TokenKeysCodec}. */
     public void watchTokenKeys(Callback<byte[]> listener) {
         dispatcher.tokenKeys.startFetching(listener);
         dispatcher.pings.requestPing();

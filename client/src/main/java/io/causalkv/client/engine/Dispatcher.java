@@ -2,6 +2,7 @@ package io.causalkv.client.engine;
 
 import io.causalkv.client.model.Failure;
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Site;
 import io.causalkv.core.wire.ChunkedMap;
@@ -81,6 +82,18 @@ final class Dispatcher {
         return selector != null
                 && selector.getCurrent().getSite().id() == siteId
                 && link.clientSiteId == links.getClientSiteId(siteId);
+    }
+
+    /** Returns a key for a request that any node can answer. It has a replica at the bound site, chosen by {@code number}. */
+    Key createRoutingKey(long number) {
+        String partition = Long.toString(number);
+        if (selector != null) {
+            Key nearKey = Key.of("token", selector.getCurrent().getSite().name(), partition, "");
+            if (getMap().findShard(nearKey.getLocator()) != null) {
+                return nearKey;
+            }
+        }
+        return Key.of("token", partition);
     }
 
     /** Returns why the engine has stopped, or null if it is running. */

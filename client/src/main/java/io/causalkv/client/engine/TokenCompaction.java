@@ -2,7 +2,6 @@ package io.causalkv.client.engine;
 
 import io.causalkv.client.model.Failure;
 import io.causalkv.core.ErrorCode;
-import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 
@@ -43,25 +42,19 @@ final class TokenCompaction implements PolledTask {
     @Override
     public void advanceTask() {
         long nowMicros = dispatcher.host.getMonotonicMicros();
-        SiteSelector selector = dispatcher.findSelector();
-        if (selector == null || nowMicros >= deadlineMicros || dispatcher.getTerminalFailure() != null) {
+        if (dispatcher.findSelector() == null
+                || nowMicros >= deadlineMicros
+                || dispatcher.getTerminalFailure() != null) {
             finishCompaction();
         } else if (!finished && nowMicros >= nextRequestMicros) {
             nextRequestMicros = Long.MAX_VALUE;
             new CompactOperation(
                             dispatcher,
                             copy,
-                            createRoutingKey(selector.getCurrent().getSite().name()),
+                            dispatcher.createRoutingKey(initialContext.getMaxPosition() + failureCount),
                             Callback.of(compacted -> handleOutcome(true), failure -> handleOutcome(false)))
                     .startOperation(nowMicros, deadlineMicros);
         }
-    }
-
-    /** Any node can compact. The key selects one at the bound site, and another after each failure. */
-    private Key createRoutingKey(String siteName) {
-        String partition = Long.toString(initialContext.getMaxPosition() + failureCount);
-        Key nearKey = Key.of("token", siteName, partition, "");
-        return dispatcher.getMap().findShard(nearKey.getLocator()) == null ? Key.of("token", partition) : nearKey;
     }
 
     private void handleOutcome(boolean compacted) {

@@ -6,7 +6,7 @@ import io.causalkv.core.wire.Request;
 import io.causalkv.core.wire.TokenKeysCodec;
 import org.jspecify.annotations.Nullable;
 
-/** Follows the cluster's token keys through rotations, by asking nodes that the engine is connected to anyway. */
+/** Follows the user's token keys through rotations, by asking nodes that the engine is connected to anyway. */
 final class TokenKeyFetcher {
     static final long REQUEST_ID = 3;
 
@@ -38,7 +38,7 @@ final class TokenKeyFetcher {
             listener.handleSuccess(result.payload());
         } else if (reply instanceof Reply.Failure refusal) {
             listener.handleFailure(
-                    new Failure(refusal.code(), "cannot fetch the cluster's token keys: " + refusal.message()));
+                    new Failure(refusal.code(), "cannot fetch the user's token keys: " + refusal.message()));
         }
     }
 }

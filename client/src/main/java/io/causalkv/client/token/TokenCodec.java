@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the sessions of one cluster as tokens. Thread-safe.
@@ -109,6 +110,16 @@ public final class TokenCodec {
 
     /** As {@link #decodeText}, for the result of {@link #encodeBytes}. */
     public SessionState decodeBytes(byte[] token, long clusterTimeMicros) {
+        SessionState session = tryDecodeBytes(token, clusterTimeMicros);
+        if (session == null) {
+            throw createInvalid(
+                    "token's signature matches none of the " + currentKeys.get().size() + " configured keys");
+        }
+        return session;
+    }
+
+    /** As {@link #decodeBytes}, but returns null for a token that is signed with none of this codec's keys. */
+    public @Nullable SessionState tryDecodeBytes(byte[] token, long clusterTimeMicros) {
         TokenContents contents = inspectBytes(token);
         if (contents.clusterId() != clusterId) {
             throw new InvalidInputException(
@@ -120,8 +131,11 @@ public final class TokenCodec {
                             clusterId));
         }
         List<TokenKey> keys = currentKeys.get();
-        if (contents.signed() || !(keys.isEmpty() || unsignedAccepted)) {
-            verifySignature(token, contents.signed(), keys);
+        if (!contents.signed() && !keys.isEmpty() && !unsignedAccepted) {
+            throw createInvalid("token is not signed, and signing keys are configured");
+        }
+        if (contents.signed() && !isSignedWith(token, keys)) {
+            return null;
         }
         var session = new SessionState(contents.context(), contents.versionFloor());
         long aheadMicros = session.getMaxTimestamp() - clusterTimeMicros;
@@ -172,24 +186,22 @@ public final class TokenCodec {
         return new TokenContents(tokenClusterId, context, versionFloor, (header & SIGNED_FLAG) != 0);
     }
 
-    private static void verifySignature(byte[] token, boolean signed, List<TokenKey> keys) {
-        if (!signed) {
-            throw createInvalid("token is not signed, and signing keys are configured");
-        }
+    /** Returns whether one of {@code keys} has signed {@code token}, for which {@link #tryDecodeBytes} returned null. */
+    public static boolean isSignedWith(byte[] token, List<TokenKey> keys) {
         int signedLength = token.length - SIGNATURE_BYTES;
-        byte[] signature = Arrays.copyOfRange(token, signedLength, token.length);
         for (TokenKey key : keys) {
             if (key.getId() == token[signedLength - 1]
                     && MessageDigest.isEqual(
-                            signature, Arrays.copyOf(key.computeSignature(token, signedLength), SIGNATURE_BYTES))) {
-                return;
+                            Arrays.copyOfRange(token, signedLength, token.length),
+                            Arrays.copyOf(key.computeSignature(token, signedLength), SIGNATURE_BYTES))) {
+                return true;
             }
         }
-        throw createInvalid(
-                String.format(Locale.ROOT, "token's signature matches none of the %d configured keys", keys.size()));
+        return false;
     }
 
-    private static byte[] decodeBase64(String token) {
+    /** Returns the binary form of a token. */
+    public static byte[] decodeBase64(String token) {
         if (token.length() > MAX_TEXT_LENGTH) {
             throw createInvalid(String.format(
                     Locale.ROOT, "token has %d characters; the limit is %d", token.length(), MAX_TEXT_LENGTH));

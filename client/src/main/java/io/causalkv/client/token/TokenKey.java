@@ -2,6 +2,7 @@ package io.causalkv.client.token;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.util.Locale;
 import javax.crypto.Mac;
@@ -28,6 +29,13 @@ public final class TokenKey {
 
     public byte[] getSecret() {
         return secret.getEncoded();
+    }
+
+    /** Returns the key of one user, which reveals neither this key nor that of another user. */
+    public TokenKey deriveKey(String userName) {
+        // No token begins with this label, so no signature is the prefix of a derived secret.
+        byte[] label = ("user:" + userName).getBytes(StandardCharsets.UTF_8);
+        return new TokenKey(computeMac(secret, label, label.length));
     }
 
     /** Returns a hint for selecting the key. Two keys may have the same id. */

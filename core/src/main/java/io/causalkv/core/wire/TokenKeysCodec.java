@@ -5,9 +5,12 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.List;
 
-/** The result of the command with which a client fetches the secrets that sign tokens: a count, and each secret. */
+/** The result of the command with which a client fetches its user's secrets for signing tokens: a count, and each secret. */
 public final class TokenKeysCodec {
     public static final String COMMAND = "token-keys";
+
+    /** Takes a binary token of any user, and returns one that the caller's keys have signed. */
+    public static final String EXCHANGE_COMMAND = "exchange-token";
 
     private TokenKeysCodec() {}
 

@@ -15,6 +15,7 @@ import io.causalkv.server.admission.AdmissionControl;
 import io.causalkv.server.admission.ConnectionAcceptor;
 import io.causalkv.server.config.NodeConfig;
 import io.causalkv.server.security.NodeSecurity;
+import io.causalkv.server.security.TokenAuthority;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.Map;
@@ -53,6 +54,8 @@ public interface NodeContext {
     SiteSession getSiteSession();
 
     NodeSecurity getSecurity();
+
+    TokenAuthority getTokenAuthority();
 
     ConnectionAcceptor getAcceptor();
 

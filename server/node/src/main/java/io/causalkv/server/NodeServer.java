@@ -6,7 +6,6 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
-import io.causalkv.core.wire.TokenKeysCodec;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.site.SiteSession;
@@ -19,7 +18,7 @@ import io.causalkv.server.admin.LossCommand;
 import io.causalkv.server.admin.NodeStatus;
 import io.causalkv.server.admin.ShardDigest;
 import io.causalkv.server.admin.SnapshotCommands;
-import io.causalkv.server.admin.TokenKeysCommand;
+import io.causalkv.server.admin.TokenCommands;
 import io.causalkv.server.admission.AdmissionControl;
 import io.causalkv.server.admission.ConnectionAcceptor;
 import io.causalkv.server.config.NodeConfig;
@@ -27,6 +26,7 @@ import io.causalkv.server.emulation.Emulator;
 import io.causalkv.server.net.LoopAffinity;
 import io.causalkv.server.net.NodeLoop;
 import io.causalkv.server.security.NodeSecurity;
+import io.causalkv.server.security.TokenAuthority;
 import io.causalkv.storage.NodeStorage;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -202,6 +202,11 @@ public final class NodeServer implements NodeContext, AutoCloseable {
     }
 
     @Override
+    public TokenAuthority getTokenAuthority() {
+        return new TokenAuthority(getMap().getClusterId(), security, runtime.getProtocol()::findCoveringFrontier);
+    }
+
+    @Override
     public SiteSession getSiteSession() {
         loop.refreshTime();
         return runtime.getProtocol().getSiteSession();
@@ -315,10 +320,10 @@ public final class NodeServer implements NodeContext, AutoCloseable {
         registerAdminCommand(DumpCommand.NAME, dumps);
         new SnapshotCommands(protocol, storage::openSnapshotCursor, dumps, loop, BLOCKING_EXECUTOR)
                 .registerCommands(this::registerAdminCommand);
-        registerAdminCommand(TokenKeysCodec.COMMAND, new TokenKeysCommand(security));
         var losses = new LossCommand(protocol, BLOCKING_EXECUTOR);
         registerAdminCommand(LossCommand.NAME, losses);
         registerAdminCommand(LossCommand.EXTENTS_NAME, _ -> CompletableFuture.completedFuture(losses.encodeExtents()));
+        new TokenCommands(getTokenAuthority()).registerCommands(runtime.getAdminCommands());
         registerAdminCommand(LookupCommand.NAME, new LookupCommand(protocol, store));
         registerAdminCommand(
                 ShardDigest.COMMAND, new DigestCommand(self.id(), protocol, store, loop, BLOCKING_EXECUTOR));

@@ -219,6 +219,11 @@ public final class ProtocolNode {
         }
     }
 
+    /** Returns a part of the frontier that covers {@code context} and reaches {@code minTimestamp}, or null if none does. */
+    public @Nullable Context findCoveringFrontier(Context context, long minTimestamp) {
+        return compactor.findCoveringFrontier(context, minTimestamp);
+    }
+
     /** Returns the session that the clients without a token share. */
     public SiteSession getSiteSession() {
         return siteSession;

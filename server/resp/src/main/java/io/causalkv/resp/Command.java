@@ -47,6 +47,9 @@ sealed interface Command {
         }
     }
 
+    /** SESSION IMPORT, which may wait for the verification of its token. */
+    record Import() implements Command {}
+
     /** SESSION RUN, which has a session of its own. */
     record Run() implements Command {}
 }

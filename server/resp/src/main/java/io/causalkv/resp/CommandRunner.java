@@ -62,6 +62,17 @@ final class CommandRunner {
                     slot.reserveMemory(Math.max(0, reply.getByteCount() - MAX_UNCHARGED_REPLY_BYTES));
                     slot.completeSlot(reply);
                 }
+                case Command.Import _ -> {
+                    busy = true;
+                    SessionCommands.runImport(client, call.arguments(), reply -> {
+                        busy = false;
+                        idleListener.run();
+                        slot.completeSlot(reply);
+                    });
+                    if (busy) {
+                        slot.chargeMemory(call.getByteCount());
+                    }
+                }
                 case Command.Run _ -> {
                     var run = SessionRun.parseCall(client, call.arguments());
                     admitCall(call, run.hasWrite(), slot);

@@ -69,7 +69,7 @@ final class CommandTable {
 
         addCommand("SESSION|RUN", -5, Keys.NONE, new Command.Run());
         addCommand("SESSION|EXPORT", 2, Keys.NONE, new Command.Query(SessionCommands::runExport));
-        addLocal("SESSION|IMPORT", 3, SessionCommands::runImport);
+        addCommand("SESSION|IMPORT", 3, Keys.NONE, new Command.Import());
         addLocal("SESSION|RESET", 2, SessionCommands::runReset);
 
         addLocal("AUTH", -2, ConnectionCommands::runAuth);

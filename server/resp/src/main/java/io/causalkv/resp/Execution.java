@@ -43,6 +43,10 @@ final class Execution {
         return server.getEngine();
     }
 
+    Principal getPrincipal() {
+        return principal;
+    }
+
     SessionState getSession() {
         return session;
     }

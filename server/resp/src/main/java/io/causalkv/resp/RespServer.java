@@ -1,10 +1,13 @@
 package io.causalkv.resp;
 
+import io.causalkv.client.engine.Callback;
 import io.causalkv.client.engine.ClientEngine;
 import io.causalkv.client.engine.EngineConfig;
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.client.model.Address;
+import io.causalkv.client.model.Failure;
 import io.causalkv.client.token.TokenCodec;
+import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.map.Node;
 import io.causalkv.protocol.site.SiteSession;
 import io.causalkv.server.NodeContext;
@@ -14,6 +17,8 @@ import io.causalkv.server.admission.ReadAllocator;
 import io.causalkv.server.admission.RequestScheduler;
 import io.causalkv.server.metrics.ServerMetrics.Counter;
 import io.causalkv.server.security.NodeSecurity;
+import io.causalkv.server.security.Principal;
+import io.causalkv.server.security.TokenAuthority;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -23,15 +28,20 @@ import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What the connections of one node share. */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing a channel cannot fail in a way that matters.
 final class RespServer implements ConnectionAcceptor.Port {
     private static final int MAX_READ_BYTES = 64 << 10;
+    private static final long TOKEN_RETRY_MILLIS = 50;
+    /** Within these 3 s the frontier covers a write, unless all of its copies are unreachable. */
+    private static final int TOKEN_RETRY_COUNT = 60;
 
     private final NodeContext node;
     private final Node self;
+    private final TokenAuthority tokens;
     private final Set<RespConnection> connections = new LinkedHashSet<>();
     private final ScanCursors scanCursors = new ScanCursors();
     private @Nullable ClientEngine engine;
@@ -41,6 +51,7 @@ final class RespServer implements ConnectionAcceptor.Port {
     RespServer(NodeContext node, Node self) {
         this.node = node;
         this.self = self;
+        tokens = node.getTokenAuthority();
     }
 
     NodeSecurity getSecurity() {
@@ -89,14 +100,36 @@ final class RespServer implements ConnectionAcceptor.Port {
         return engine;
     }
 
-    SessionState decodeToken(byte[] token) {
-        return createTokenCodec()
-                .decodeText(Arguments.toText(token), getEngine().getClusterTimeMicros());
+    /** Reports the token's session: within the call, unless the frontier must first cover it. */
+    void decodeToken(Principal principal, byte[] token, Callback<SessionState> callback) {
+        decodeToken(principal, token, callback, TOKEN_RETRY_COUNT);
+    }
+
+    private void decodeToken(Principal principal, byte[] token, Callback<SessionState> callback, int retryCount) {
+        SessionState session;
+        try {
+            session = tokens.decodeToken(
+                    principal,
+                    TokenCodec.decodeBase64(Arguments.toText(token)),
+                    getEngine().getClusterTimeMicros());
+        } catch (InvalidInputException e) {
+            if (e.getCode().isRetryable() && retryCount > 0) {
+                node.getEventLoop()
+                        .schedule(
+                                () -> submitTask(() -> decodeToken(principal, token, callback, retryCount - 1)),
+                                TOKEN_RETRY_MILLIS,
+                                TimeUnit.MILLISECONDS);
+            } else {
+                callback.handleFailure(new Failure(e.getCode(), String.valueOf(e.getMessage())));
+            }
+            return;
+        }
+        callback.handleSuccess(session);
     }
 
     /** Encodes {@code session} exactly, whatever its size. */
-    RespValue encodeToken(SessionState session) {
-        return RespValue.ofText(createTokenCodec().encodeText(session));
+    RespValue encodeToken(Principal principal, SessionState session) {
+        return RespValue.ofText(tokens.encodeToken(principal, session));
     }
 
     @Override
@@ -143,9 +176,5 @@ final class RespServer implements ConnectionAcceptor.Port {
         if (allClosed != null && connections.isEmpty()) {
             allClosed.complete(null);
         }
-    }
-
-    private TokenCodec createTokenCodec() {
-        return new TokenCodec(node.getMap().getClusterId(), getSecurity().getTokenKeys());
     }
 }

@@ -1,9 +1,11 @@
 package io.causalkv.resp;
 
 import io.causalkv.client.engine.Callback;
+import io.causalkv.client.engine.SessionState;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.server.admission.MemoryAccount;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** SESSION EXPORT, IMPORT and RESET. */
 final class SessionCommands {
@@ -15,17 +17,26 @@ final class SessionCommands {
                 .compactSession(
                         execution.getSession(),
                         Callback.of(
-                                compacted -> execution.finishWith(server.encodeToken(compacted)),
+                                compacted ->
+                                        execution.finishWith(server.encodeToken(execution.getPrincipal(), compacted)),
                                 failure -> execution.finishWith(RespErrors.createError(failure))));
     }
 
-    static RespValue runImport(ClientState client, List<byte[]> arguments) {
+    static void runImport(ClientState client, List<byte[]> arguments, Consumer<RespValue> onReply) {
         MemoryAccount memory = client.getServer().getMemory();
         if (memory.isExhausted() && client.getSession().getMemoryBytes() > memory.getGuaranteedBytes()) {
-            return RespErrors.createError(ErrorCode.OVERLOADED, "the node has no memory for a larger session");
+            onReply.accept(RespErrors.createError(ErrorCode.OVERLOADED, "the node has no memory for a larger session"));
+            return;
         }
-        client.getSession().importState(client.getServer().decodeToken(arguments.get(2)));
-        return RespValue.Status.OK;
+        Consumer<SessionState> onDecoded = imported -> {
+            client.getSession().importState(imported);
+            onReply.accept(RespValue.Status.OK);
+        };
+        client.getServer()
+                .decodeToken(
+                        client.getPrincipal(),
+                        arguments.get(2),
+                        Callback.of(onDecoded, failure -> onReply.accept(RespErrors.createError(failure))));
     }
 
     static RespValue runReset(ClientState client, List<byte[]> arguments) {

@@ -7,6 +7,7 @@ import io.causalkv.server.security.Principal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * One {@code SESSION RUN token count argument... [count argument...]...}. The reply is the new token and an array of
@@ -20,20 +21,21 @@ final class SessionRun {
 
     private final ClientState client;
     private final Principal principal;
-    private final SessionState session;
+    private final byte[] token;
+    private final SessionState session = new SessionState();
     private final List<Call> calls;
     private final List<RespValue> replies = new ArrayList<>();
     private int startedCount;
     private boolean advancing;
 
-    private SessionRun(ClientState client, SessionState session, List<Call> calls) {
+    private SessionRun(ClientState client, byte[] token, List<Call> calls) {
         this.client = client;
-        this.session = session;
+        this.token = token;
         this.calls = calls;
         principal = client.getPrincipal();
     }
 
-    /** Throws, before anything runs, if the token or a count is invalid. */
+    /** Throws, before anything runs, if a count is invalid. */
     static SessionRun parseCall(ClientState client, List<byte[]> arguments) {
         var calls = new ArrayList<Call>();
         int countIndex = TOKEN_INDEX + 1;
@@ -49,11 +51,7 @@ final class SessionRun {
             calls.add(CommandTable.createCall(arguments.subList(countIndex + 1, endIndex)));
             countIndex = endIndex;
         }
-        byte[] token = arguments.get(TOKEN_INDEX);
-        return new SessionRun(
-                client,
-                token.length == 0 ? new SessionState() : client.getServer().decodeToken(token),
-                calls);
+        return new SessionRun(client, arguments.get(TOKEN_INDEX), calls);
     }
 
     boolean hasWrite() {
@@ -61,8 +59,20 @@ final class SessionRun {
     }
 
     void startCommands(ReplyQueue.Slot slot) {
-        slot.chargeMemory(session.getContext().getByteCount());
-        advanceRun(slot);
+        if (token.length == 0) {
+            advanceRun(slot);
+            return;
+        }
+        Consumer<SessionState> onDecoded = imported -> {
+            session.mergeState(imported);
+            slot.chargeMemory(session.getContext().getByteCount());
+            advanceRun(slot);
+        };
+        client.getServer()
+                .decodeToken(
+                        principal,
+                        token,
+                        Callback.of(onDecoded, failure -> slot.completeSlot(RespErrors.createError(failure))));
     }
 
     /** Starts commands until one has to wait. A command that ends within its call continues the loop, not the stack. */
@@ -91,7 +101,7 @@ final class SessionRun {
     }
 
     private void finishRun(ReplyQueue.Slot slot, SessionState finalState) {
-        RespValue token = client.getServer().encodeToken(finalState);
+        RespValue token = client.getServer().encodeToken(principal, finalState);
         slot.completeSlot(RespValue.ofArray(List.of(token, RespValue.ofArray(replies))));
     }
 

@@ -8,9 +8,14 @@ import static org.awaitility.Awaitility.await;
 import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.ClientBuilder;
 import io.causalkv.client.engine.SessionState;
+import io.causalkv.client.model.Address;
 import io.causalkv.client.token.TokenCodec;
+import io.causalkv.client.token.TokenKey;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.cluster.NodeInfo;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.wire.TokenKeysCodec;
+import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.security.Right;
 import io.causalkv.server.security.SecurityStore;
 import io.lettuce.core.ClientOptions;
@@ -23,8 +28,10 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLSocketFactory;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterAll;
@@ -32,6 +39,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.RedisProtocol;
 
@@ -53,6 +61,8 @@ class RespSecurityTest {
                 .trustManager(store.getNodeFiles().getAuthorityFile().toFile())
                 .build();
         socketFactory = ((JdkSslContext) context).context().getSocketFactory();
+        store.setUser("catalog", Map.of("listings", Right.WRITE));
+        store.setUser("reports", Map.of("*", Right.READ, "reports", Right.WRITE));
         store.setUser("shop", Map.of("carts", Right.WRITE, "listings", Right.READ));
         password = store.readCredentials("shop").password();
         waitUntilAuthenticationSucceeds();
@@ -135,11 +145,7 @@ class RespSecurityTest {
     @Test
     void exchangesSignedTokensWithJavaClientThroughKeyRotations() throws IOException {
         String unsigned = new TokenCodec(cluster.getMap().getClusterId(), List.of()).encodeText(new SessionState());
-        ClientBuilder builder = CausalKvClient.createBuilder()
-                .setSeeds(cluster.getSeedAddresses().toArray(String[]::new))
-                .setTrustedCertificates(store.getNodeFiles().getAuthorityFile())
-                .setCredentials("shop", password)
-                .setTimeout(Duration.ofMinutes(1));
+        ClientBuilder builder = createBuilder("shop");
         try (RawClient redis = openClient();
                 CausalKvClient client = builder.connect();
                 CausalKvClient migrating =
@@ -152,7 +158,10 @@ class RespSecurityTest {
                 assertThat(redis.runCommand("SESSION", "IMPORT", token)).isEqualTo("+OK");
                 new TokenCodec(
                                 cluster.getMap().getClusterId(),
-                                store.getNodeFiles().readTokenKeys().subList(0, 1))
+                                List.of(store.getNodeFiles()
+                                        .readTokenKeys()
+                                        .getFirst()
+                                        .deriveKey("shop")))
                         .decodeText(token, 0);
             };
             assertThatCode(exchangeTokens::run).doesNotThrowAnyException();
@@ -165,6 +174,80 @@ class RespSecurityTest {
 
             await().atMost(Duration.ofMinutes(1)).ignoreExceptions().untilAsserted(exchangeTokens);
         }
+    }
+
+    @Test
+    void acceptsNoInventedDependencyFromAUserThatCannotWriteToTheImporter() throws IOException {
+        String genuine;
+        try (RawClient redis = openClient("reports")) {
+            genuine = redis.runPipeline(List.of("SESSION RESET", "SET reports/1 x", "SESSION EXPORT"))
+                    .getLast();
+        }
+        Context context = TokenCodec.inspectText(genuine).context();
+        var invented = new SessionState(context.withEpoch(context.getEpoch() + 1), 0);
+        String forged = new TokenCodec(cluster.getMap().getClusterId(), fetchTokenKeys("reports")).encodeText(invented);
+
+        try (RawClient redis = openClient("shop");
+                CausalKvClient client =
+                        createBuilder("shop").setTimeout(Duration.ofSeconds(5)).connect()) {
+            var imported = client.openSession().importTokenAsync(forged);
+            assertThat(redis.runPipeline(List.of(
+                            "SESSION RUN " + forged + " 3 SET carts/forged x",
+                            "SESSION IMPORT " + forged,
+                            "SET carts/forged x")))
+                    .extracting(reply -> reply.split(" ", -1)[0])
+                    .containsExactly("-REPLICA_BEHIND", "-REPLICA_BEHIND", "-TOKEN_INVALID");
+            assertThatThrownBy(imported::join).hasMessageContaining("whose writes this user cannot read");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"catalog", "reports", SecurityStore.ADMIN_USER})
+    void continuesFromTheTokenOfAnotherUserOnBothPorts(String issuer) throws IOException {
+        try (RawClient writer = openClient("catalog");
+                RawClient relay = openClient(issuer);
+                RawClient redis = openClient("shop");
+                CausalKvClient client = createBuilder("shop").connect()) {
+            String key = "listings@d/" + issuer;
+            String written = writer.runPipeline(List.of("SESSION RESET", "SET " + key + " x", "SESSION EXPORT"))
+                    .getLast();
+            String token = relay.runPipeline(List.of("SESSION IMPORT " + written, "SESSION EXPORT"))
+                    .getLast();
+            var imported = client.openSession().importTokenAsync(token);
+            List<String> replies =
+                    redis.runPipeline(List.of("SESSION IMPORT " + token, "SESSION EXPORT", "GET " + key));
+
+            assertThat(replies).startsWith("+OK").endsWith("x");
+            assertThat(List.of(replies.get(1), imported.join().exportToken()))
+                    .allSatisfy(exported -> assertThat(
+                                    TokenCodec.inspectText(exported).context().getMaxPosition())
+                            .isGreaterThanOrEqualTo(
+                                    TokenCodec.inspectText(written).context().getMaxPosition()));
+        }
+    }
+
+    @Test
+    void acceptsTheClusterSignatureOfReleasedTokensAndGivesNoUserItsKeys() throws IOException {
+        int clusterId = cluster.getMap().getClusterId();
+        List<TokenKey> clusterKeys = store.getNodeFiles().readTokenKeys();
+        String released = new TokenCodec(clusterId, clusterKeys).encodeText(new SessionState());
+        String unknown = new TokenCodec(clusterId, List.of(new TokenKey(new byte[32]))).encodeText(new SessionState());
+
+        try (RawClient redis = openClient("shop");
+                CausalKvClient client = createBuilder("shop").connect()) {
+            assertThat(redis.runCommand("SESSION", "IMPORT", released)).isEqualTo("+OK");
+            assertThatCode(() -> client.resumeSession(released)).doesNotThrowAnyException();
+            assertThat(redis.runCommand("SESSION", "IMPORT", unknown)).startsWith("-TOKEN_INVALID");
+            assertThatThrownBy(() -> client.resumeSession(unknown)).hasMessageContaining("matches no key");
+        }
+        assertThat(Stream.of(
+                                clusterKeys,
+                                fetchTokenKeys("shop"),
+                                fetchTokenKeys("reports"),
+                                fetchTokenKeys(SecurityStore.ADMIN_USER))
+                        .flatMap(List::stream)
+                        .map(key -> HexFormat.of().formatHex(key.getSecret())))
+                .doesNotHaveDuplicates();
     }
 
     @Test
@@ -217,6 +300,32 @@ class RespSecurityTest {
                         .withAuthentication("shop", password)
                         .build(),
                 ClientOptions.builder().sslOptions(ssl).build());
+    }
+
+    private static ClientBuilder createBuilder(String userName) throws IOException {
+        return CausalKvClient.createBuilder()
+                .setSeeds(cluster.getSeedAddresses().toArray(String[]::new))
+                .setTrustedCertificates(store.getNodeFiles().getAuthorityFile())
+                .setCredentials(userName, store.readCredentials(userName).password())
+                .setTimeout(Duration.ofMinutes(1));
+    }
+
+    private static List<TokenKey> fetchTokenKeys(String userName) throws IOException {
+        Address address = Address.of(cluster.getMap().getNodes().getFirst());
+        try (var admin =
+                AdminClient.connect(store.readCredentials(userName).openConnection(address, Duration.ofMinutes(1)))) {
+            return TokenKeysCodec.decodeSecrets(admin.executeCommand(TokenKeysCodec.COMMAND, new byte[0])).stream()
+                    .map(TokenKey::new)
+                    .toList();
+        }
+    }
+
+    private static RawClient openClient(String userName) throws IOException {
+        RawClient client = openClient();
+        assertThat(client.runCommand(
+                        "AUTH", userName, store.readCredentials(userName).password()))
+                .isEqualTo("+OK");
+        return client;
     }
 
     private static RawClient openClient() throws IOException {

@@ -11,8 +11,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +26,7 @@ public final class AdminRegistry {
     private static final int MAX_RESULT_BYTES = Limits.MAX_FRAME_BYTES - 64;
 
     private final Map<String, AdminCommand> commands = new ConcurrentSkipListMap<>();
+    private final Map<String, BiFunction<Principal, byte[], byte[]>> userCommands = new ConcurrentHashMap<>();
     private final Executor loop;
     private int runningCount;
 
@@ -38,8 +41,18 @@ public final class AdminRegistry {
         }
     }
 
-    /** Runs a command. Call it on the loop, where {@code onReply} runs later. */
+    /** Registers a command that is as cheap as a read, for any user with a right on some keyspace. Thread-safe. */
+    void registerUserCommand(String name, BiFunction<Principal, byte[], byte[]> command) {
+        userCommands.put(name, command);
+    }
+
+    /** Runs a command. Call it on the loop, where {@code onReply} runs too, possibly within the call. */
     public void handleRequest(Request.Admin request, Principal principal, Consumer<Reply> onReply) {
+        BiFunction<Principal, byte[], byte[]> userCommand = userCommands.get(request.command());
+        if (userCommand != null) {
+            onReply.accept(runUserCommand(userCommand, request, principal));
+            return;
+        }
         runningCount++;
         var _ = startCommand(request, principal)
                 .handle((result, error) ->
@@ -50,6 +63,16 @@ public final class AdminRegistry {
                             onReply.accept(reply);
                         },
                         loop);
+    }
+
+    private static Reply runUserCommand(
+            BiFunction<Principal, byte[], byte[]> command, Request.Admin request, Principal principal) {
+        try {
+            principal.checkAnyRight();
+            return createResult(request, command.apply(principal, request.payload()));
+        } catch (RuntimeException e) {
+            return createFailure(request, e);
+        }
     }
 
     private CompletableFuture<byte[]> startCommand(Request.Admin request, Principal principal) {

@@ -19,6 +19,8 @@ public final class NodeSecurity {
     private final @Nullable NodeTls tls;
     private final List<SecurityReloader> reloaders;
     private volatile List<TokenKey> tokenKeys = List.of();
+    private volatile TokenIssuers tokenIssuers = TokenIssuers.NONE;
+    private List<User> loadedUsers = List.of();
 
     private NodeSecurity() {
         tls = null;
@@ -83,9 +85,13 @@ public final class NodeSecurity {
         return tls == null ? null : tls.getContexts().nodeClient();
     }
 
-    /** Returns the keys for exported tokens, which change on rotation; none if security is off. */
+    /** Returns the cluster's token keys, which change on rotation; none if security is off. */
     public List<TokenKey> getTokenKeys() {
         return tokenKeys;
+    }
+
+    public TokenIssuers getTokenIssuers() {
+        return tokenIssuers;
     }
 
     /**
@@ -134,10 +140,13 @@ public final class NodeSecurity {
     }
 
     private void loadUsers(SecurityFiles files) {
-        users.replaceUsers(files.readUsers());
+        loadedUsers = files.readUsers();
+        tokenIssuers = new TokenIssuers(tokenKeys, loadedUsers);
+        users.replaceUsers(loadedUsers);
     }
 
     private void loadTokenKeys(SecurityFiles files) throws IOException {
         tokenKeys = files.readTokenKeys();
+        tokenIssuers = new TokenIssuers(tokenKeys, loadedUsers);
     }
 }

@@ -77,6 +77,26 @@ public final class Principal {
         getRights();
     }
 
+    String getName() {
+        return name;
+    }
+
+    boolean writesAllKeyspaces() {
+        Rights current = rights;
+        return current != null && includes(current.onAllKeyspaces, Right.WRITE);
+    }
+
+    /** Returns whether a user with {@code otherRights} may write to a keyspace that this one may read. */
+    boolean canReadWritesOf(Map<String, Right> otherRights) {
+        Rights current = getRights();
+        return otherRights.entrySet().stream()
+                .filter(entry -> entry.getValue().includes(Right.WRITE))
+                .map(Map.Entry::getKey)
+                .anyMatch(keyspace -> keyspace.equals(ALL_KEYSPACES)
+                        || current.onAllKeyspaces != null
+                        || current.byKeyspace.containsKey(keyspace));
+    }
+
     void setRights(Map<String, Right> rightsByKeyspace) {
         rights = new Rights(Map.copyOf(rightsByKeyspace), rightsByKeyspace.get(ALL_KEYSPACES));
     }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the explicit dots of a context with the part of the frontier that covers them.
@@ -33,6 +34,17 @@ public final class ContextCompactor {
     /** Returns a small context that covers {@code context} and the frontier up to {@code settledPosition}. */
     public Context compactContext(Context context, long settledPosition) {
         return compactContext(context, settledPosition, Limits.MAX_CONTEXT_DOTS / 2);
+    }
+
+    /** Returns a part of the frontier that covers {@code context} and reaches {@code minTimestamp}, or null if none does. */
+    public @Nullable Context findCoveringFrontier(Context context, long minTimestamp) {
+        Context compacted = compactContext(context, minTimestamp);
+        Context covering = node.state().getFrontier().truncateAt(compacted.getTimestamp());
+        return compacted.getDotCount() == 0
+                        && covering.containsLimits(compacted)
+                        && covering.getTimestamp() >= minTimestamp
+                ? covering
+                : null;
     }
 
     /** Returns a small context that covers {@code context}, for a write. */
