@@ -80,3 +80,31 @@ In the first run 4,187 connections were closed as stalled: a command counted as 
 Netty 4.2 reads a socket to its end when the client closes its side, whether or not reading is paused, so those reads are
 dropped while memory is exhausted. It then removes the socket from epoll and cannot add it again. Replies to a half-closed
 client therefore end where the socket's buffer is full.
+
+## Recovery by one rule
+
+The first recovery trusted a log unless something had marked it as lost, and kept the former registrars in memory. Scripts showed five
+stale reads or unsafe writes, and a simulator scenario aimed at the registrars (`SITE_SESSION`) found a stale read in 4 of 500 seeds.
+Its first version found none in 1,000, because the rolled-back registrar was rarely an origin of the stranded writes.
+
+| fault | cause | rule now |
+| --- | --- | --- |
+| a wipe, then the old disk (seed 20334172) | The old log had no mark, and the mirror was gone | A record counts only if both copies exist. The marks are deleted |
+| a rebuilt host | It looked like a first start, which counted as intact | A node without a record is never intact |
+| growth from 1 to 9 nodes while the first is cut off | The new nodes knew no predecessor, and a fence lifted its cap | The map lists the terms |
+| a former registrar restarts with an empty or old disk, and misses the map | It resumed the ended term | It needs the newest map that it has heard of, and the mirror has the epoch |
+| `ISOLATED` after a heal (seed 20139707) | The registrar got its time only at the heal, and needed one more second. Its holder had been without a lease for so long that it failed at once | A registrar announces that it is within the normal duration |
+
+Four more came from reading. The frontier replaced a lost past while a gap was open. The bound on a former term's positions was taken when the
+new term began, not when the former had stopped. A holder could complete a majority with the confirmation of a registrar that had lost it since.
+And a live node could leave the map without learning that its term was over.
+
+Two cases cannot be told from ones that must be served:
+
+| case | option | result, on paper |
+| --- | --- | --- |
+| both copies are old images | distrust the record after any reboot | Never stale. But a cluster of 1,000 nodes nearly always has a cap, so each power cut would stop the site's session until dead nodes are replaced |
+| | keep the past at other sites too | With five groups, the site may write while two are down and restart while the other two are. No quorums intersect |
+| a node that is removed as dead still serves clients | stop reading when isolated | The last survivor of three sites must read (P3) |
+
+Both are stated as assumptions in docs/guarantees.md.
