@@ -1,7 +1,12 @@
 package io.causalkv.control;
 
 import io.causalkv.client.model.Address;
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.server.raftlog.RaftLog;
 import io.causalkv.core.map.Node;
 import io.causalkv.server.NodeContext;
 import io.causalkv.server.security.TlsMaterial;
@@ -78,6 +83,7 @@ final class RaftMember implements Closeable {
         try {
             server.start();
             division = server.getDivision(groupId);
+            activateSecondVoter();
         } catch (IOException | RuntimeException exception) {
             server.close();
             throw exception;
@@ -122,6 +128,16 @@ final class RaftMember implements Closeable {
                 .toList();
     }
 
+    /** Returns the voters that, as far as this leader knows, have committed the latest configuration entry. */
+    List<Integer> listUpToDateVoterIds() {
+        long entryIndex = division.getRaftConf().getLogEntryIndex();
+        return division.getCommitInfos().stream()
+                .filter(info -> info.getCommitIndex() >= entryIndex)
+                .map(info -> Integer.parseInt(info.getServer().getId().toStringUtf8()))
+                .filter(getVoterIds()::contains)
+                .toList();
+    }
+
     /** Returns the voters that have not answered this leader for {@code timeout}; none if it does not lead. */
     List<Integer> listSilentVoterIds(Duration timeout) {
         return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
@@ -160,17 +176,18 @@ final class RaftMember implements Closeable {
         }
     }
 
-    /** Adds a node whose Raft server is running. It gets its vote once it has the log. */
-    void addVoter(Node voter) throws IOException {
-        setPeers(Stream.concat(division.getRaftConf().getCurrentPeers().stream(), toPeers(List.of(voter)).stream())
-                .toList());
-    }
-
-    /** If this node is among {@code nodeIds}, it stops leading. */
-    void removeVoters(List<Integer> nodeIds) throws IOException {
-        setPeers(division.getRaftConf().getCurrentPeers().stream()
-                .filter(peer -> !nodeIds.contains(toNodeId(peer)))
-                .toList());
+    /**
+     * Keeps only the voters in {@code keptIds}, and adds {@code addedNodes}, whose Raft servers must run, once they
+     * have the log. A leader that removes itself stops leading.
+     */
+    void commitVoters(NodeSet keptIds, List<Node> addedNodes) throws IOException {
+        List<RaftPeer> peers = Stream.concat(
+                        division.getRaftConf().getCurrentPeers().stream()
+                                .filter(peer -> keptIds.contains(toNodeId(peer))),
+                        toPeers(addedNodes).stream())
+                .toList();
+        waitForSuccess(server.setConfigurationAsync(
+                new SetConfigurationRequest(clientId, server.getId(), groupId, ++lastCallId, peers)));
     }
 
     @Override
@@ -178,9 +195,22 @@ final class RaftMember implements Closeable {
         server.close();
     }
 
-    private void setPeers(List<RaftPeer> peers) throws IOException {
-        waitForSuccess(server.setConfigurationAsync(
-                new SetConfigurationRequest(clientId, server.getId(), groupId, ++lastCallId, peers)));
+    /**
+     * Activates a member that crashed while it became the second voter. Ratis lets it vote only after a heartbeat, and
+     * the first voter may need that vote to lead again. So this repeats that voter's heartbeat, which changes no log.
+     */
+    private void activateSecondVoter() throws IOException {
+        List<RaftPeer> previousPeers = List.copyOf(division.getRaftConf().getPreviousPeers());
+        if (previousPeers.size() == 1 && !previousPeers.getFirst().getId().equals(server.getId())) {
+            server.appendEntries(AppendEntriesRequestProto.newBuilder()
+                    .setServerRequest(RaftRpcRequestProto.newBuilder()
+                            .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(groupId.toByteString()))
+                            .setRequestorId(previousPeers.getFirst().getId().toByteString())
+                            .setReplyId(server.getId().toByteString()))
+                    .setLeaderTerm(getTerm())
+                    .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+                    .build());
+        }
     }
 
     private static RaftClientReply waitForSuccess(CompletableFuture<RaftClientReply> future) throws IOException {

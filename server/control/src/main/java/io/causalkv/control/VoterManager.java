@@ -2,6 +2,7 @@ package io.causalkv.control;
 
 import io.causalkv.control.ControlCommands.Start;
 import io.causalkv.control.NodeReport.RaftRole;
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import java.io.IOException;
@@ -48,32 +49,41 @@ final class VoterManager {
 
     /** Ratis would let a wiped voter vote with part of the log, so it leaves the group and joins as a new one. */
     void removeVotersWithLostState(ClusterMap map, Map<Integer, NodeReport> reports) throws IOException {
-        removeVoters(raft.getVoterIds().stream()
-                .filter(nodeId -> hasLostState(map, nodeId, reports))
-                .toList());
-    }
-
-    /** Adds one missing voter, or else removes the voters that others have replaced. */
-    void updateVoters(ClusterMap placement, Map<Integer, NodeReport> reports) throws IOException {
-        List<Integer> currentIds = raft.getVoterIds();
-        List<Node> voters = Voters.replaceDeadVoters(
-                placement,
-                currentIds,
-                raft.listSilentVoterIds(deadVoterTimeout),
-                nodeId -> reports.containsKey(nodeId) && !failedCandidateIds.contains(nodeId));
-        Optional<Node> missing = voters.stream()
-                .filter(voter -> !currentIds.contains(voter.id()))
-                .findFirst();
-        if (missing.isPresent()) {
-            // Ratis refuses a change in which new voters form a majority, so they join one at a time.
-            addVoter(missing.get());
+        NodeSet voters = toNodeSet(raft.getVoterIds());
+        NodeSet intactVoters = NodeSet.of(
+                voters.stream().filter(id -> !hasLostState(map, id, reports)).toArray());
+        if (intactVoters.equals(voters)) {
             return;
         }
-        failedCandidateIds.clear();
-        if (voters.size() == selectFinalVoterIds(placement).size()) {
-            removeVoters(currentIds.stream()
-                    .filter(nodeId -> voters.stream().noneMatch(voter -> voter.id() == nodeId))
-                    .toList());
+        if (!createSteps(reports).isSafeStep(intactVoters)) {
+            throw new IOException("too few of the intact voters " + intactVoters + " are up to date");
+        }
+        commitVoters(intactVoters, map);
+    }
+
+    /** Takes one step towards the voters that {@code placement} needs, if one is safe. */
+    void updateVoters(ClusterMap placement, Map<Integer, NodeReport> reports) throws IOException {
+        List<Integer> currentIds = raft.getVoterIds();
+        if (!raft.hasCommittedVoters(currentIds)) {
+            return; // A candidate may still be a voter, which must not discard its state.
+        }
+        List<Integer> targetIds = Voters.replaceDeadVoters(
+                        placement,
+                        currentIds,
+                        raft.listSilentVoterIds(deadVoterTimeout),
+                        nodeId -> reports.containsKey(nodeId) && !failedCandidateIds.contains(nodeId))
+                .stream()
+                .map(Node::id)
+                .toList();
+        if (currentIds.containsAll(targetIds)) {
+            failedCandidateIds.clear();
+            if (targetIds.size() != selectFinalVoterIds(placement).size()) {
+                return; // A voter stays until its replacement has joined.
+            }
+        }
+        Optional<NodeSet> nextVoters = createSteps(reports).findNextVoters(toNodeSet(targetIds));
+        if (nextVoters.isPresent()) {
+            commitVoters(nextVoters.get(), placement);
         }
     }
 
@@ -86,23 +96,27 @@ final class VoterManager {
                                 && !tryCommand(map.getNode(nodeId), ControlCommands.START)));
     }
 
-    private void addVoter(Node candidate) throws IOException {
-        if (!raft.hasCommittedVoters(raft.getVoterIds())) {
-            return; // The candidate may still be a voter, which must not discard its state.
-        }
-        failedCandidateIds.add(candidate.id());
-        if (tryCommand(candidate, ControlCommands.JOIN)) {
-            raft.addVoter(candidate);
-            failedCandidateIds.remove(candidate.id());
-            LOGGER.info("event=voters_changed voters={} added={}", raft.getVoterIds(), candidate.id());
-        }
+    private VoterSteps createSteps(Map<Integer, NodeReport> reports) {
+        List<Integer> upToDateIds =
+                raft.listUpToDateVoterIds().stream().filter(reports::containsKey).toList();
+        return new VoterSteps(toNodeSet(raft.getVoterIds()), toNodeSet(upToDateIds));
     }
 
-    private void removeVoters(List<Integer> nodeIds) throws IOException {
-        if (!nodeIds.isEmpty()) {
-            raft.removeVoters(nodeIds);
-            LOGGER.info("event=voters_changed voters={} removed={}", raft.getVoterIds(), nodeIds);
+    /** Does nothing if a new voter, whose address is in {@code map}, cannot start its Raft server. */
+    private void commitVoters(NodeSet voters, ClusterMap map) throws IOException {
+        List<Integer> previousIds = raft.getVoterIds();
+        List<Node> candidates = voters.subtract(toNodeSet(previousIds)).stream()
+                .mapToObj(map::getNode)
+                .toList();
+        for (Node candidate : candidates) {
+            failedCandidateIds.add(candidate.id());
+            if (!tryCommand(candidate, ControlCommands.JOIN)) {
+                return;
+            }
         }
+        raft.commitVoters(voters, candidates);
+        candidates.forEach(candidate -> failedCandidateIds.remove(candidate.id()));
+        LOGGER.info("event=voters_changed voters={} previous={}", raft.getVoterIds(), previousIds);
     }
 
     private boolean tryCommand(Node node, String command) {
@@ -120,5 +134,9 @@ final class VoterManager {
         return Voters.selectVoters(placement, raft.getVoterIds(), _ -> true).stream()
                 .map(Node::id)
                 .toList();
+    }
+
+    private static NodeSet toNodeSet(List<Integer> nodeIds) {
+        return NodeSet.of(nodeIds.stream().mapToInt(Integer::intValue).toArray());
     }
 }

@@ -1,0 +1,35 @@
+package io.causalkv.control;
+
+import io.causalkv.core.context.NodeSet;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Divides a change of the voters into steps that leave the group able to elect a leader, whenever its members crash.
+ *
+ * <p>A Ratis member that restarts takes no part in elections if its last configuration entry lacks it, or is a joint
+ * one that adds or removes it. So the voters that a step keeps, and that have the entry that ended the previous step,
+ * must be a majority both before and after it.
+ *
+ * @param voters the committed voters
+ * @param upToDateVoters those of {@code voters} that run and have the entry that commits them
+ */
+record VoterSteps(NodeSet voters, NodeSet upToDateVoters) {
+    /** Returns the voters after the next step towards {@code target}, or nothing if no step is needed or safe now. */
+    Optional<NodeSet> findNextVoters(NodeSet target) {
+        Stream<NodeSet> reduced = voters.subtract(target).stream().mapToObj(id -> voters.subtract(NodeSet.of(id)));
+        // Ratis refuses a change in which new voters form a majority, so they join one at a time.
+        NodeSet added = NodeSet.of(target.subtract(voters).stream().limit(1).toArray());
+        Stream<NodeSet> steps = added.isEmpty()
+                ? reduced
+                : Stream.concat(Stream.of(voters), reduced).map(added::uniteWith);
+        return steps.filter(this::isSafeStep).findFirst();
+    }
+
+    boolean isSafeStep(NodeSet nextVoters) {
+        long voterCount = voters.stream().count();
+        long keptCount = nextVoters.stream().filter(upToDateVoters::contains).count();
+        // A sole voter has no other way to grow. RaftMember lets the second voter take part after a restart.
+        return voterCount == 1 || 2 * keptCount > Math.max(voterCount, nextVoters.stream().count());
+    }
+}
