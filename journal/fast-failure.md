@@ -28,6 +28,10 @@ opened its port looks dead. `StartupResponder` supplies the missing evidence.
 - **The survivor is still asked**, unless it is more than 200 ms away and the client's own probes confirm that all others
   are down. It may reach a replica that the client and its site cannot.
 - **A refusal says whether it is imminent.** `REPLICA_BEHIND` alone can mean a write that arrives in 50 ms or after the heal.
+- **A node that may have just started proves no outage.** After a restart of all replicas, a new client took their first
+  `ISOLATED` refusals as lasting. The first fix made a node answer `RECOVERING` for three failure timeouts after its start,
+  which missed a recovery that takes longer, and repeated the client's rule for returning nodes. That rule now also applies for 3 s
+  after any `RECOVERING`, and after a first contact with an unavailable node. A new client of an isolated site waits that long once.
 - **The 250 ms are not reached where a refusal must travel further.** Each surviving replica of a read is asked, in turn.
 - **A rebind shares connections only without WAN emulation.** An emulating node delays and drops a connection by the site
   in its hello. Moving a connection to another site was rejected on paper: a gradual return uses two sites at once.

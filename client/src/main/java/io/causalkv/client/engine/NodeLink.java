@@ -96,7 +96,10 @@ final class NodeLink {
                 && (isSilent() || nowMicros - MAX_RECONNECT_MICROS < reconnectMicros);
     }
 
-    /** Returns whether the node has just said that it is starting, or has just answered again after a failure. */
+    /**
+     * Returns whether the node may have started too recently to reach its peers, so that its refusals prove no outage.
+     * It has just answered RECOVERING, answered again after a failure, or been unavailable on first contact.
+     */
     boolean isReturning(long nowMicros) {
         return nowMicros < returnDeadlineMicros;
     }
@@ -234,7 +237,7 @@ final class NodeLink {
         closeConnection();
         failure = cause;
         if (cause.code() == ErrorCode.RECOVERING) {
-            returnDeadlineMicros = nowMicros + ClusterView.RETURN_MICROS;
+            markReturning(nowMicros);
         }
         idleDeadlineMicros = nowMicros + PROBE_IDLE_TIMEOUT_MICROS;
         reconnectMicros = nowMicros
@@ -294,6 +297,9 @@ final class NodeLink {
             } else {
                 refreshState(nowMicros);
             }
+            if (refusal.code() == ErrorCode.RECOVERING) {
+                markReturning(nowMicros);
+            }
             attempt.lastingRefusal = OutagePolicy.isLasting(refusal);
             attempt.operation.handleAttemptFailure(
                     attempt, refusal.code(), refusal.message(), refusal.code() == ErrorCode.WRITE_ABORTED, nowMicros);
@@ -320,8 +326,8 @@ final class NodeLink {
         if (state.siteIndependent()) {
             dispatcher.links.enableSharing();
         }
-        if (failure != null) {
-            returnDeadlineMicros = nowMicros + ClusterView.RETURN_MICROS;
+        if (failure != null || (!ready && !state.available())) {
+            markReturning(nowMicros);
         }
         boolean wasReady = ready;
         ready = true;
@@ -343,6 +349,10 @@ final class NodeLink {
         if (connection != null) {
             dispatcher.tokenKeys.fetchIfDue(connection, nowMicros);
         }
+    }
+
+    private void markReturning(long nowMicros) {
+        returnDeadlineMicros = nowMicros + ClusterView.RETURN_MICROS;
     }
 
     private void removeAttempt(Attempt attempt) {

@@ -112,6 +112,27 @@ class OutageTest extends EngineFixture {
         assertThat(outcome.getResult()).isNotNull();
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"UP", "STOPPED"})
+    void writeOfANewClientWaitsForReplicasThatMayHaveJustStarted(Mode thirdReplicaMode) {
+        refuseAtAllNodes(ErrorCode.ISOLATED);
+        cluster.nodes.get(2).mode = thirdReplicaMode;
+        restartEngine(CONFIG.withSite("s3"));
+        // A client that has found no available site for this long assumes an outage.
+        cluster.runFor(1_800_000);
+
+        expectWriteToWaitForRecovery();
+    }
+
+    @Test
+    void writeWaitsForReplicasThatHaveJustEndedALongRecovery() {
+        refuseAtAllNodes(ErrorCode.RECOVERING);
+        assertThat(runPut().getFailure()).isNotNull();
+        refuseAtAllNodes(ErrorCode.ISOLATED);
+
+        expectWriteToWaitForRecovery();
+    }
+
     @Test
     void writeAtAnIsolatedSiteFailsFastIfTheClientCannotRebind() {
         restartEngine(CONFIG.withRebindEnabled(false));
@@ -123,6 +144,26 @@ class OutageTest extends EngineFixture {
 
         assertThat(outcome.getFailure().code()).isEqualTo(ErrorCode.ISOLATED);
         assertThat(outcome.latencyMicros).isLessThan(MAX_FAILURE_MICROS);
+    }
+
+    private void refuseAtAllNodes(ErrorCode code) {
+        for (int nodeId = 0; nodeId < cluster.nodes.size(); nodeId++) {
+            cluster.nodes.get(nodeId).available = false;
+            cluster.refuseRequests(nodeId, code);
+        }
+    }
+
+    private void expectWriteToWaitForRecovery() {
+        var outcome = new Outcome<Version>();
+        engine.putValue(session, KEY, VALUE, outcome);
+        cluster.runFor(400_000);
+        cluster.nodes.forEach(node -> {
+            node.available = true;
+            node.interceptor = request -> null;
+        });
+        cluster.runFor(1_000_000);
+
+        assertThat(outcome.getResult()).isNotNull();
     }
 
     /** Fails nodes, which leave the live set 1.4 s later, and runs until 3 s after the fault. */

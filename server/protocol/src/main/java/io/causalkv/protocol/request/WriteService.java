@@ -25,11 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class WriteService {
     private static final int HIDDEN_SHARE_DIVISOR = 16;
 
-    /** For how many failure timeouts after its start a node expects its peers to answer. */
-    private static final int STARTUP_TIMEOUTS = 3;
-
     private final LocalNode node;
-    private final long startupEndMicros;
     private final FrontierTracker tracker;
     private final DiskVerifier verifier;
     private final Streams streams;
@@ -47,7 +43,6 @@ public final class WriteService {
             ParkedRequests parked,
             PurgeHolds holds) {
         this.node = node;
-        startupEndMicros = node.getMonotonicMicros() + STARTUP_TIMEOUTS * node.getTimeoutMicros();
         this.tracker = tracker;
         this.verifier = verifier;
         this.streams = streams;
@@ -160,11 +155,6 @@ public final class WriteService {
         if (node.commits().getBatchAgeMicros() > node.getTimeoutMicros() / 2) {
             return Refusal.of(
                     ErrorCode.STORAGE_UNAVAILABLE, "the log of node " + node.id() + " is stalled or its disk is full");
-        }
-        if ((!tracker.isConnected() || !writer.hasFollower()) && node.getMonotonicMicros() < startupEndMicros) {
-            // A client fails the write at once on either of the next two refusals, which must therefore mean an outage.
-            return Refusal.of(
-                    ErrorCode.RECOVERING, "node " + node.id() + " has just started, and has not reached its peers");
         }
         if (!tracker.isConnected()) {
             return Refusal.of(ErrorCode.ISOLATED, "node " + node.id() + " hears from too few failure groups");
