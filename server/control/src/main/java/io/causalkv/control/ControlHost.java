@@ -99,8 +99,17 @@ final class ControlHost implements Closeable {
         target.put("control_missing_voters", missingCount);
     }
 
+    /** Fails with STORAGE_UNAVAILABLE if the Raft server cannot start, upon which the leader replaces this voter. */
     CompletableFuture<byte[]> startVoting(Start start) {
-        return runTask(() -> startMember(start));
+        return runTask(() -> {
+            try {
+                startMember(start);
+            } catch (IOException | RuntimeException exception) {
+                throw new InvalidInputException(
+                        executor.isShutdown() ? ErrorCode.RECOVERING : ErrorCode.STORAGE_UNAVAILABLE,
+                        exception.toString());
+            }
+        });
     }
 
     /** The voters hold everything that was committed, so the state of a node outside the group is not needed. */
@@ -180,9 +189,7 @@ final class ControlHost implements Closeable {
                 stopLeading();
             } else if (member != null && (!member.isRunning() || generation < getMinGeneration())) {
                 stopVoting();
-            } else if (member != null
-                    && member.getTlsMaterial() != node.getSecurity().getTlsMaterial()) {
-                // Only a restart makes Ratis close the connections that the previous certificates have authenticated.
+            } else if (member != null && needsRestart(member)) {
                 stopVoting();
                 resumeVoting();
             } else if (leader == null && member != null && member.isLeader()) {
@@ -195,6 +202,11 @@ final class ControlHost implements Closeable {
             LOGGER.warn("event=control_round_failed cause=\"{}\"", exception.toString());
             nextRoundNanos = System.nanoTime() + RETRY_DELAY.toNanos();
         }
+    }
+
+    private boolean needsRestart(RaftMember member) {
+        // Only a restart makes Ratis close the connections that the previous certificates have authenticated.
+        return member.getTlsMaterial() != node.getSecurity().getTlsMaterial() || member.hasWrongFollowers();
     }
 
     /** Returns the generation below which a reset has replaced every Raft group. */

@@ -87,7 +87,11 @@ final class Coordinator implements AutoCloseable {
         }
         runningNodes = NodeReport.findRunningNodes(reports);
         // Before the step, so that a change is never complete while a wiped voter still counts.
-        voters.removeVotersWithLostState(state.map(), reports);
+        NodeSet lostVoters = voters.findVotersWithLostState(state.map(), reports);
+        if (!lostVoters.isEmpty()) {
+            voters.removeLostVoter(state.map(), lostVoters);
+            return MIN_ROUND_INTERVAL;
+        }
         runStep(state, reports);
         voters.updateVoters(state.target().placement(), reports);
         if (getStatus().complete()) {

@@ -3,6 +3,8 @@ package io.causalkv.control;
 import io.causalkv.client.model.Address;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
+import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
+import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -128,21 +130,31 @@ final class RaftMember implements Closeable {
                 .toList();
     }
 
-    /** Returns the voters that, as far as this leader knows, have committed the latest configuration entry. */
+    /** Returns the voters that answer this leader, and have committed the latest configuration entry. */
     List<Integer> listUpToDateVoterIds() {
         long entryIndex = division.getRaftConf().getLogEntryIndex();
+        List<Integer> silentIds = listSilentVoterIds(RaftSettings.MAX_ELECTION_TIMEOUT);
         return division.getCommitInfos().stream()
                 .filter(info -> info.getCommitIndex() >= entryIndex)
-                .map(info -> Integer.parseInt(info.getServer().getId().toStringUtf8()))
-                .filter(getVoterIds()::contains)
+                .map(info -> toNodeId(info.getServer()))
+                .filter(nodeId -> getVoterIds().contains(nodeId) && !silentIds.contains(nodeId))
                 .toList();
+    }
+
+    /**
+     * Returns whether this leader replicates to other nodes than the committed voters. One that was elected during the
+     * removal of a voter keeps it as a follower, and fails every change of voters after an attempt to add it again.
+     */
+    boolean hasWrongFollowers() {
+        List<Integer> voterIds = getVoterIds();
+        return isLeader() && hasCommittedVoters(voterIds) && listFollowers().size() != voterIds.size() - 1;
     }
 
     /** Returns the voters that have not answered this leader for {@code timeout}; none if it does not lead. */
     List<Integer> listSilentVoterIds(Duration timeout) {
-        return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+        return listFollowers().stream()
                 .filter(follower -> follower.getLastRpcElapsedTimeMs() > timeout.toMillis())
-                .map(follower -> Integer.parseInt(follower.getId().getId().toStringUtf8()))
+                .map(follower -> toNodeId(follower.getId()))
                 .filter(getVoterIds()::contains)
                 .toList();
     }
@@ -195,6 +207,10 @@ final class RaftMember implements Closeable {
         server.close();
     }
 
+    private List<ServerRpcProto> listFollowers() {
+        return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList();
+    }
+
     /**
      * Activates a member that crashed while it became the second voter. Ratis lets it vote only after a heartbeat, and
      * the first voter may need that vote to lead again. So this repeats that voter's heartbeat, which changes no log.
@@ -239,6 +255,10 @@ final class RaftMember implements Closeable {
 
     private static int toNodeId(RaftPeer peer) {
         return Integer.parseInt(peer.getId().toString());
+    }
+
+    private static int toNodeId(RaftPeerProto peer) {
+        return Integer.parseInt(peer.getId().toStringUtf8());
     }
 
     private static RaftPeerId toPeerId(Node node) {

@@ -3,6 +3,7 @@ package io.causalkv.control;
 import io.causalkv.server.security.TlsMaterial;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.conf.Parameters;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Configures Ratis for a small, mostly idle group that spans continents and shares its process with a node. */
 final class RaftSettings {
+    static final Duration MAX_ELECTION_TIMEOUT = Duration.ofSeconds(3);
+
     private static final int SNAPSHOT_INTERVAL_ENTRIES = 32;
 
     private RaftSettings() {}
@@ -30,7 +33,7 @@ final class RaftSettings {
         GrpcConfigKeys.Client.setWorkerGroupSize(properties, 1);
 
         RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toDuration(1500));
-        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toDuration(3000));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toDuration(MAX_ELECTION_TIMEOUT.toMillis()));
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toDuration(3000));
         // By default, Ratis shuts down for good after a pause of the process.
         RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));

@@ -10,7 +10,9 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import io.causalkv.core.ErrorCode;
+import io.causalkv.client.model.CausalKvException;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
@@ -47,26 +49,24 @@ final class VoterManager {
                 || !raft.listSilentVoterIds(deadVoterTimeout).isEmpty();
     }
 
-    /** Ratis would let a wiped voter vote with part of the log, so it leaves the group and joins as a new one. */
-    void removeVotersWithLostState(ClusterMap map, Map<Integer, NodeReport> reports) throws IOException {
-        NodeSet voters = toNodeSet(raft.getVoterIds());
-        NodeSet intactVoters = NodeSet.of(
-                voters.stream().filter(id -> !hasLostState(map, id, reports)).toArray());
-        if (intactVoters.equals(voters)) {
-            return;
-        }
-        if (!createSteps(reports).isSafeStep(intactVoters)) {
-            throw new IOException("too few of the intact voters " + intactVoters + " are up to date");
-        }
-        commitVoters(intactVoters, map);
+    /** Returns the voters that report a missing or damaged state. Tries to start those that have state but do not run. */
+    NodeSet findVotersWithLostState(ClusterMap map, Map<Integer, NodeReport> reports) {
+        return toNodeSet(raft.getVoterIds().stream()
+                .filter(nodeId -> hasLostState(map, nodeId, reports))
+                .toList());
+    }
+
+    /**
+     * Removes one of {@code lostVoters}, if that is safe. Ratis would let a wiped voter vote with part of the log, so it
+     * leaves the group and joins as a new one.
+     */
+    void removeLostVoter(ClusterMap map, NodeSet lostVoters) throws IOException {
+        takeStep(map, toNodeSet(raft.getVoterIds()).subtract(lostVoters), lostVoters);
     }
 
     /** Takes one step towards the voters that {@code placement} needs, if one is safe. */
     void updateVoters(ClusterMap placement, Map<Integer, NodeReport> reports) throws IOException {
         List<Integer> currentIds = raft.getVoterIds();
-        if (!raft.hasCommittedVoters(currentIds)) {
-            return; // A candidate may still be a voter, which must not discard its state.
-        }
         List<Integer> targetIds = Voters.replaceDeadVoters(
                         placement,
                         currentIds,
@@ -81,52 +81,52 @@ final class VoterManager {
                 return; // A voter stays until its replacement has joined.
             }
         }
-        Optional<NodeSet> nextVoters = createSteps(reports).findNextVoters(toNodeSet(targetIds));
-        if (nextVoters.isPresent()) {
-            commitVoters(nextVoters.get(), placement);
-        }
+        takeStep(placement, toNodeSet(targetIds), NodeSet.EMPTY);
     }
 
-    /** Tries to start the Raft server of a voter that has state but does not run. */
+    /** A voter that is unreachable or shutting down also fails to start, but its state may be intact. */
     private boolean hasLostState(ClusterMap map, int nodeId, Map<Integer, NodeReport> reports) {
         NodeReport report = reports.get(nodeId);
         return report != null
                 && (report.generation() < generation
                         || (report.role() == RaftRole.STOPPED
-                                && !tryCommand(map.getNode(nodeId), ControlCommands.START)));
+                                && startServer(map.getNode(nodeId), ControlCommands.START)
+                                        == ErrorCode.STORAGE_UNAVAILABLE));
     }
 
-    private VoterSteps createSteps(Map<Integer, NodeReport> reports) {
-        List<Integer> upToDateIds =
-                raft.listUpToDateVoterIds().stream().filter(reports::containsKey).toList();
-        return new VoterSteps(toNodeSet(raft.getVoterIds()), toNodeSet(upToDateIds));
-    }
-
-    /** Does nothing if a new voter, whose address is in {@code map}, cannot start its Raft server. */
-    private void commitVoters(NodeSet voters, ClusterMap map) throws IOException {
-        List<Integer> previousIds = raft.getVoterIds();
-        List<Node> candidates = voters.subtract(toNodeSet(previousIds)).stream()
-                .mapToObj(map::getNode)
-                .toList();
+    /** Does nothing if no step is safe, or if the new voter, whose address is in {@code map}, fails to start. */
+    private void takeStep(ClusterMap map, NodeSet target, NodeSet lostVoters) throws IOException {
+        List<Integer> currentIds = raft.getVoterIds();
+        if (!raft.hasCommittedVoters(currentIds)) {
+            return; // A candidate may still be a voter, which must not discard its state.
+        }
+        NodeSet voters = toNodeSet(currentIds);
+        NodeSet upToDateVoters = toNodeSet(raft.listUpToDateVoterIds()).subtract(lostVoters);
+        NodeSet nextVoters = new VoterSteps(voters, upToDateVoters).findNextVoters(target).orElse(null);
+        if (nextVoters == null) {
+            return;
+        }
+        List<Node> candidates = nextVoters.subtract(voters).stream().mapToObj(map::getNode).toList();
         for (Node candidate : candidates) {
             failedCandidateIds.add(candidate.id());
-            if (!tryCommand(candidate, ControlCommands.JOIN)) {
+            if (startServer(candidate, ControlCommands.JOIN) != null) {
                 return;
             }
         }
-        raft.commitVoters(voters, candidates);
+        raft.commitVoters(nextVoters, candidates);
         candidates.forEach(candidate -> failedCandidateIds.remove(candidate.id()));
-        LOGGER.info("event=voters_changed voters={} previous={}", raft.getVoterIds(), previousIds);
+        LOGGER.info("event=voters_changed voters={} previous={}", raft.getVoterIds(), currentIds);
     }
 
-    private boolean tryCommand(Node node, String command) {
+    /** Returns the error of {@code command}, or null if the Raft server of {@code node} runs. */
+    private @Nullable ErrorCode startServer(Node node, String command) {
         try {
             poller.runCommand(node, command, ControlCodec.START.encode(new Start(generation, List.of())))
                     .join();
-            return true;
+            return null;
         } catch (CompletionException exception) {
             LOGGER.warn("event=voter_start_failed node={} cause=\"{}\"", node.id(), exception.getMessage());
-            return false;
+            return exception.getCause() instanceof CausalKvException cause ? cause.getCode() : ErrorCode.UNREACHABLE;
         }
     }
 

@@ -7,6 +7,9 @@ import java.util.stream.Stream;
 /**
  * Divides a change of the voters into steps that leave the group able to elect a leader, whenever its members crash.
  *
+ * <p>A step adds or removes one voter. A new Ratis leader ends a joint configuration without committing it first, which
+ * is safe only if every majority of the old voters overlaps every majority of the new ones.
+ *
  * <p>A Ratis member that restarts takes no part in elections if its last configuration entry lacks it, or is a joint
  * one that adds or removes it. So the voters that a step keeps, and that have the entry that ended the previous step,
  * must be a majority both before and after it.
@@ -15,18 +18,16 @@ import java.util.stream.Stream;
  * @param upToDateVoters those of {@code voters} that run and have the entry that commits them
  */
 record VoterSteps(NodeSet voters, NodeSet upToDateVoters) {
-    /** Returns the voters after the next step towards {@code target}, or nothing if no step is needed or safe now. */
+    /** Returns the voters after the next safe step towards {@code target}, if there is one. Additions come first. */
     Optional<NodeSet> findNextVoters(NodeSet target) {
-        Stream<NodeSet> reduced = voters.subtract(target).stream().mapToObj(id -> voters.subtract(NodeSet.of(id)));
-        // Ratis refuses a change in which new voters form a majority, so they join one at a time.
-        NodeSet added = NodeSet.of(target.subtract(voters).stream().limit(1).toArray());
-        Stream<NodeSet> steps = added.isEmpty()
-                ? reduced
-                : Stream.concat(Stream.of(voters), reduced).map(added::uniteWith);
-        return steps.filter(this::isSafeStep).findFirst();
+        return Stream.concat(
+                        target.subtract(voters).stream().mapToObj(id -> voters.uniteWith(NodeSet.of(id))),
+                        voters.subtract(target).stream().mapToObj(id -> voters.subtract(NodeSet.of(id))))
+                .filter(this::isSafeStep)
+                .findFirst();
     }
 
-    boolean isSafeStep(NodeSet nextVoters) {
+    private boolean isSafeStep(NodeSet nextVoters) {
         long voterCount = voters.stream().count();
         long keptCount = nextVoters.stream().filter(upToDateVoters::contains).count();
         // A sole voter has no other way to grow. RaftMember lets the second voter take part after a restart.

@@ -2,6 +2,7 @@ package io.causalkv.control;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -9,7 +10,7 @@ import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.apache.ratis.util.ProtoUtils;
 
-/** Until it is closed, ends one node's Raft log before the first configuration entry that matches a predicate. */
+/** Until it is closed, makes the followers that {@code isReceiver} selects refuse some configuration entries. */
 final class AppendFilter implements AutoCloseable {
     private static final Map<Long, AppendFilter> FILTERS_BY_CLUSTER_ID = new ConcurrentHashMap<>();
 
@@ -20,7 +21,7 @@ final class AppendFilter implements AutoCloseable {
                     ProtoUtils.toRaftGroupId(request.getServerRequest().getRaftGroupId())
                             .getUuid()
                             .getLeastSignificantBits());
-            if (filter != null && filter.nodeId == Integer.parseInt(receiverId.toString())) {
+            if (filter != null && filter.isReceiver.test(Integer.parseInt(receiverId.toString()))) {
                 request.getEntriesList().forEach(filter::checkEntry);
             }
             return true;
@@ -28,13 +29,13 @@ final class AppendFilter implements AutoCloseable {
     }
 
     private final long clusterId;
-    private final int nodeId;
+    private final IntPredicate isReceiver;
     private final Predicate<RaftConfigurationProto> isRefused;
     private volatile boolean refused;
 
-    AppendFilter(long clusterId, int nodeId, Predicate<RaftConfigurationProto> isRefused) {
+    AppendFilter(long clusterId, IntPredicate isReceiver, Predicate<RaftConfigurationProto> isRefused) {
         this.clusterId = clusterId;
-        this.nodeId = nodeId;
+        this.isReceiver = isReceiver;
         this.isRefused = isRefused;
         FILTERS_BY_CLUSTER_ID.put(clusterId, this);
     }

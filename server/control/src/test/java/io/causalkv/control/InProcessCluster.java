@@ -24,6 +24,7 @@ import io.causalkv.topology.NodeAddress;
 import io.causalkv.topology.TopologyReader;
 import io.causalkv.topology.change.ChangePlanner;
 import io.causalkv.topology.placement.Placement;
+import io.causalkv.server.NodeService;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -171,7 +172,11 @@ final class InProcessCluster implements AutoCloseable {
     }
 
     void startNode(int nodeId, ControlSettings settings) throws IOException {
-        servers.put(nodeId, NodeServer.start(getConfig(nodeId), List.of(new ControlService(settings))));
+        startNode(nodeId, new ControlService(settings));
+    }
+
+    void startNode(int nodeId, NodeService service) throws IOException {
+        servers.put(nodeId, NodeServer.start(getConfig(nodeId), List.of(service)));
     }
 
     /** Stops a node as a crash would: with no draining. */

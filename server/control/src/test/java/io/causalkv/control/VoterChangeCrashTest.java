@@ -12,6 +12,7 @@ import io.causalkv.core.map.Node;
 import io.causalkv.server.admin.AdminClient;
 import io.causalkv.topology.change.ChangeStepper;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Predicate;
@@ -21,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** Crashes all nodes while the log of a new voter ends with the joint configuration that adds it. */
+/** Crashes all nodes while the log of a voter ends with a joint configuration. */
 @Execution(ExecutionMode.CONCURRENT)
 class VoterChangeCrashTest {
     private static final int NEW_NODE_ID = 3;
@@ -83,10 +84,29 @@ class VoterChangeCrashTest {
         }
     }
 
+    @Test
+    void addsAVoterAgainWhoseRemovalWasInterrupted(@TempDir Path directory) throws IOException {
+        try (var cluster = new InProcessCluster(directory, null)) {
+            ControlStatus status = cluster.createKeyspace("first");
+            int wipedId = status.voterIds().get(1);
+            try (var filter = new AppendFilter(status.map().getClusterId(), _ -> true, entry -> entry.getOldPeersCount() > 0)) {
+                cluster.stopNode(wipedId);
+                Files.move(cluster.getControlDirectory(wipedId), directory.resolve("lost"));
+                cluster.startNode(wipedId);
+                await().atMost(TIMEOUT).until(filter::hasRefusedEntry);
+                IntStream.of(0, 1, 2).parallel().forEach(cluster::stopNode);
+            }
+
+            startNodes(cluster, 0, 1, 2);
+
+            assertThat(cluster.createKeyspace("second").voterIds()).containsExactlyInAnyOrder(0, 1, 2);
+        }
+    }
+
     private static AppendFilter refuseFinalConfiguration(ClusterMap map, int nodeId) {
         return new AppendFilter(
                 map.getClusterId(),
-                nodeId,
+                receiverId -> receiverId == nodeId,
                 entry -> entry.getOldPeersCount() == 0
                         && entry.getPeersList().stream()
                                 .anyMatch(peer -> peer.getId().toStringUtf8().equals(Integer.toString(nodeId))));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.causalkv.core.map.Keyspace;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,6 +61,24 @@ class VoterRepairTest {
             cluster.waitUntilComplete();
             cluster.stopNode(voterIds.get(1));
             assertThat(cluster.createKeyspace("second").target().version()).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void keepsAVoterThatIsShuttingDown(@TempDir Path directory) throws IOException {
+        try (var cluster = new InProcessCluster(directory, null)) {
+            int stoppingId = cluster.createKeyspace("first").voterIds().getLast();
+            waitUntilAllVotersHaveALog(cluster);
+            cluster.stopNode(stoppingId);
+
+            // During a shutdown, a node closes its services before its ports.
+            cluster.startNode(stoppingId, node -> {
+                Closeable host = new ControlService().start(node);
+                host.close();
+                return host;
+            });
+
+            assertThat(cluster.createKeyspace("second").voterIds()).containsExactlyInAnyOrderElementsOf(NODE_IDS);
         }
     }
 

@@ -31,8 +31,8 @@ class VoterStepsTest {
     }
 
     @Test
-    void replacesADeadVoterInOneStepIfTheOthersAreAMinimalMajority() {
+    void removesADeadVoterFirstIfTheOthersAreAMinimalMajority() {
         assertThat(new VoterSteps(NodeSet.of(0, 1, 2, 3, 4), THREE_VOTERS).findNextVoters(NodeSet.of(0, 1, 2, 5, 6)))
-                .contains(NodeSet.of(0, 1, 2, 4, 5));
+                .contains(NodeSet.of(0, 1, 2, 4));
     }
 }
