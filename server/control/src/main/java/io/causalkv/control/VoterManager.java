@@ -1,7 +1,9 @@
 package io.causalkv.control;
 
+import io.causalkv.client.model.CausalKvException;
 import io.causalkv.control.ControlCommands.Start;
 import io.causalkv.control.NodeReport.RaftRole;
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
@@ -10,11 +12,9 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.causalkv.core.ErrorCode;
-import io.causalkv.client.model.CausalKvException;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -102,11 +102,13 @@ final class VoterManager {
         }
         NodeSet voters = toNodeSet(currentIds);
         NodeSet upToDateVoters = toNodeSet(raft.listUpToDateVoterIds()).subtract(lostVoters);
-        NodeSet nextVoters = new VoterSteps(voters, upToDateVoters).findNextVoters(target).orElse(null);
+        NodeSet nextVoters =
+                new VoterSteps(voters, upToDateVoters).findNextVoters(target).orElse(null);
         if (nextVoters == null) {
             return;
         }
-        List<Node> candidates = nextVoters.subtract(voters).stream().mapToObj(map::getNode).toList();
+        List<Node> candidates =
+                nextVoters.subtract(voters).stream().mapToObj(map::getNode).toList();
         for (Node candidate : candidates) {
             failedCandidateIds.add(candidate.id());
             if (startServer(candidate, ControlCommands.JOIN) != null) {

@@ -31,6 +31,7 @@ record VoterSteps(NodeSet voters, NodeSet upToDateVoters) {
         long voterCount = voters.stream().count();
         long keptCount = nextVoters.stream().filter(upToDateVoters::contains).count();
         // A sole voter has no other way to grow. RaftMember lets the second voter take part after a restart.
-        return voterCount == 1 || 2 * keptCount > Math.max(voterCount, nextVoters.stream().count());
+        return voterCount == 1
+                || 2 * keptCount > Math.max(voterCount, nextVoters.stream().count());
     }
 }

@@ -4,13 +4,11 @@ import static io.causalkv.control.InProcessCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.causalkv.core.map.Keyspace;
-import io.causalkv.topology.change.Target;
-import java.time.Duration;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Node;
 import io.causalkv.server.admin.AdminClient;
-import io.causalkv.topology.change.ChangeStepper;
+import io.causalkv.topology.change.Target;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,7 +87,8 @@ class VoterChangeCrashTest {
         try (var cluster = new InProcessCluster(directory, null)) {
             ControlStatus status = cluster.createKeyspace("first");
             int wipedId = status.voterIds().get(1);
-            try (var filter = new AppendFilter(status.map().getClusterId(), _ -> true, entry -> entry.getOldPeersCount() > 0)) {
+            try (var filter =
+                    new AppendFilter(status.map().getClusterId(), _ -> true, entry -> entry.getOldPeersCount() > 0)) {
                 cluster.stopNode(wipedId);
                 Files.move(cluster.getControlDirectory(wipedId), directory.resolve("lost"));
                 cluster.startNode(wipedId);

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -90,15 +91,15 @@ class VoterRepairTest {
                     .addNode("c", cluster::allocateAddress)
                     .createTarget());
             int deadId = cluster.waitUntilComplete().voterIds().contains(2) ? 2 : 3;
+            Set<Integer> expectedIds = Set.of(0, 1, deadId == 2 ? 3 : 2);
 
             cluster.stopNode(deadId);
 
-            ControlStatus status = await().atMost(TIMEOUT)
+            await().atMost(TIMEOUT)
                     .pollInSameThread()
                     .until(
                             cluster.control::fetchStatus,
-                            each -> !each.voterIds().contains(deadId));
-            assertThat(status.voterIds()).hasSize(3);
+                            status -> status.complete() && expectedIds.equals(Set.copyOf(status.voterIds())));
         }
     }
 

@@ -26,8 +26,10 @@ class VoterStepsTest {
     void waitsForALaggingVoterThatTheNextElectionCouldNeed() {
         NodeSet target = NodeSet.of(1, 2, 3);
 
-        assertThat(new VoterSteps(THREE_VOTERS, NodeSet.of(0, 1)).findNextVoters(target)).isEmpty();
-        assertThat(new VoterSteps(NodeSet.of(0, 1, 2, 3), THREE_VOTERS).findNextVoters(target)).isEmpty();
+        assertThat(new VoterSteps(THREE_VOTERS, NodeSet.of(0, 1)).findNextVoters(target))
+                .isEmpty();
+        assertThat(new VoterSteps(NodeSet.of(0, 1, 2, 3), THREE_VOTERS).findNextVoters(target))
+                .isEmpty();
     }
 
     @Test

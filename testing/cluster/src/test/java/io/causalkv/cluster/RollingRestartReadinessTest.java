@@ -13,6 +13,7 @@ import io.causalkv.core.wire.Request;
 import io.causalkv.core.wire.RequestCodec;
 import io.causalkv.server.admin.Json;
 import io.causalkv.server.admin.NodeStatus;
+import io.causalkv.server.security.ClientCredentials;
 import io.causalkv.topology.NodeAddress;
 import io.causalkv.topology.TopologyReader;
 import io.causalkv.topology.placement.Placement;
@@ -33,7 +34,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import io.causalkv.server.security.ClientCredentials;
 
 /** Uses stub nodes whose pings always report availability, as those of a node do once one of its replicas is current. */
 class RollingRestartReadinessTest {
@@ -82,7 +82,11 @@ class RollingRestartReadinessTest {
                 1,
                 CLUSTER_ID,
                 (nodeId, _, _) -> new NodeAddress(
-                        InetAddress.getLoopbackAddress().getHostAddress(), listeners.get(nodeId).getLocalPort(), 0, 0, 0));
+                        InetAddress.getLoopbackAddress().getHostAddress(),
+                        listeners.get(nodeId).getLocalPort(),
+                        0,
+                        0,
+                        0));
         var restart = new RollingRestart(
                 map,
                 node -> ClientCredentials.NONE.openConnection(Address.of(node), Duration.ofMinutes(1)),
@@ -99,7 +103,8 @@ class RollingRestartReadinessTest {
             try (Socket socket = listener.accept()) {
                 var input = new DataInputStream(socket.getInputStream());
                 while (true) {
-                    Request request = RequestCodec.readRequest(Unpooled.wrappedBuffer(input.readNBytes(input.readInt())));
+                    Request request =
+                            RequestCodec.readRequest(Unpooled.wrappedBuffer(input.readNBytes(input.readInt())));
                     ByteBuf frame = Unpooled.buffer();
                     Frames.writeFrame(frame, ReplyCodec::writeReply, createReply(nodeId, request));
                     socket.getOutputStream().write(ByteBufUtil.getBytes(frame));
