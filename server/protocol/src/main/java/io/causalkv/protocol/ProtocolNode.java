@@ -34,6 +34,7 @@ import io.causalkv.protocol.recovery.GapCloser;
 import io.causalkv.protocol.recovery.GarbageCollector;
 import io.causalkv.protocol.recovery.LossMonitor;
 import io.causalkv.protocol.recovery.RangeRepair;
+import io.causalkv.protocol.recovery.SalvageFinisher;
 import io.causalkv.protocol.recovery.ShardCreator;
 import io.causalkv.protocol.recovery.StreamCollector;
 import io.causalkv.protocol.recovery.StreamResumer;
@@ -83,6 +84,7 @@ public final class ProtocolNode {
     private final StreamFencer fencer;
     private final ChangeLists changeLists;
     private final RangeRepair repair;
+    private final SalvageFinisher salvageFinisher;
     private final CatchUp catchUp;
     private final ChangedPartitions changes;
     private final TransferSource transferSource;
@@ -128,6 +130,7 @@ public final class ProtocolNode {
         fencer = new StreamFencer(node, peers);
         changeLists = new ChangeLists(node, peers, frontier);
         repair = new RangeRepair(node, peers);
+        salvageFinisher = new SalvageFinisher(node, maps, frontier);
         catchUp = new CatchUp(node, peers, streams, frontier, repair);
         changes = new ChangedPartitions(node, peers);
         node.state().getRowWatchers().setListener(changes::handleMergedRow);
@@ -523,6 +526,7 @@ public final class ProtocolNode {
         boolean isSettlingDue = !busy || tickCount % STATUS_INTERVAL_TICKS == 2;
         gapCloser.publishGaps();
         changeLists.handleTick();
+        salvageFinisher.handleTick();
         frontier.sendReport(verifier.isVerified());
         frontier.aggregateReports();
         if (node.clock().isEstablished()) {

@@ -151,9 +151,13 @@ final class LogRecoveryTest {
             assertThat(node.log.needsCheckpoint()).isTrue();
             appendBatches(node, 10, 30);
         }
-        assertReplaysAllBut(lostStart, lostEnd, 30);
-
+        List<LogRecord> expected = listAllBut(lostStart, lostEnd, 10);
+        if (lostEnd < 10) {
+            expected.add(new LogRecord.RecordsLost());
+        }
+        expected.addAll(createRecords(10, 30));
         try (var node = new TestNode(directory)) {
+            assertThat(node.replayedRecords).isEqualTo(expected);
             node.commitCheckpoint(List.of());
             appendBatches(node, 0, 60);
         }
@@ -204,13 +208,17 @@ final class LogRecoveryTest {
     }
 
     private void assertReplaysAllBut(int lostStart, int lostEnd, int recordCount) throws IOException {
+        try (var node = new TestNode(directory)) {
+            assertThat(node.replayedRecords).isEqualTo(listAllBut(lostStart, lostEnd, recordCount));
+        }
+    }
+
+    private static List<LogRecord> listAllBut(int lostStart, int lostEnd, int recordCount) {
         var expected = new ArrayList<>(createRecords(0, lostStart));
         if (lostEnd > lostStart) {
             expected.add(new LogRecord.RecordsLost());
         }
         expected.addAll(createRecords(lostEnd, recordCount));
-        try (var node = new TestNode(directory)) {
-            assertThat(node.replayedRecords).isEqualTo(expected);
-        }
+        return expected;
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
+import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Keyspace;
 import io.causalkv.protocol.ProtocolConfig;
@@ -83,14 +84,48 @@ final class LogSalvageTest {
         SimulatedNode rejoined = listRejoinedNodes(key).getFirst();
         cluster.runFor(5 * SECOND);
         restartWithout(rejoined, _ -> true);
-        cluster.runUntil(
-                () -> {
-                    assertThat(rejoined.findRow(key)).isNotNull();
-                    return rejoined.hasRebuiltReplicas();
-                },
-                30 * SECOND);
+        waitUntilRebuiltWithRow(rejoined, key);
         cluster.awaitConvergence();
         assertThat(cluster.testbed.convergence().findDroppedCopy()).isEmpty();
+    }
+
+    @Test
+    void keepsTheRowsOfANewNodeThatReceivesFrontiersBeforeTheCurrentMap() {
+        Version version = cluster.openSession(node.getId()).putValue(KEY);
+        changer.submitChange(planner -> planner.replaceNode(node.getId(), SimulatedClient.ADDRESSES));
+        completeChange();
+        cluster.runFor(5 * SECOND);
+        SimulatedNode successor = cluster.getNode(MAP.getNodes().size());
+        restartWithout(successor, _ -> true);
+        successor.runAction(protocol -> protocol.raiseFrontier(Context.of(0, version.timestamp())));
+        waitUntilRebuiltWithRow(successor, KEY);
+    }
+
+    /** The first repair has skipped the rows that the node had, of which the second damage may remove some. */
+    @Test
+    void recoversAgainWhenRecordsFromBeforeTheFirstRecoveryAreDamaged() {
+        cluster.runFor(4 * SECOND);
+        node.killNode();
+        node.damageLog(0);
+        node.startNode();
+        cluster.runUntil(
+                () -> cluster.getDiagnostics(node.getId()).replicas().stream()
+                        .allMatch(replica -> replica.status().isWholeCopy()),
+                5 * SECOND);
+        restartWithout(node, LogRecord.ReplicaRestored.class::isInstance);
+        assertThat(cluster.getDiagnostics(node.getId()).replicas())
+                .isNotEmpty()
+                .noneMatch(replica -> replica.status().hasAllRows());
+        cluster.awaitConvergence();
+    }
+
+    private void waitUntilRebuiltWithRow(SimulatedNode damaged, Key key) {
+        cluster.runUntil(
+                () -> {
+                    assertThat(damaged.findRow(key)).isNotNull();
+                    return damaged.hasRebuiltReplicas();
+                },
+                30 * SECOND);
     }
 
     private List<SimulatedNode> listRejoinedNodes(Key key) {

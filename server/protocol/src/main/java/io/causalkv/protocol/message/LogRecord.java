@@ -21,6 +21,7 @@ public sealed interface LogRecord
                 LogRecord.RangesRestored,
                 LogRecord.RecordsLost,
                 LogRecord.ReplayFinished,
+                LogRecord.SalvageFinished,
                 LogRecord.ReplicaMarked,
                 LogRecord.FirstStarted,
                 LogRecord.PhaseChanged,
@@ -81,6 +82,9 @@ public sealed interface LogRecord
 
     /** Marks where a replay with {@link RecordsLost} ended, so that a later one resets the replicas there too. */
     record ReplayFinished() implements LogRecord {}
+
+    /** The map is current again after {@link RecordsLost}, so the node deletes what it has of other shards. */
+    record SalvageFinished() implements LogRecord {}
 
     /** Discards a replica's rows, entries and watermarks. Only the logs of earlier releases have it. */
     record ShardCleared(int shardId, int rangeEpoch) implements LogRecord {}

@@ -42,6 +42,7 @@ public final class LogRecordCodec {
     private static final int RANGES_RESTORED = 32;
     private static final int RECORDS_LOST = 33;
     private static final int REPLAY_FINISHED = 34;
+    private static final int SALVAGE_FINISHED = 35;
     private static final int FIRST_STARTED = 40;
     private static final int PHASE_CHANGED = 41;
     private static final int LOSS_CHANGED = 42;
@@ -110,6 +111,7 @@ public final class LogRecordCodec {
                 writeList(output.writeLong(ranges.purgeHorizon()), ranges.deletedKeys(), Fields::writeKey);
             }
             case LogRecord.ReplayFinished _ -> output.writeByte(REPLAY_FINISHED);
+            case LogRecord.SalvageFinished _ -> output.writeByte(SALVAGE_FINISHED);
             case LogRecord.RecordsLost _ -> output.writeByte(RECORDS_LOST);
             case LogRecord.ShardCleared cleared ->
                 output.writeByte(SHARD_CLEARED).writeInt(cleared.shardId()).writeInt(cleared.rangeEpoch());
@@ -166,6 +168,7 @@ public final class LogRecordCodec {
                         input.readLong(),
                         readList(input, Fields::readKey));
             case REPLAY_FINISHED -> new LogRecord.ReplayFinished();
+            case SALVAGE_FINISHED -> new LogRecord.SalvageFinished();
             case RECORDS_LOST -> new LogRecord.RecordsLost();
             case SHARD_CLEARED -> new LogRecord.ShardCleared(input.readInt(), input.readInt());
             case REPLICA_MARKED ->

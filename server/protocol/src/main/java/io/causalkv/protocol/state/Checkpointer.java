@@ -25,7 +25,7 @@ public final class Checkpointer {
     public void checkpointIfDue() {
         if (inFlight
                 || !state.isMapLogged()
-                || !(log.needsCheckpoint() || store.needsFlush() || isDepartureWaiting())) {
+                || !(log.needsCheckpoint() || state.needsCheckpoint() || store.needsFlush() || isDepartureWaiting())) {
             return;
         }
         inFlight = true;

@@ -79,7 +79,7 @@ public final class DurableState {
         this.config = config;
         this.store = store;
         map = initialMap;
-        salvage = new LogSalvage(nodeId, this);
+        salvage = new LogSalvage(this);
     }
 
     public ClusterMap getMap() {
@@ -210,14 +210,29 @@ public final class DurableState {
         if (!salvage.isReplaying()) {
             return false;
         }
+        resetReplayedState();
         salvage.beginRecovery();
+        return true;
+    }
+
+    private void resetReplayedState() {
         pastsBySiteId.clear();
         receivedEntries.values().forEach(salvage::retainWrites);
         receivedEntries.clear();
         for (Replica old : replicas) {
             retainCopy(old, resetReplica(old), getLocators(old));
         }
-        return true;
+        salvage.handleReplicasChanged();
+    }
+
+    /** Returns whether the log has lost records, and no {@link LogRecord.SalvageFinished} has followed. */
+    public boolean isSalvaging() {
+        return salvage.isActive();
+    }
+
+    /** Returns whether a restart would repeat the recovery from a damaged log. */
+    boolean needsCheckpoint() {
+        return salvage.isCheckpointDue();
     }
 
     /** Returns the writes from a damaged log whose keys belong to no replica under the current map. */
@@ -226,15 +241,9 @@ public final class DurableState {
     }
 
     public void applyRecord(LogRecord record) {
-        if (!salvage.consumeRecord(record)) {
-            dispatchRecord(record);
-            if (salvage.tryFinishRecovery()) {
-                deleteDroppedCopies(map, shardId -> map.getShards().get(shardId).findMember(nodeId) == null);
-            }
+        if (salvage.consumeRecord(record)) {
+            return;
         }
-    }
-
-    private void dispatchRecord(LogRecord record) {
         switch (record) {
             case PeerMessage.Append append -> {
                 Replica replica = findReplica(append.shardId(), append.rangeEpoch());
@@ -276,7 +285,16 @@ public final class DurableState {
                 }
             }
             case LogRecord.RangesRestored ranges -> restoreRanges(ranges);
-            case LogRecord.ReplayFinished _ -> finishReplay();
+            case LogRecord.ReplayFinished _ -> {
+                // The replay stays a damaged one: the recovery that follows may rely on a record that was lost since.
+                if (salvage.isReplaying()) {
+                    resetReplayedState();
+                }
+            }
+            case LogRecord.SalvageFinished _ -> {
+                salvage.finishRecovery();
+                deleteDroppedCopies(map, shardId -> map.getShards().get(shardId).findMember(nodeId) == null);
+            }
             case LogRecord.RecordsLost _ -> {} // LogSalvage consumes it.
             case LogRecord.ShardCleared cleared -> clearShard(cleared);
             case LogRecord.ReplicaMarked marked -> {

@@ -1,6 +1,5 @@
 package io.causalkv.protocol.state;
 
-import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.HeldEntry;
@@ -29,15 +28,13 @@ final class LogSalvage {
         RECOVERING
     }
 
-    private final int nodeId;
     private final DurableState state;
     private final Set<HeldEntry> unassignedWrites = new LinkedHashSet<>();
     private Phase phase = Phase.INACTIVE;
-    /** The frontier's timestamp when the phase became RECOVERING. */
-    private long replayedTimestamp;
+    /** Whether the next replay would meet the loss again, which a checkpoint ends. */
+    private boolean checkpointDue;
 
-    LogSalvage(int nodeId, DurableState state) {
-        this.nodeId = nodeId;
+    LogSalvage(DurableState state) {
         this.state = state;
     }
 
@@ -49,6 +46,10 @@ final class LogSalvage {
         return phase == Phase.REPLAYING;
     }
 
+    boolean isCheckpointDue() {
+        return checkpointDue;
+    }
+
     List<HeldEntry> listUnassignedWrites() {
         return List.copyOf(unassignedWrites);
     }
@@ -57,6 +58,7 @@ final class LogSalvage {
     boolean consumeRecord(LogRecord record) {
         if (record instanceof LogRecord.RecordsLost) {
             phase = Phase.REPLAYING;
+            checkpointDue = true;
             state.getReplicas().forEach(LogSalvage::markAllRowsMissing);
             return true;
         }
@@ -73,19 +75,14 @@ final class LogSalvage {
 
     void beginRecovery() {
         phase = Phase.RECOVERING;
-        replayedTimestamp = state.getFrontier().getTimestamp();
     }
 
-    /** Gives each write to the replica of its key if the node has one. */
+    /** Keeps the writes of {@code entries} until {@link #handleReplicasChanged} finds their replicas. */
     void retainWrites(List<HeldEntry> entries) {
-        for (HeldEntry held : entries) {
-            if (held.entry() instanceof Entry.Write && !tryAssignWrite(held)) {
-                unassignedWrites.add(held);
-            }
-        }
+        entries.stream().filter(held -> held.entry() instanceof Entry.Write).forEach(unassignedWrites::add);
     }
 
-    /** Call it after a map has changed the replicas. A new one may have rows from a membership that the log has lost. */
+    /** Call it after replicas have been replaced. A new one may have rows from a membership that the log has lost. */
     void handleReplicasChanged() {
         if (isActive()) {
             state.getReplicas().stream()
@@ -95,26 +92,14 @@ final class LogSalvage {
         }
     }
 
-    /**
-     * Ends the recovery if the map is current again, and returns whether it did. That is so if the node has been removed,
-     * or has reopened its streams and has the map of a frontier that it received after the replay.
-     */
-    boolean tryFinishRecovery() {
-        ClusterMap map = state.getMap();
-        if (phase != Phase.RECOVERING
-                || (map.findNode(nodeId) != null
-                        && (state.getFrontier().getTimestamp() <= replayedTimestamp
-                                || state.getFrontier().getEpoch() > map.getEpoch()
-                                || state.getReplicas().stream().anyMatch(Replica::isCollecting)))) {
-            return false;
-        }
+    void finishRecovery() {
         phase = Phase.INACTIVE;
         unassignedWrites.clear();
-        return true;
     }
 
     /** Adds the records that continue the recovery after a checkpoint. They must follow those of the replicas. */
     void addSnapshotRecords(List<LogRecord> records) {
+        checkpointDue = false;
         if (isActive()) {
             records.add(new LogRecord.EntriesReceived(TRANSFER_ID, List.of()));
             unassignedWrites.forEach(held -> records.add(new LogRecord.EntriesReceived(TRANSFER_ID, List.of(held))));
@@ -135,6 +120,7 @@ final class LogSalvage {
                     LogRecord.RangesRestored _,
                     LogRecord.ReplicaRestored _,
                     LogRecord.RowsOmitted _,
+                    LogRecord.SalvageFinished _,
                     LogRecord.ShardCleared _ -> true;
             default -> false;
         };

@@ -142,6 +142,7 @@ class CodecTest {
                 new LogRecord.RangesRestored(1, 2, MISSING, 3, List.of(Key.of("items", "key"))),
                 new LogRecord.RecordsLost(),
                 new LogRecord.ReplayFinished(),
+                new LogRecord.SalvageFinished(),
                 new LogRecord.ReplicaMarked(1, true, false),
                 new LogRecord.GapsAdvanced(GAPS),
                 new LogRecord.GapClosed(1, 2, 3),

@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
  * other copy. An unreadable frame is damage even if it is the last.
  */
 final class LogReplay {
-    /** Exceeds the number of frames that any log holds. */
+    /**
+     * After a loss the log skips this many frame numbers, which is more than it can hold. That shows the loss to later
+     * replays too, even if the lost frames become readable again.
+     */
     private static final long SKIPPED_FRAME_COUNT = 1L << 32;
 
     private final Segments segments;
@@ -46,7 +49,6 @@ final class LogReplay {
             }
         }
         if (!segments.isWhole(position.segmentIndex()) || isFrameUnreadable(position)) {
-            // The skipped numbers show the loss to later replays too, even if the lost frames become readable again.
             var end = new LogPosition(
                     position.segmentIndex() + 1,
                     LogPosition.FIRST_OFFSET,
@@ -54,7 +56,10 @@ final class LogReplay {
             reportLoss(position, end);
             return end;
         }
-        return position;
+        return firstLoss == null
+                ? position
+                : new LogPosition(
+                        position.segmentIndex(), position.offset(), position.frameNumber() + SKIPPED_FRAME_COUNT);
     }
 
     private boolean isFrameUnreadable(LogPosition position) throws IOException {
