@@ -65,3 +65,20 @@ the range was repaired from a replica that had never had it. A gap now names its
 cannot supply the range. Comparing `held` was tried first and failed, because a witness resets it.
 
 Not handled: a lost range deletion leaves rows of a dropped shard on the disk, where nothing reads them.
+
+## Ranges that were reported lost
+
+Seeds 20095533, 20191739 and 21053121 have one shape. A replica had deferred rows and a damaged block, a second lost its disk, and
+the third was damaged at the deferred positions. Both copies of those positions were destroyed, so the refusal was right.
+The simulator was wrong: it promises to damage only rows that all replicas have, and took a replica with any damaged block for one
+without deferred rows. It now damages up to their floor, which is also more than the 0 that it used beside a deferring replica.
+
+Scripts of the neighboring cases then found two false reports:
+
+| fault | rule |
+| --- | --- |
+| All damage of a replica shared one bound. Recent damage in one range made old damage in another overlap a peer's deferred rows, and the range stayed lost | Disjoint ranges keep their own positions, up to 16 parts |
+| A rebuilding replica reported a loss while its two peers were supplying each other | An offer names the ranges that its source may still obtain |
+
+Not built: copying the intact rows of a lost range before the acceptance. The replica that has them serves those above its bound
+meanwhile, and cannot be dropped.

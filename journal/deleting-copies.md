@@ -49,3 +49,33 @@ The first fix opened a new stream above the watermarks in every replica's status
 maps in one round. It was reverted: a new member must open its stream while peers are down, or it holds back the frontier.
 Now the control plane starts the stream above the reports that precede the activation. That leaves one map uncertain, so
 a result is repeated once.
+
+## Every deletion
+
+A *copy* is a version of a key, on a node, that may be its newest acknowledged one. Only the drop of a member deletes copies, so
+`DeletionRule` has one caller: `ShardTransition.dropDepartedMembers`, through `Handover`. That is the only code that removes a member
+from a map, whether for a move, a drain, a lower replica count, a canceled join or a forced removal. Nodes carry the decision out in
+`DurableState.deleteDroppedCopies`. Calling the rule from the other places below would add a check that is always true.
+
+The list comes from a search for every removal of a row, a write or a file. `CopyChecker` checks the first table after every log batch.
+
+| protocol | removes | why no copy is deleted |
+| --- | --- | --- |
+| a map that drops this node; `SalvageFinished` | the rows of shards of which it is no member | `DeletionRule` decided it. After a damaged log the node first confirms its map ([damaged logs](damaged-logs.md)) |
+| rollback (`ReplicaMarked`) | nothing | It changes the phase. The rows are compared and merged |
+| `mergeRow`, `Settler`; catch-up, repair, import and restore | an older version | A newer one of its key is in the same node's log. A restore sends ordinary writes at old versions |
+| abort, fence | an undecided write | It was never acknowledged |
+| `TransferFinished` | an undecided write that the source has decided | It was aborted, or its row is logged first. While rows are missing it is retained |
+| `MissingData` | a retained write | The replica has passed its position, and has every row of its range |
+| `RangesRestored` | a row that the source lacks, below its purge horizon | All replicas had made a newer delete durable |
+| `GarbageCollector`, `TombstonePurger` | a tombstone | All replicas have settled it and every older write, and no hold covers it |
+| `ShardCleared` | a shard's rows | Nothing writes it. The replay of a log of 0.1.0 repeats what that release did |
+
+| files | removes | why no copy is deleted |
+| --- | --- | --- |
+| `Segments`, `CheckpointFile` | old segments and the previous checkpoint | The store is flushed and both new checkpoint files are durable |
+| `LogAppender` | an invalid last frame | No later frame is valid in any segment |
+| `CheckpointSalvage` | two damaged checkpoints | Their replacement has their intact frames, and they stay in `damaged/` |
+| `StoreRecovery` (there is no quarantine) | a damaged table | Its replacement has every intact block, and the loss is recorded first |
+| `StoreRebuild`, compaction | a table | Its rows, or newer ones, are durable in another |
+| `DataDirectory` | an interrupted creation | It never held a record. Restoring the identity file used the same marker file for a moment, and no longer does |

@@ -101,3 +101,15 @@ On both machines the first run was slow, and its virtual CPUs waited 23 to 36 s 
 Items keep their versions there, so that surviving data wins. Those at or below the shard's horizon are left out: a survivor has
 them, or has purged their delete. That argument fails for a key range that is damaged on every replica. Writing such items just
 above the horizon would overwrite intact, newer rows below it, so the command leaves those shards alone.
+
+## A horizon is not a permission
+
+Seed 20427110 purged a delete while an older imported write was unsettled. One replica's horizon had passed the import before the
+hold arrived, and both others adopted that horizon in repairs. A rebuild does the same. The horizon had two meanings: purges may
+have happened up to it, and purges are allowed up to it.
+
+| option | why not, or why |
+| --- | --- |
+| limit the adopted horizon by the node's holds | A wiped or rolled-back replica would report a horizon below real purges, and admit an import behind them |
+| adopt a horizon only in a rebuild | Two rebuilds in turn fail in the same way |
+| horizons keep the first meaning, and each replica's reported holds limit purges directly | Chosen: no new field. Both variants of the new test in `PurgeHoldTest` fail without it |

@@ -217,11 +217,6 @@ newer disk, and a row that a newer unsettled write had superseded.
   replica refuses reads that it could have served.
 - **A rollback marks all replicas of a node as empty,** also one that it has only just joined. If another member of that shard is
   rebuilding, the shard waits for an operator although nothing is lost (10653104).
-- **A repair adopts its source's purge horizon** in spite of a purge hold. In 20427110 (default mix) the third replica's horizon had
-  passed the import before the hold arrived, and both others repaired from it within two seconds. An imported write that was already
-  admitted could then outlive a purged delete.
-- **Deferred rows have two copies, not three.** In 20095533 (default mix) one of those was on a disk that was rolled back, and the other
-  in a range whose damage bound reached into the deferred positions, so the range was reported as lost.
 - **Two failures of `DISK_LOSSES` seeds lose no write.** In 11290990 a crash seems to have undone a purge after the tombstone's block was
   dropped, which exposed the deleted row. Only the simulated store can do that, since the engine's purge is durable at once. In 11091268
   a seal aborted a fenced write at two joining members, and the sole survivor still held its key.
