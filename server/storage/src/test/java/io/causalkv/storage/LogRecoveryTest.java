@@ -148,7 +148,7 @@ final class LogRecoveryTest {
             FileDamage.truncateFile(getSegment(segmentIndex), byteCount);
         }
         try (var node = new TestNode(directory)) {
-            assertThat(node.log.needsCheckpoint()).isTrue();
+            assertThat(node.replayedRecords).isEqualTo(listAllBut(lostStart, lostEnd, 10));
             appendBatches(node, 10, 30);
         }
         List<LogRecord> expected = listAllBut(lostStart, lostEnd, 10);

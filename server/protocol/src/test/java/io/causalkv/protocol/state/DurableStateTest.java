@@ -26,6 +26,16 @@ class DurableStateTest {
                     40_000, 1_000_000, 30_000_000, 1_000_000, 100_000, MAX_UNSETTLED_BYTES, 16, 8, 32, 1024, 16),
             store);
 
+    @Test
+    void needsOneCheckpointAfterADamagedLog() {
+        StalledHost.INITIAL_RECORDS.forEach(state::applyRecord);
+        state.applyRecord(new LogRecord.RecordsLost());
+        state.finishReplay();
+        assertThat(state.needsCheckpoint()).isTrue();
+        state.createSnapshot();
+        assertThat(state.needsCheckpoint()).isFalse();
+    }
+
     /** Otherwise the table fills a second time during a slow flush, and the two together exceed the heap. */
     @Test
     void countsSettledWritesUntilSnapshotReleasesThem() {

@@ -24,7 +24,7 @@ public final class LogRecovery {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
 
     /** The state from which a replayed log continues. */
-    record ReplayedLog(Segments segments, long salt, LogPosition end, boolean hasLostFrames) {}
+    record ReplayedLog(Segments segments, long salt, LogPosition end) {}
 
     private final Path directory;
     private final StorageConfig config;
@@ -85,7 +85,7 @@ public final class LogRecovery {
                 channel.force(true);
             }
             metrics.setValue(StorageMetric.LOG_REPLAY_BYTES, replay.getByteCount());
-            return new ReplayedLog(segments, header.logSalt(), end, loss != null);
+            return new ReplayedLog(segments, header.logSalt(), end);
         }
     }
 }

@@ -46,9 +46,6 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
 
     private boolean checkpointInFlight;
 
-    /** Whether a replay would meet a lost frame, which the next checkpoint ends. */
-    private boolean hasLostFrames;
-
     private long checkpointNanos = System.nanoTime();
     /** Shortens the checkpoint interval, so that nodes which share a disk or a shard do not flush together. */
     private double checkpointJitter = ThreadLocalRandom.current().nextDouble(0.25, 1);
@@ -91,7 +88,6 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
         }
         LogRecovery.ReplayedLog replayed =
                 new LogRecovery(directory, config, metrics, BlockReader.DEVICE).replayLog(consumer);
-        hasLostFrames = replayed.hasLostFrames();
         appender = new LogAppender(replayed.segments(), replayed.salt(), replayed.end(), config, runtime, arena);
     }
 
@@ -138,8 +134,7 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
 
     @Override
     public boolean needsCheckpoint() {
-        return hasLostFrames
-                || metrics.getValue(StorageMetric.LOG_REPLAY_BYTES) >= config.checkpointBytes() * checkpointJitter
+        return metrics.getValue(StorageMetric.LOG_REPLAY_BYTES) >= config.checkpointBytes() * checkpointJitter
                 || System.nanoTime() - checkpointNanos
                         >= config.checkpointInterval().toNanos() * checkpointJitter;
     }
@@ -151,7 +146,6 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
             throw new IllegalStateException("a checkpoint is in flight");
         }
         checkpointInFlight = true;
-        hasLostFrames = false;
         checkpointJitter = ThreadLocalRandom.current().nextDouble(0.75, 1);
         checkpointNanos = System.nanoTime();
         metrics.setValue(StorageMetric.LOG_REPLAY_BYTES, 0);
