@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the messages for a peer through a third node while the direct link fails, so that a partial partition separates
@@ -23,15 +24,23 @@ import java.util.TreeMap;
  * <p>A node that stops hearing a peer exchanges {@link PeerMessage.RouteProbe probes} with it, directly and through
  * changing relays. Each probe names the path on which the other's probes arrive, and the other then sends on that path.
  * The two directions are independent. Healthy links carry no probes.
+ *
+ * <p>A search takes several times the packets of a healthy link, so it must not start because a node is short of CPU
+ * time. This node's own delays do not count as silence, and a peer that has just stalled may be silent for longer.
  */
 public final class PeerRouter {
     private static final int PROBE_INTERVAL_TICKS = 2;
     private static final int RELAYS_PER_PROBE = 3;
+    /** For this many failure timeouts after a stall, the peer counts as slow. */
+    private static final int SLOW_PERIOD_TIMEOUTS = 3;
+
     private static final long NEVER = Long.MIN_VALUE / 2;
 
     /** The state of both directions between this node and one peer. */
     private static final class Route {
         private long directHeardAtMicros;
+        /** When the last silence ended that was a stall of the peer, since no relay heard it sooner. */
+        private long stalledAtMicros = NEVER;
         /** When any status or probe last arrived, even one that was dropped. */
         private long heardAtMicros = NEVER;
         /** Since when this node has been searching for an outbound path. */
@@ -45,6 +54,7 @@ public final class PeerRouter {
         private int inboundRelayId = NO_PATH;
         private long inboundSinceMicros;
         private long inboundHeardAtMicros = NEVER;
+        private @Nullable RelayCandidates candidates;
         private int nextCandidateIndex;
 
         /** The newest start of the peer, or 0. */
@@ -70,6 +80,10 @@ public final class PeerRouter {
     private final BitSet unconfirmedPeerIds = new BitSet();
 
     private long tickCount;
+    /** The monotonic time of the last tick, and the value of {@link #getNowMicros} at it. */
+    private long tickMonotonicMicros;
+
+    private long tickRunningMicros;
 
     PeerRouter(int nodeId, ProtocolConfig config, Host host) {
         this.nodeId = nodeId;
@@ -77,6 +91,7 @@ public final class PeerRouter {
         this.host = host;
         incarnation = host.random().nextLong() | 1;
         silenceMicros = Math.max(config.failureTimeoutMicros() / 3, 5 * config.tickMicros());
+        tickMonotonicMicros = host.clock().getMonotonicMicros();
     }
 
     /** Returns the random number that identifies this start of the node. */
@@ -134,7 +149,7 @@ public final class PeerRouter {
                 setIncarnation(route, status.incarnation());
             }
             if (isConfirmed && status.echoedIncarnation() == incarnation) {
-                route.directHeardAtMicros = route.heardAtMicros;
+                recordDirectMessage(route);
             }
         }
         return isConfirmed || message.unwrapContent() instanceof PeerMessage.FrontierMessage;
@@ -162,7 +177,7 @@ public final class PeerRouter {
         boolean isCurrent = envelope.incarnation() == route.incarnation;
         if (isDirect && isCurrent) {
             unconfirmedPeerIds.clear(peerId);
-            route.directHeardAtMicros = getNowMicros();
+            recordDirectMessage(route);
         } else if (!isDirect) {
             recordInboundRelay(route, senderId);
         }
@@ -182,6 +197,8 @@ public final class PeerRouter {
 
     /** Call every tick. Probes the routes that are in doubt. {@code reportingNodes} are those that are known to be up. */
     public void sendProbes(ClusterMap map, NodeSet reportingNodes) {
+        tickRunningMicros = getNowMicros();
+        tickMonotonicMicros = host.clock().getMonotonicMicros();
         if (++tickCount % PROBE_INTERVAL_TICKS != 0) {
             return;
         }
@@ -193,7 +210,7 @@ public final class PeerRouter {
             boolean isUp = reportingNodes.contains(peerId) || isRecent(route.heardAtMicros);
             if (route.outboundRelayId != DIRECT
                     || isRecent(route.inboundHeardAtMicros)
-                    || (isUp && !isRecent(route.directHeardAtMicros))) {
+                    || (isUp && !isHeardDirectly(route))) {
                 sendProbe(peerId, route, map, reportingNodes);
             }
         });
@@ -207,13 +224,16 @@ public final class PeerRouter {
         }
         boolean isPathUnknown = isRecent(route.probedAtMicros)
                 ? route.outboundRelayId == NO_PATH
-                : !isRecent(route.directHeardAtMicros);
+                : !isHeardDirectly(route);
         if (isPathUnknown) {
             route.searchingSinceMicros = isRecent(route.searchedAtMicros) ? route.searchingSinceMicros : getNowMicros();
             route.searchedAtMicros = getNowMicros();
             // A peer that is down has left reportingNodes by this time, so no connection is opened for it.
             boolean mayConnect = getNowMicros() - route.searchingSinceMicros > config.failureTimeoutMicros();
-            List<Integer> candidateIds = RelayCandidates.listRelayIds(map, nodeId, peerId, reportingNodes, mayConnect);
+            if (route.candidates == null || route.candidates.getEpoch() != map.getEpoch()) {
+                route.candidates = new RelayCandidates(map, nodeId, peerId);
+            }
+            List<Integer> candidateIds = route.candidates.listRelayIds(reportingNodes, mayConnect);
             for (int count = 0; count < Math.min(RELAYS_PER_PROBE, candidateIds.size()); count++) {
                 route.nextCandidateIndex %= candidateIds.size();
                 sendEnvelope(peerId, route, candidateIds.get(route.nextCandidateIndex++), probe);
@@ -224,13 +244,28 @@ public final class PeerRouter {
     }
 
     private int findInboundPath(Route route) {
-        if (isRecent(route.directHeardAtMicros)) {
+        if (isHeardDirectly(route)) {
             return DIRECT;
         }
-        // After a pause, a relayed probe can arrive just before the direct one.
-        return isRecent(route.inboundHeardAtMicros) && getNowMicros() - route.inboundSinceMicros > config.tickMicros()
-                ? route.inboundRelayId
-                : NO_PATH;
+        return isHeardThroughRelay(route) ? route.inboundRelayId : NO_PATH;
+    }
+
+    private void recordDirectMessage(Route route) {
+        if (!isRecent(route.directHeardAtMicros) && !isHeardThroughRelay(route)) {
+            route.stalledAtMicros = getNowMicros();
+        }
+        route.directHeardAtMicros = getNowMicros();
+    }
+
+    private boolean isHeardDirectly(Route route) {
+        long timeoutMicros = config.failureTimeoutMicros();
+        boolean isSlow = route.directHeardAtMicros - route.stalledAtMicros < SLOW_PERIOD_TIMEOUTS * timeoutMicros;
+        return getNowMicros() - route.directHeardAtMicros <= (isSlow ? timeoutMicros : silenceMicros);
+    }
+
+    /** After a pause, a relayed probe can arrive just before the direct one. */
+    private boolean isHeardThroughRelay(Route route) {
+        return isRecent(route.inboundHeardAtMicros) && getNowMicros() - route.inboundSinceMicros > config.tickMicros();
     }
 
     /** Keeps the first relay that works, because each change of the path reorders messages. */
@@ -273,7 +308,9 @@ public final class PeerRouter {
         return getNowMicros() - timeMicros <= silenceMicros;
     }
 
+    /** Returns the time for which this node has been running, without the delays of its ticks. */
     private long getNowMicros() {
-        return host.clock().getMonotonicMicros();
+        long elapsedMicros = host.clock().getMonotonicMicros() - tickMonotonicMicros;
+        return tickRunningMicros + Math.min(elapsedMicros, config.tickMicros());
     }
 }

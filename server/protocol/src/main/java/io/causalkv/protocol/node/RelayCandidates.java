@@ -6,46 +6,72 @@ import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Site;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.BinaryOperator;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** Selects the nodes that may relay messages between two peers. */
+/**
+ * The nodes that may relay messages from one node to one of its peers, under one map.
+ *
+ * <p>Shards join the nodes at the same relative index of their sites, and relays are taken from that index too. A node
+ * therefore relays only to a few others, however large the cluster is and however many links seem to have failed.
+ */
 final class RelayCandidates {
     /** In a cluster of up to this many nodes, a connection between any two costs little. */
     private static final int MAX_FULL_MESH_NODES = 64;
+    /** In a larger cluster. The second replaces one that is down, or that is the source or the destination. */
+    private static final int CANDIDATES_PER_SITE = 2;
 
-    private RelayCandidates() {}
+    private final ClusterMap map;
+    private final boolean isFullMesh;
+    private final Site source;
+    private final Site destination;
+    private final NodeSet endpointIds;
+    private final NodeSet sharedMemberIds;
+    /** For each site, in order of preference. */
+    private final List<List<Integer>> siteCandidateIds;
+
+    RelayCandidates(ClusterMap map, int sourceId, int destinationId) {
+        this.map = map;
+        isFullMesh = map.getNodes().size() <= MAX_FULL_MESH_NODES;
+        source = map.getSiteOf(sourceId);
+        destination = map.getSiteOf(destinationId);
+        endpointIds = NodeSet.of(sourceId, destinationId);
+        sharedMemberIds = findSharedMembers(map, sourceId, destinationId);
+        Map<Integer, List<Integer>> nodeIdsBySiteId = map.getNodes().stream()
+                .sorted(Comparator.comparingInt(Node::index))
+                .collect(Collectors.groupingBy(Node::siteId, Collectors.mapping(Node::id, Collectors.toList())));
+        List<Integer> sourceSiteNodeIds = Objects.requireNonNull(nodeIdsBySiteId.get(source.id()));
+        int sourceIndex = sourceSiteNodeIds.indexOf(sourceId);
+        siteCandidateIds = nodeIdsBySiteId.values().stream()
+                .map(nodeIds -> selectCandidateIds(nodeIds, sourceIndex * nodeIds.size() / sourceSiteNodeIds.size()))
+                .toList();
+    }
+
+    int getEpoch() {
+        return map.getEpoch();
+    }
 
     /**
-     * Returns the candidates among {@code reportingNodes}: shortest path first: the other members of the shards of both ends, and one more node of each site.
+     * Returns the candidates among {@code reportingNodes}, shortest path first: the other members of the shards of both
+     * ends, and one more node of each site.
      *
      * @param mayConnect whether to include nodes that need a new connection to the source or to the destination
      */
-    static List<Integer> listRelayIds(
-            ClusterMap map, int sourceId, int destinationId, NodeSet reportingNodes, boolean mayConnect) {
-        NodeSet eligibleIds = reportingNodes.subtract(NodeSet.of(sourceId, destinationId));
-        BitSet candidateIds = findSharedMembers(map, sourceId, destinationId)
-                .intersectWith(eligibleIds)
-                .toBitSet();
-        if (mayConnect || map.getNodes().size() <= MAX_FULL_MESH_NODES) {
-            // The hash spreads the sources over a site's nodes, and gives each source the same relays for all its
-            // peers.
-            Comparator<Node> order =
-                    Comparator.comparingInt(node -> HashCommon.murmurHash3(node.id() << Short.SIZE | sourceId));
-            map.getNodes().stream()
-                    .filter(node -> eligibleIds.contains(node.id()))
-                    .collect(Collectors.toMap(Node::siteId, node -> node, BinaryOperator.minBy(order)))
-                    .values()
-                    .forEach(node -> candidateIds.set(node.id()));
+    List<Integer> listRelayIds(NodeSet reportingNodes, boolean mayConnect) {
+        NodeSet eligibleIds = reportingNodes.subtract(endpointIds);
+        BitSet relayIds = sharedMemberIds.intersectWith(eligibleIds).toBitSet();
+        if (mayConnect || isFullMesh) {
+            for (List<Integer> nodeIds : siteCandidateIds) {
+                nodeIds.stream().filter(eligibleIds::contains).findFirst().ifPresent(relayIds::set);
+            }
         }
-        Site source = map.getSiteOf(sourceId);
-        Site destination = map.getSiteOf(destinationId);
-        return candidateIds.stream()
-                .filter(id -> keepsResidency(map, source, destination, map.getSiteOf(id)))
+        return relayIds.stream()
+                .filter(id -> keepsResidency(map.getSiteOf(id)))
                 .boxed()
                 .sorted(Comparator.comparingInt(id -> {
                     List<Integer> roundTripMicros = map.getSiteOf(id).roundTripMicros();
@@ -54,8 +80,15 @@ final class RelayCandidates {
                 .toList();
     }
 
+    private List<Integer> selectCandidateIds(List<Integer> nodeIds, int firstIndex) {
+        int count = isFullMesh ? nodeIds.size() : Math.min(nodeIds.size(), CANDIDATES_PER_SITE);
+        return IntStream.range(firstIndex, firstIndex + count)
+                .mapToObj(index -> nodeIds.get(index % nodeIds.size()))
+                .toList();
+    }
+
     /** Returns whether {@code relay} may hold every keyspace that both ends may hold. */
-    private static boolean keepsResidency(ClusterMap map, Site source, Site destination, Site relay) {
+    private boolean keepsResidency(Site relay) {
         return map.getKeyspaces().stream()
                 .map(Keyspace::regions)
                 .filter(regions -> regions.contains(source.region()) && regions.contains(destination.region()))

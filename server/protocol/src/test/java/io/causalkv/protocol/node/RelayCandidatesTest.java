@@ -21,20 +21,32 @@ class RelayCandidatesTest {
     @Test
     void keepsMessagesInsideRegionsOfRestrictedKeyspace() {
         ClusterMap map = createMap(1, List.of("eu"));
-        assertThat(RelayCandidates.listRelayIds(map, 0, 1, listAllNodes(map), true))
+        assertThat(new RelayCandidates(map, 0, 1).listRelayIds(listAllNodes(map), true))
                 .containsExactly(2);
-        assertThat(RelayCandidates.listRelayIds(map, 0, 3, listAllNodes(map), true))
+        assertThat(new RelayCandidates(map, 0, 3).listRelayIds(listAllNodes(map), true))
                 .containsExactly(1, 2);
     }
 
     @Test
     void boundsNewConnectionsInLargeCluster() {
         ClusterMap map = createMap(50, List.of());
-        assertThat(RelayCandidates.listRelayIds(map, 0, 1, listAllNodes(map), false))
+        assertThat(new RelayCandidates(map, 0, 1).listRelayIds(listAllNodes(map), false))
                 .containsExactly(2);
-        assertThat(RelayCandidates.listRelayIds(map, 0, 1, listAllNodes(map), true))
+        assertThat(new RelayCandidates(map, 0, 1).listRelayIds(listAllNodes(map), true))
                 .contains(2)
                 .hasSizeBetween(REGIONS.size(), REGIONS.size() + 1);
+    }
+
+    @Test
+    void boundsTheDestinationsOfARelayThatIsTheOnlyReportingNode() {
+        ClusterMap map = createMap(50, List.of());
+        NodeSet reportingNodes = NodeSet.of(10 * REGIONS.size() + 2);
+
+        IntStream sourceIds = IntStream.range(0, 50)
+                .map(index -> index * REGIONS.size())
+                .filter(id -> !new RelayCandidates(map, id, id + 1).listRelayIds(reportingNodes, true).isEmpty());
+
+        assertThat(sourceIds).containsExactly(9 * REGIONS.size(), 10 * REGIONS.size());
     }
 
     private static ClusterMap createMap(int nodesPerSite, List<String> allowedRegions) {
