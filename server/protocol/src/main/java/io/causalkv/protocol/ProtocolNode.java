@@ -289,12 +289,12 @@ public final class ProtocolNode {
         node.router().sendProbes(getMap(), frontier.isConnected() ? frontier.getReportingNodes() : NodeSet.EMPTY);
         siteSession.handleTick();
         parked.retryRequests();
+        boolean busy = frontier.pollActivity();
         if (tickAwaitsCommit) {
             // The log is slow or stalled. The node falls silent, but its site may depend on it as the aggregator.
             frontier.aggregateReports();
             return;
         }
-        boolean busy = frontier.pollActivity();
         if (++tickCount % STATUS_INTERVAL_TICKS != 0 && !busy) {
             return;
         }

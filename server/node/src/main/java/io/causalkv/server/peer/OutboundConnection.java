@@ -38,6 +38,9 @@ final class OutboundConnection implements ByteStream.Listener {
     /** A TLS handshake between processes that have just started is slow. */
     private static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** One late tick counts for at most this fraction of the silence timeout, which is at least 8 ticks. */
+    private static final int MIN_CHECKS_PER_TIMEOUT = 8;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private final PeerEnvironment environment;
@@ -52,7 +55,8 @@ final class OutboundConnection implements ByteStream.Listener {
 
     private boolean established;
     private boolean refused;
-    private long acknowledgmentDeadlineNanos;
+    private long remainingTimeoutNanos;
+    private long lastCheckNanos;
     private @Nullable String closeCause;
 
     /** Starts to connect. Messages are dropped while {@code maxHeldBytes} wait for the handshake. */
@@ -62,7 +66,7 @@ final class OutboundConnection implements ByteStream.Listener {
         this.environment = environment;
         this.loop = environment.loop();
         this.hello = hello;
-        acknowledgmentDeadlineNanos = loop.getNanos() + HANDSHAKE_TIMEOUT_NANOS;
+        startTimeout(HANDSHAKE_TIMEOUT_NANOS);
         var _ = CompletableFuture.supplyAsync(
                         () -> new InetSocketAddress(unresolvedAddress.getHostString(), unresolvedAddress.getPort()),
                         environment.blockingExecutor())
@@ -86,9 +90,18 @@ final class OutboundConnection implements ByteStream.Listener {
         return true;
     }
 
-    /** Detects a connection that died with no reset, which TCP would keep for many minutes. */
+    /**
+     * Detects a connection that died with no reset, which TCP would keep for many minutes. A stall of this node does not
+     * count, because the acknowledgment may be waiting in the socket.
+     */
     void checkTimeout() {
-        if (loop.getNanos() > acknowledgmentDeadlineNanos) {
+        if (remainingTimeoutNanos == NEVER) {
+            return;
+        }
+        remainingTimeoutNanos -=
+                Math.min(loop.getNanos() - lastCheckNanos, environment.silenceTimeoutNanos() / MIN_CHECKS_PER_TIMEOUT);
+        lastCheckNanos = loop.getNanos();
+        if (remainingTimeoutNanos < 0) {
             close(established ? "sent data was not acknowledged in time" : "the handshake timed out");
         }
     }
@@ -152,7 +165,7 @@ final class OutboundConnection implements ByteStream.Listener {
     }
 
     private void handleAcknowledgment() {
-        acknowledgmentDeadlineNanos = NEVER;
+        remainingTimeoutNanos = NEVER;
         if (heldFrames != null && stream != null) {
             established = true;
             environment.metrics().addCount(Counter.PEER_CONNECTS, 1);
@@ -164,9 +177,14 @@ final class OutboundConnection implements ByteStream.Listener {
     }
 
     private void expectAcknowledgment() {
-        if (acknowledgmentDeadlineNanos == NEVER) {
-            acknowledgmentDeadlineNanos = loop.getNanos() + environment.silenceTimeoutNanos();
+        if (remainingTimeoutNanos == NEVER) {
+            startTimeout(environment.silenceTimeoutNanos());
         }
+    }
+
+    private void startTimeout(long timeoutNanos) {
+        lastCheckNanos = loop.getNanos();
+        remainingTimeoutNanos = timeoutNanos;
     }
 
     private void connectSocket(InetSocketAddress address) {

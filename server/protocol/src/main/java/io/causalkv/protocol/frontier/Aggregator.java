@@ -51,7 +51,9 @@ final class Aggregator {
     private NodeSet aggregatorIds;
     private Context frontier;
     private long connectedSinceMicros = NEVER;
-    private long isolatedSinceMicros;
+    /** A count of ticks and not a time, because a machine that is short of CPU time takes longer to connect. */
+    private long isolatedTickCount;
+
     private long sequence;
 
     /** The last round in which the cluster was idle, this site was isolated, or {@link #states} changed. */
@@ -73,7 +75,6 @@ final class Aggregator {
         quorumEpoch = node.getMap().getEpoch();
         quorum = new GroupQuorum(node.getMap(), listAllNodes(node.getMap()).stream());
         long nowMicros = node.getMonotonicMicros();
-        isolatedSinceMicros = nowMicros;
         takeoverEndMicros = nowMicros + (lastView.connected() ? node.getTimeoutMicros() * 3 / 4 : 0);
         connectedSinceMicros = lastView.connected() ? nowMicros : NEVER;
         expectedNodes = lastView.connected() && !states.reporting().isEmpty()
@@ -111,10 +112,9 @@ final class Aggregator {
             changedAtSequence = sequence;
         }
         sendSiteReports();
+        isolatedTickCount = connectedSinceMicros == NEVER ? isolatedTickCount + 1 : 0;
         // If only this machine has lost its links to the other sites, a successor reconnects the site.
-        boolean resigning = shuttingDown
-                || (connectedSinceMicros == NEVER
-                        && node.getMonotonicMicros() - isolatedSinceMicros > node.getTimeoutMicros() * 3 / 2);
+        boolean resigning = shuttingDown || isolatedTickCount * node.config().tickMicros() > node.getTimeoutMicros() * 3 / 2;
         var view = new PeerMessage.FrontierView(
                 node.getMap().getEpoch(), frontier, states, connectedSinceMicros != NEVER, resigning, aggregatorIds);
         PeerMessage.FrontierView shortView = view.withStates(null);
@@ -169,7 +169,6 @@ final class Aggregator {
             connectedSinceMicros = node.getMonotonicMicros();
         } else if (!connected && connectedSinceMicros != NEVER) {
             connectedSinceMicros = NEVER;
-            isolatedSinceMicros = node.getMonotonicMicros();
             expectedNodes = listAllNodes(node.getMap());
         }
     }

@@ -8,6 +8,7 @@ import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.NodeStates;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.node.TickClock;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ public final class FrontierTracker {
     private final Reporter reporter;
     private final TakeoverOrder order;
     private final RoundSchedule schedule;
+    private final TickClock takeoverClock;
     private @Nullable Aggregator aggregator;
     private int aggregatorId = NO_AGGREGATOR;
     private PeerMessage.FrontierView view =
@@ -31,10 +33,9 @@ public final class FrontierTracker {
     private long statesHash = states.computeHash();
     private NodeSet liveNodes = NodeSet.EMPTY;
     private long viewAtMicros;
-    /** When the first node in takeover order becomes the aggregator, unless another view arrives. */
+    /** The time of {@link #takeoverClock} at which the first candidate takes over, unless another view arrives. */
     private long takeoverAtMicros;
 
-    private long lastTickMicros;
     private boolean shuttingDown;
     /** The highest frontier heard of. It takes effect once it is logged. */
     private Context frontier = Context.EMPTY;
@@ -45,7 +46,7 @@ public final class FrontierTracker {
         order = new TakeoverOrder(node);
         schedule = new RoundSchedule(node);
         viewAtMicros = node.getMonotonicMicros();
-        lastTickMicros = viewAtMicros;
+        takeoverClock = new TickClock(node.host().clock(), node.config().tickMicros());
         postponeTakeover();
     }
 
@@ -95,8 +96,9 @@ public final class FrontierTracker {
 
     /** Returns whether any node is busy, in the sense of {@link RoundSchedule}. Call it every tick. */
     public boolean pollActivity() {
+        takeoverClock.recordTick();
         schedule.updateActivity(isCurrent());
-        return schedule.isBusy() || states.busy() || node.getMonotonicMicros() >= takeoverAtMicros;
+        return schedule.isBusy() || states.busy() || takeoverClock.getMicros() >= takeoverAtMicros;
     }
 
     public void raiseFrontier(Context other) {
@@ -163,11 +165,6 @@ public final class FrontierTracker {
         if (node.getMap().findNode(node.id()) == null) {
             return;
         }
-        // Silence during this node's own stall is no evidence against the aggregator.
-        if (node.getMonotonicMicros() - lastTickMicros > getTakeoverSilenceMicros()) {
-            postponeTakeover();
-        }
-        lastTickMicros = node.getMonotonicMicros();
         if (aggregator == null && !shuttingDown && isTakeoverDue()) {
             aggregator = new Aggregator(
                     node,
@@ -184,7 +181,7 @@ public final class FrontierTracker {
     }
 
     private boolean isTakeoverDue() {
-        long overdueMicros = node.getMonotonicMicros() - takeoverAtMicros;
+        long overdueMicros = takeoverClock.getMicros() - takeoverAtMicros;
         return overdueMicros >= 0
                 && overdueMicros
                         >= order.computeDelayMicros(id -> id != aggregatorId
@@ -224,7 +221,7 @@ public final class FrontierTracker {
         view = adopted;
         viewAtMicros = node.getMonotonicMicros();
         if (adopted.resigning()) {
-            takeoverAtMicros = Math.min(takeoverAtMicros, viewAtMicros);
+            takeoverAtMicros = Math.min(takeoverAtMicros, takeoverClock.getMicros());
         } else {
             postponeTakeover();
         }
@@ -238,7 +235,7 @@ public final class FrontierTracker {
     }
 
     private void postponeTakeover() {
-        takeoverAtMicros = node.getMonotonicMicros() + getTakeoverSilenceMicros();
+        takeoverAtMicros = takeoverClock.getMicros() + getTakeoverSilenceMicros();
     }
 
     /** Longer than a usual pause, and short enough for a successor to be heard before the site's summary times out. */

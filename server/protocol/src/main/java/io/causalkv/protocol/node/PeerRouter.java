@@ -71,6 +71,7 @@ public final class PeerRouter {
     private final int nodeId;
     private final ProtocolConfig config;
     private final Host host;
+    private final TickClock clock;
     private final long incarnation;
     private final long silenceMicros;
     private final Map<Integer, Route> routesByPeerId = new TreeMap<>();
@@ -80,10 +81,6 @@ public final class PeerRouter {
     private final BitSet unconfirmedPeerIds = new BitSet();
 
     private long tickCount;
-    /** The monotonic time of the last tick, and the value of {@link #getNowMicros} at it. */
-    private long tickMonotonicMicros;
-
-    private long tickRunningMicros;
 
     PeerRouter(int nodeId, ProtocolConfig config, Host host) {
         this.nodeId = nodeId;
@@ -91,7 +88,7 @@ public final class PeerRouter {
         this.host = host;
         incarnation = host.random().nextLong() | 1;
         silenceMicros = Math.max(config.failureTimeoutMicros() / 3, 5 * config.tickMicros());
-        tickMonotonicMicros = host.clock().getMonotonicMicros();
+        clock = new TickClock(host.clock(), config.tickMicros());
     }
 
     /** Returns the random number that identifies this start of the node. */
@@ -197,8 +194,7 @@ public final class PeerRouter {
 
     /** Call every tick. Probes the routes that are in doubt. {@code reportingNodes} are those that are known to be up. */
     public void sendProbes(ClusterMap map, NodeSet reportingNodes) {
-        tickRunningMicros = getNowMicros();
-        tickMonotonicMicros = host.clock().getMonotonicMicros();
+        clock.recordTick();
         if (++tickCount % PROBE_INTERVAL_TICKS != 0) {
             return;
         }
@@ -308,9 +304,7 @@ public final class PeerRouter {
         return getNowMicros() - timeMicros <= silenceMicros;
     }
 
-    /** Returns the time for which this node has been running, without the delays of its ticks. */
     private long getNowMicros() {
-        long elapsedMicros = host.clock().getMonotonicMicros() - tickMonotonicMicros;
-        return tickRunningMicros + Math.min(elapsedMicros, config.tickMicros());
+        return clock.getMicros();
     }
 }

@@ -49,7 +49,7 @@ class RelayCandidatesTest {
         assertThat(sourceIds).containsExactly(9 * REGIONS.size(), 10 * REGIONS.size());
     }
 
-    private static ClusterMap createMap(int nodesPerSite, List<String> allowedRegions) {
+    static ClusterMap createMap(int nodesPerSite, List<String> allowedRegions) {
         int siteCount = REGIONS.size();
         List<Site> sites = IntStream.range(0, siteCount)
                 .mapToObj(
