@@ -12,8 +12,11 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
-/** Resolves host names off the event loop, because the system's resolver blocks. */
-final class HostResolver {
+/**
+ * Resolves host names off the event loop, because the system's resolver blocks. It has platform threads of its own: a
+ * virtual thread waits for as long as other tasks compute on all carriers.
+ */
+public final class HostResolver {
     private static final int THREAD_COUNT = 4;
     private static final int MAX_QUEUED_LOOKUPS = 4096;
     private static final ThreadPoolExecutor EXECUTOR = new ThreadPoolExecutor(
@@ -30,7 +33,7 @@ final class HostResolver {
 
     private HostResolver() {}
 
-    static CompletableFuture<List<InetAddress>> resolveHost(String host) {
+    public static CompletableFuture<List<InetAddress>> resolveHost(String host) {
         InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
         try {
             return literal != null

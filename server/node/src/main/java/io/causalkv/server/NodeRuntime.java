@@ -97,7 +97,6 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
         peers = new PeerTransport(
                 new PeerEnvironment(
                         loop,
-                        blockingExecutor,
                         security,
                         metrics,
                         config.limits().peerBufferBytes(),

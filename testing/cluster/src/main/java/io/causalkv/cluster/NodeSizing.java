@@ -10,8 +10,7 @@ import java.util.List;
  *
  * @param tickMultiplier above 1 if so many nodes share each core that their heartbeats alone would saturate it
  */
-record NodeSizing(long heapBytes, long storageMemoryBytes, List<String> collectorOptions, int tickMultiplier) {
-    private static final int NODES_PER_CORE_AT_DEFAULT_TICK = 3;
+record NodeSizing(long heapBytes, long storageMemoryBytes, List<String> collectorOptions, List<String> compilerOptions, int tickMultiplier) {
     private static final int MAX_TICK_MULTIPLIER = 6;
     /** A local cluster leaves the rest of a large machine to the load generator. */
     private static final long MAX_STORAGE_BYTES = 2L << 30;
@@ -26,6 +25,7 @@ record NodeSizing(long heapBytes, long storageMemoryBytes, List<String> collecto
                 options.heapBytes > 0 ? options.heapBytes : sizing.heapBytes,
                 options.storageMemoryBytes > 0 ? options.storageMemoryBytes : sizing.storageMemoryBytes,
                 collectorShare.createCollectorOptions(),
+                sizing.compilerOptions,
                 sizing.tickMultiplier);
     }
 
@@ -35,8 +35,9 @@ record NodeSizing(long heapBytes, long storageMemoryBytes, List<String> collecto
                 heapBytes,
                 Math.min(share.computeStorageBytes(heapBytes), MAX_STORAGE_BYTES),
                 share.createCollectorOptions(),
+                share.createCompilerOptions(),
                 Math.clamp(
-                        Math.ceilDiv(share.nodeCount(), NODES_PER_CORE_AT_DEFAULT_TICK * share.coreCount()),
+                        Math.ceilDiv(share.nodeCount(), HostShare.MAX_NODES_PER_CORE * share.coreCount()),
                         1,
                         MAX_TICK_MULTIPLIER));
     }
@@ -49,10 +50,7 @@ record NodeSizing(long heapBytes, long storageMemoryBytes, List<String> collecto
         if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
             options.addAll(collectorOptions);
         }
-        if (tickMultiplier > 1) {
-            // Otherwise every JVM runs the optimizing compiler on the same few cores for minutes.
-            options.add("-XX:TieredStopAtLevel=1");
-        }
+        options.addAll(compilerOptions);
         options.addAll(overrides);
         return options;
     }

@@ -20,6 +20,9 @@ import java.util.Locale;
  * @param nodeCount the nodes on the host
  */
 public record HostShare(long memoryBytes, int coreCount, int nodeCount) {
+    /** With more, the nodes' heartbeats take a large part of the core. */
+    public static final int MAX_NODES_PER_CORE = 3;
+
     private static final long MIB = 1 << 20;
     private static final long MIN_HEAP_BYTES = 192 * MIB;
     private static final long MIN_STORAGE_BYTES = 32 * MIB;
@@ -65,6 +68,11 @@ public record HostShare(long memoryBytes, int coreCount, int nodeCount) {
         return coreCount < Math.max(COLLECTOR_THREAD_COUNT, MIN_CORES_PER_PARALLEL_NODE * nodeCount)
                 ? List.of("-XX:+UseSerialGC")
                 : List.of("-XX:+UseParallelGC", "-XX:ParallelGCThreads=" + COLLECTOR_THREAD_COUNT);
+    }
+
+    /** Turns off the optimizing compiler where so many JVMs would run it on each core that they starve for minutes. */
+    public List<String> createCompilerOptions() {
+        return nodeCount > MAX_NODES_PER_CORE * coreCount ? List.of("-XX:TieredStopAtLevel=1") : List.of();
     }
 
     static int countNodesOnHost(ClusterMap map, int nodeId) {

@@ -1,5 +1,6 @@
 package io.causalkv.server.peer;
 
+import io.causalkv.client.transport.HostResolver;
 import io.causalkv.client.transport.Sockets;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.wire.Frames;
@@ -21,7 +22,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import java.net.InetSocketAddress;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -67,10 +67,16 @@ final class OutboundConnection implements ByteStream.Listener {
         this.loop = environment.loop();
         this.hello = hello;
         startTimeout(HANDSHAKE_TIMEOUT_NANOS);
-        var _ = CompletableFuture.supplyAsync(
-                        () -> new InetSocketAddress(unresolvedAddress.getHostString(), unresolvedAddress.getPort()),
-                        environment.blockingExecutor())
-                .thenAcceptAsync(this::connectSocket, loop);
+        var _ = HostResolver.resolveHost(unresolvedAddress.getHostString())
+                .whenCompleteAsync(
+                        (addresses, error) -> {
+                            if (error != null) {
+                                close("the host name does not resolve");
+                            } else if (closeCause == null) {
+                                connectSocket(new InetSocketAddress(addresses.getFirst(), unresolvedAddress.getPort()));
+                            }
+                        },
+                        loop);
     }
 
     /** Returns false if the message was dropped because the buffer is full. */
@@ -188,12 +194,6 @@ final class OutboundConnection implements ByteStream.Listener {
     }
 
     private void connectSocket(InetSocketAddress address) {
-        if (address.isUnresolved()) {
-            close("the host name does not resolve");
-        }
-        if (closeCause != null) {
-            return;
-        }
         Bootstrap bootstrap = Sockets.createBootstrap(loop)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .handler(new ChannelInitializer<Channel>() {

@@ -34,6 +34,12 @@ class HostShareTest {
     }
 
     @Test
+    void turnsOffTheOptimizingCompilerAboveThreeNodesPerCore() {
+        assertThat(new HostShare(8L << 30, 2, 6).createCompilerOptions()).isEmpty();
+        assertThat(new HostShare(8L << 30, 2, 7).createCompilerOptions()).containsExactly("-XX:TieredStopAtLevel=1");
+    }
+
+    @Test
     void takesALargerHeapFromTheCaches() {
         var share = new HostShare(8L << 30, 4, 1);
 
