@@ -38,6 +38,7 @@ final class Binding {
     private int probeOffset;
     private long availableMicros;
     private long unavailableMicros;
+    private long lastProbeMicros;
     private Site site;
     private Health health = Health.UNKNOWN;
     private boolean closed;
@@ -89,8 +90,8 @@ final class Binding {
         }
     }
 
-    void handleTick(long nowMicros, long elapsedMicros, boolean isCurrent) {
-        health = siteNodeIds.length == 0 ? Health.DOWN : monitorSite(nowMicros, isCurrent);
+    void handleTick(long nowMicros, long elapsedMicros, Binding current) {
+        health = siteNodeIds.length == 0 ? Health.DOWN : monitorSite(nowMicros, current);
         if (health == Health.AVAILABLE
                 && dispatcher.config.rebindEnabled()
                 && PartitionDetector.isCutOff(dispatcher, site, nowMicros)) {
@@ -104,24 +105,27 @@ final class Binding {
         }
     }
 
-    private Health monitorSite(long nowMicros, boolean isCurrent) {
+    private Health monitorSite(long nowMicros, Binding current) {
+        // Thousands of idle clients would otherwise overload a site as it returns.
+        boolean mayProbe = current == this
+                || current.health != Health.AVAILABLE
+                || nowMicros - lastProbeMicros >= dispatcher.pings.getReturnProbeIntervalMicros();
+        lastProbeMicros = mayProbe ? nowMicros : lastProbeMicros;
         NodeLink monitor = getLink(monitorNodeId);
-        monitor.recordProbeUse(nowMicros);
-        if (!isCurrent
+        boolean isPingDue = current != this
                 || getNodeHealth(monitor) != Health.AVAILABLE
-                || dispatcher.pings.tryStartPing(monitor.getStateAgeMicros(nowMicros), availableMicros)) {
-            monitor.refreshState(nowMicros);
-        }
+                || dispatcher.pings.tryStartPing(monitor.getStateAgeMicros(nowMicros), availableMicros);
+        useLink(monitor, mayProbe && isPingDue, nowMicros);
         return isAvailableOrPending(monitor)
                 ? getNodeHealth(monitor)
-                : probeOtherNodes(getNodeHealth(monitor), nowMicros);
+                : probeOtherNodes(getNodeHealth(monitor), mayProbe, nowMicros);
     }
 
     /**
      * Probes one further node and, unless that answers, several at once. They are spread evenly over the site's live
      * nodes, because nodes with adjacent ids often share a rack.
      */
-    private Health probeOtherNodes(Health monitorHealth, long nowMicros) {
+    private Health probeOtherNodes(Health monitorHealth, boolean mayProbe, long nowMicros) {
         int[] liveNodeIds =
                 IntStream.of(siteNodeIds).filter(dispatcher.view::isLive).toArray();
         int[] nodeIds = liveNodeIds.length > 0 ? liveNodeIds : siteNodeIds;
@@ -136,7 +140,7 @@ final class Binding {
                 continue;
             }
             NodeLink link = getLink(nodeId);
-            link.refreshState(nowMicros);
+            useLink(link, mayProbe, nowMicros);
             if (getNodeHealth(link).compareTo(best) > 0) {
                 best = getNodeHealth(link);
                 monitorNodeId = best == Health.AVAILABLE ? nodeId : monitorNodeId;
@@ -147,6 +151,13 @@ final class Binding {
             isFirstProbe = false;
         }
         return best;
+    }
+
+    private static void useLink(NodeLink link, boolean refreshesState, long nowMicros) {
+        link.recordProbeUse(nowMicros);
+        if (refreshesState) {
+            link.refreshState(nowMicros);
+        }
     }
 
     /** Returns whether the node is available, or its first answer is not overdue yet. */

@@ -172,6 +172,7 @@ final class Dispatcher {
         lastTickMicros = nowMicros;
         retryBudget.recordElapsed(elapsedMicros);
         hedgeBudget.recordElapsed(elapsedMicros);
+        pings.recordElapsed(elapsedMicros);
         links.handleTick(nowMicros, elapsedMicros);
         if (selector != null) {
             selector.handleTick(nowMicros, elapsedMicros);

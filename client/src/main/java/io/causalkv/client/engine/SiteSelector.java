@@ -68,7 +68,7 @@ final class SiteSelector {
 
     void handleTick(long nowMicros, long elapsedMicros) {
         for (int index = 0; index < bindings.size(); index++) {
-            bindings.get(index).handleTick(nowMicros, elapsedMicros, bindings.get(index) == current);
+            bindings.get(index).handleTick(nowMicros, elapsedMicros, current);
         }
         if (!dispatcher.config.rebindEnabled() || dispatcher.getTerminalFailure() != null) {
             return;

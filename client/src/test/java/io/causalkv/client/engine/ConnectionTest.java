@@ -11,6 +11,7 @@ import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,39 @@ class ConnectionTest extends EngineFixture {
 
         assertThat(cluster.received).hasSize(2);
         assertThat(cluster.openConnections).containsExactly(0);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SILENT", "STOPPED"})
+    void idleClientSendsFewRequestsWhileItIsAwayAndWhenItReturns(Mode mode) {
+        cluster.runFor(130_000_000);
+        cluster.received.clear();
+
+        cluster.nodes.get(0).mode = mode;
+        cluster.liveNodes = NodeSet.of(1, 2, 3);
+        cluster.runFor(60_000_000);
+        assertThat(getBoundSite()).isEqualTo("s1");
+        cluster.nodes.get(0).mode = Mode.UP;
+        cluster.liveNodes = NodeSet.of(0, 1, 2, 3);
+        cluster.runFor(60_000_000);
+
+        assertThat(getBoundSite()).isEqualTo("s0");
+        assertThat(cluster.received).hasSizeLessThan(20);
+        assertThat(cluster.connectionCount).isLessThan(12);
+    }
+
+    @Test
+    void asksOnlyForTheChangedChunksOfANewMap() {
+        cluster.map = FakeCluster.createMap(1, 3);
+
+        cluster.runFor(2_000_000);
+
+        assertThat(Objects.requireNonNull(engine.getMap()).getEpoch()).isEqualTo(1);
+        assertThat(cluster.received)
+                .extracting(FakeCluster.Received::request)
+                .filteredOn(Request.FetchMap.class::isInstance)
+                .singleElement()
+                .isInstanceOfSatisfying(Request.FetchMap.class, fetch -> assertThat(fetch.knownChunkHashes()).isNotEmpty());
     }
 
     @Test
