@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
 public final class ConnectionAcceptor implements Closeable {
     private static final int MAX_THREAD_COUNT = 8;
 
-    /** Far above the handshakes that start in an iteration, or sockets would wait in the kernel, oldest first. */
+    /**
+     * Far above the handshakes that start in an iteration, or sockets would wait in the kernel, oldest first. It also lets
+     * a busy aggregator accept all nodes of its site before their handshakes time out.
+     */
     private static final int ACCEPTS_PER_ITERATION = 256;
 
     /** What a port does with each of its connections. */
@@ -73,17 +76,13 @@ public final class ConnectionAcceptor implements Closeable {
     /** Returns the listening channel. Blocks. {@code protocolName} appears in the message of a failure. */
     public Channel bindPort(InetSocketAddress address, String protocolName, Port port) throws IOException {
         ServerBootstrap bootstrap = Sockets.createServerBootstrap(handshakeLoops == null ? nodeLoop : handshakeLoops)
+                .option(ChannelOption.RECVBUF_ALLOCATOR, new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_ITERATION))
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
                         startConnection(channel, port);
                     }
                 });
-        if (handshakeLoops != null) {
-            bootstrap.option(
-                    ChannelOption.RECVBUF_ALLOCATOR,
-                    new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_ITERATION));
-        }
         return Sockets.bindSocket(bootstrap, address, protocolName);
     }
 

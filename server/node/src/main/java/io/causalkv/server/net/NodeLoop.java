@@ -173,7 +173,8 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
                 ioHandler().prepareToDestroy();
             }
 
-            runAllTasks(TASK_BUDGET_NANOS);
+            // Tasks get as much time as the sockets took, or a loop that is short of CPU time would starve them.
+            runAllTasks(Math.max(TASK_BUDGET_NANOS, iterationStartNanos < 0 ? 0 : nowNanos - iterationStartNanos));
             runStage();
             sleepUntilNextPoll();
         } while (!confirmShutdown());

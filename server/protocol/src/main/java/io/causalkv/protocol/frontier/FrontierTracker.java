@@ -32,6 +32,7 @@ public final class FrontierTracker {
     private NodeStates states = NodeStates.NONE;
     private long statesHash = states.computeHash();
     private NodeSet liveNodes = NodeSet.EMPTY;
+    private NodeSet everReportingNodes = NodeSet.EMPTY;
     private long viewAtMicros;
     /** The time of {@link #takeoverClock} at which the first candidate takes over, unless another view arrives. */
     private long takeoverAtMicros;
@@ -182,12 +183,15 @@ public final class FrontierTracker {
 
     private boolean isTakeoverDue() {
         long overdueMicros = takeoverClock.getMicros() - takeoverAtMicros;
-        return overdueMicros >= 0
-                && overdueMicros
-                        >= order.computeDelayMicros(id -> id != aggregatorId
-                                && (!view.connected()
-                                        || !states.reporting().contains(node.id())
-                                        || states.reporting().contains(id)));
+        return overdueMicros >= 0 && overdueMicros >= order.computeDelayMicros(id -> id != aggregatorId && !hasFailed(id));
+    }
+
+    /** A node that has never reported may be starting. Skipping it would put each early node first in takeover order. */
+    private boolean hasFailed(int nodeId) {
+        return view.connected()
+                && states.reporting().contains(node.id())
+                && everReportingNodes.contains(nodeId)
+                && !states.reporting().contains(nodeId);
     }
 
     private void handleView(int senderId, PeerMessage.FrontierView offered) {
@@ -230,6 +234,7 @@ public final class FrontierTracker {
             states = adoptedStates;
             statesHash = states.computeHash();
             liveNodes = states.computeLiveNodes();
+            everReportingNodes = everReportingNodes.uniteWith(states.reporting());
         }
         raiseFrontier(adopted.frontier());
     }
