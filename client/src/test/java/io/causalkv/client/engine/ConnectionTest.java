@@ -87,7 +87,9 @@ class ConnectionTest extends EngineFixture {
                 .extracting(FakeCluster.Received::request)
                 .filteredOn(Request.FetchMap.class::isInstance)
                 .singleElement()
-                .isInstanceOfSatisfying(Request.FetchMap.class, fetch -> assertThat(fetch.knownChunkHashes()).isNotEmpty());
+                .isInstanceOfSatisfying(
+                        Request.FetchMap.class,
+                        fetch -> assertThat(fetch.knownChunkHashes()).isNotEmpty());
     }
 
     @Test

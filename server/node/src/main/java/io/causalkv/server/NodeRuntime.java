@@ -95,12 +95,7 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
         long silenceTimeoutNanos =
                 2 * TimeUnit.MICROSECONDS.toNanos(config.protocol().failureTimeoutMicros());
         peers = new PeerTransport(
-                new PeerEnvironment(
-                        loop,
-                        security,
-                        metrics,
-                        config.limits().peerBufferBytes(),
-                        silenceTimeoutNanos),
+                new PeerEnvironment(loop, security, metrics, config.limits().peerBufferBytes(), silenceTimeoutNanos),
                 config.nodeId(),
                 initialMap,
                 SafetyBounds.of(config.protocol()),

@@ -10,7 +10,12 @@ import java.util.List;
  *
  * @param tickMultiplier above 1 if so many nodes share each core that their heartbeats alone would saturate it
  */
-record NodeSizing(long heapBytes, long storageMemoryBytes, List<String> collectorOptions, List<String> compilerOptions, int tickMultiplier) {
+record NodeSizing(
+        long heapBytes,
+        long storageMemoryBytes,
+        List<String> collectorOptions,
+        List<String> compilerOptions,
+        int tickMultiplier) {
     private static final int MAX_TICK_MULTIPLIER = 6;
     /** A local cluster leaves the rest of a large machine to the load generator. */
     private static final long MAX_STORAGE_BYTES = 2L << 30;

@@ -3,7 +3,6 @@ package io.causalkv.bench.verify;
 import io.causalkv.bench.admin.TargetCluster;
 import io.causalkv.bench.data.Dataset;
 import io.causalkv.bench.plan.RunClock;
-import io.causalkv.core.Locator;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.wire.Reply;
@@ -80,9 +79,14 @@ public final class ConvergenceProbe {
         long clusterTime =
                 progress.stream().mapToLong(NodeProgress::timeMicros).max().orElse(0);
         long elapsedMicros = clock.getMicros() - healMicros;
-        long cutoff = clusterTime - Math.min(REPLICATION_ALLOWANCE_MICROS, elapsedMicros);
+        long allowanceMicros = Math.min(REPLICATION_ALLOWANCE_MICROS, elapsedMicros);
+        long cutoff = clusterTime - allowanceMicros;
         long minPosition = elapsedMicros < WATERMARK_TIMEOUT_MICROS ? cutoff : 0;
-        boolean isLagging = minPosition > 0 && progress.stream().anyMatch(node -> node.completePosition < minPosition);
+        // The replies of a large cluster span more than the allowance, so each is judged at its own time.
+        boolean isLagging = minPosition > 0
+                && progress.stream()
+                        .anyMatch(node ->
+                                node.timeMicros == 0 || node.completePosition < node.timeMicros - allowanceMicros);
         if (!replies.failures().isEmpty()
                 || clusterTime == 0
                 || isLagging
@@ -117,10 +121,7 @@ public final class ConvergenceProbe {
     private boolean compareSample(ClusterMap map, long cutoff, long clusterTime) throws InterruptedException {
         double startSeconds = getSecondsSinceHeal();
         var comparison = new ReplicaComparison(cutoff);
-        int hashBound = (int) Math.min(
-                Locator.PARTITION_HASH_COUNT,
-                (long) Locator.PARTITION_HASH_COUNT * SAMPLE_KEY_COUNT / dataset.getKeyCount());
-        return new ReplicaReader(cluster, dataset).readSample(map, hashBound, comparison)
+        return new ReplicaReader(cluster, dataset).readSample(map, SAMPLE_KEY_COUNT, comparison)
                 && evaluateComparison(comparison, startSeconds, clusterTime);
     }
 

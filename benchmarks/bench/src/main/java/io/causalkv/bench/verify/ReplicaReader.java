@@ -32,6 +32,8 @@ public final class ReplicaReader {
     /** A node reads all its rows before it answers. */
     private static final Duration DIGEST_TIMEOUT = Duration.ofMinutes(10);
 
+    private static final int WARM_UP_KEY_COUNT = 5_000;
+
     private final TargetCluster cluster;
     private final Dataset dataset;
 
@@ -77,8 +79,18 @@ public final class ReplicaReader {
         return problems;
     }
 
-    /** Adds the partitions whose hash is below {@code hashBound} to {@code comparison}. Returns false if a node failed. */
-    boolean readSample(ClusterMap map, int hashBound, ReplicaComparison comparison) throws InterruptedException {
+    /**
+     * Reads and discards a few keys of every node. The first dump makes a node load classes, and after a heal that would
+     * count as convergence time.
+     */
+    public boolean warmUpDumps() throws InterruptedException {
+        return readSample(cluster.getMap(), WARM_UP_KEY_COUNT, new ReplicaComparison(0));
+    }
+
+    /** Adds about {@code keyCount} keys, those with the lowest hashes, to {@code comparison}. Returns false if a node failed. */
+    boolean readSample(ClusterMap map, int keyCount, ReplicaComparison comparison) throws InterruptedException {
+        int hashBound = (int) Math.min(
+                Locator.PARTITION_HASH_COUNT, (long) Locator.PARTITION_HASH_COUNT * keyCount / dataset.getKeyCount());
         Set<Node> nodes = listReplicaNodes(map);
         var dumps = cluster.callNodes(
                 nodes,

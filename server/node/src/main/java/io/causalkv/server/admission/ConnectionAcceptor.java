@@ -76,7 +76,9 @@ public final class ConnectionAcceptor implements Closeable {
     /** Returns the listening channel. Blocks. {@code protocolName} appears in the message of a failure. */
     public Channel bindPort(InetSocketAddress address, String protocolName, Port port) throws IOException {
         ServerBootstrap bootstrap = Sockets.createServerBootstrap(handshakeLoops == null ? nodeLoop : handshakeLoops)
-                .option(ChannelOption.RECVBUF_ALLOCATOR, new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_ITERATION))
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_ITERATION))
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {

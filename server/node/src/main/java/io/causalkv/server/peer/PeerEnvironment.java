@@ -11,8 +11,4 @@ import io.causalkv.server.security.NodeSecurity;
  * @param silenceTimeoutNanos how long sent data may remain unacknowledged before its connection counts as dead
  */
 public record PeerEnvironment(
-        NodeLoop loop,
-        NodeSecurity security,
-        ServerMetrics metrics,
-        long bufferBytes,
-        long silenceTimeoutNanos) {}
+        NodeLoop loop, NodeSecurity security, ServerMetrics metrics, long bufferBytes, long silenceTimeoutNanos) {}

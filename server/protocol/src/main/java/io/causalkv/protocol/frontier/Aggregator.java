@@ -114,7 +114,8 @@ final class Aggregator {
         sendSiteReports();
         isolatedTickCount = connectedSinceMicros == NEVER ? isolatedTickCount + 1 : 0;
         // If only this machine has lost its links to the other sites, a successor reconnects the site.
-        boolean resigning = shuttingDown || isolatedTickCount * node.config().tickMicros() > node.getTimeoutMicros() * 3 / 2;
+        boolean resigning =
+                shuttingDown || isolatedTickCount * node.config().tickMicros() > node.getTimeoutMicros() * 3 / 2;
         var view = new PeerMessage.FrontierView(
                 node.getMap().getEpoch(), frontier, states, connectedSinceMicros != NEVER, resigning, aggregatorIds);
         PeerMessage.FrontierView shortView = view.withStates(null);

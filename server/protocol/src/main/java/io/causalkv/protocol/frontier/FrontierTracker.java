@@ -183,7 +183,8 @@ public final class FrontierTracker {
 
     private boolean isTakeoverDue() {
         long overdueMicros = takeoverClock.getMicros() - takeoverAtMicros;
-        return overdueMicros >= 0 && overdueMicros >= order.computeDelayMicros(id -> id != aggregatorId && !hasFailed(id));
+        return overdueMicros >= 0
+                && overdueMicros >= order.computeDelayMicros(id -> id != aggregatorId && !hasFailed(id));
     }
 
     /** A node that has never reported may be starting. Skipping it would put each early node first in takeover order. */

@@ -218,9 +218,8 @@ public final class PeerRouter {
         if (relayedPeerIds.get(peerId)) {
             sendEnvelope(peerId, route, route.outboundRelayId, probe);
         }
-        boolean isPathUnknown = isRecent(route.probedAtMicros)
-                ? route.outboundRelayId == NO_PATH
-                : !isHeardDirectly(route);
+        boolean isPathUnknown =
+                isRecent(route.probedAtMicros) ? route.outboundRelayId == NO_PATH : !isHeardDirectly(route);
         if (isPathUnknown) {
             route.searchingSinceMicros = isRecent(route.searchedAtMicros) ? route.searchingSinceMicros : getNowMicros();
             route.searchedAtMicros = getNowMicros();

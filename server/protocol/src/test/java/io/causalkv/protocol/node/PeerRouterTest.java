@@ -26,7 +26,13 @@ class PeerRouterTest implements HostClock {
     PeerRouterTest() {
         Host stalled = new StalledHost().toHost();
         var host = new Host(
-                this, (nodeId, _) -> probedNodeIds.add(nodeId), stalled.log(), stalled.store(), null, stalled.random(), _ -> {});
+                this,
+                (nodeId, _) -> probedNodeIds.add(nodeId),
+                stalled.log(),
+                stalled.store(),
+                null,
+                stalled.random(),
+                _ -> {});
         router = new PeerRouter(0, ProtocolConfig.DEFAULT, host);
         router.setPeerIds(Set.of(PEER_ID));
         receiveStatus();
@@ -94,6 +100,7 @@ class PeerRouterTest implements HostClock {
 
     private void receiveStatus() {
         router.acceptDirectMessage(
-                PEER_ID, new PeerMessage.Status(0, 0, 0, 0, 1, router.getIncarnation(), 0, false, List.of(), List.of()));
+                PEER_ID,
+                new PeerMessage.Status(0, 0, 0, 0, 1, router.getIncarnation(), 0, false, List.of(), List.of()));
     }
 }

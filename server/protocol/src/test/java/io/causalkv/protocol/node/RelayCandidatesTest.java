@@ -44,7 +44,9 @@ class RelayCandidatesTest {
 
         IntStream sourceIds = IntStream.range(0, 50)
                 .map(index -> index * REGIONS.size())
-                .filter(id -> !new RelayCandidates(map, id, id + 1).listRelayIds(reportingNodes, true).isEmpty());
+                .filter(id -> !new RelayCandidates(map, id, id + 1)
+                        .listRelayIds(reportingNodes, true)
+                        .isEmpty());
 
         assertThat(sourceIds).containsExactly(9 * REGIONS.size(), 10 * REGIONS.size());
     }

@@ -27,13 +27,16 @@ class TakeoverTest {
             .filter(node -> node.siteId() == 0 && node.id() != SILENT_AGGREGATOR_ID)
             .collect(Collectors.toMap(
                     Node::id,
-                    node -> new FrontierTracker(LocalNode.create(node.id(), MAP, ProtocolConfig.DEFAULT, host.toHost()))));
+                    node -> new FrontierTracker(
+                            LocalNode.create(node.id(), MAP, ProtocolConfig.DEFAULT, host.toHost()))));
 
     @Test
     void ownLateTicksDoNotAdmitMoreCandidates() {
         runTicks(15, 8 * TICK_MICROS);
 
-        assertThat(trackersByNodeId.values()).filteredOn(FrontierTracker::isAggregator).hasSize(3);
+        assertThat(trackersByNodeId.values())
+                .filteredOn(FrontierTracker::isAggregator)
+                .hasSize(3);
     }
 
     @Test
@@ -47,7 +50,9 @@ class TakeoverTest {
 
         runTicks(25, TICK_MICROS);
 
-        assertThat(trackersByNodeId.values()).filteredOn(FrontierTracker::isAggregator).hasSize(3);
+        assertThat(trackersByNodeId.values())
+                .filteredOn(FrontierTracker::isAggregator)
+                .hasSize(3);
     }
 
     private void runTicks(int tickCount, long intervalMicros) {
