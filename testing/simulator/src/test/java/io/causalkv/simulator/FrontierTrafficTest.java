@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 /** The periodic messages of the reference deployment, with one node at each of 12 sites. */
 class FrontierTrafficTest {
-    private static final int NODE_COUNT = 12;
+    private static final int SITE_COUNT = 12;
     private static final int MEASURED_SECONDS = 3;
 
     /** The messages of one tick on one connection. */
@@ -61,12 +61,12 @@ class FrontierTrafficTest {
         });
         for (int step = 0; step < MEASURED_SECONDS * 1000; step++) {
             cluster.runFor(MILLISECOND);
-            maxLagMicros = Math.max(maxLagMicros, cluster.getFrontierLagMicros(step % NODE_COUNT));
+            maxLagMicros = Math.max(maxLagMicros, cluster.getFrontierLagMicros(step % SITE_COUNT));
         }
     }
 
     /** Returns the packets that one node sends in a second. */
     private long computePacketRate(Lane lane) {
-        return packets.stream().filter(packet -> packet.lane() == lane).count() / (NODE_COUNT * MEASURED_SECONDS);
+        return packets.stream().filter(packet -> packet.lane() == lane).count() / (SITE_COUNT * MEASURED_SECONDS);
     }
 }

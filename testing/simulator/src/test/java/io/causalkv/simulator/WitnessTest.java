@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
+import io.causalkv.core.context.Cap;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Fault.Direction;
 import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.Scope;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Node 2 returns at the instant at which nodes 0 and 1, the other replicas of shard 0, fail. */
@@ -76,6 +80,71 @@ class WitnessTest {
             cluster.injectFault(NodeAction.PAUSE, SECOND_OUTAGE_MICROS, 1);
         });
         assertThat(cluster.getCount("event.change_list_received")).isPositive();
+        assertThat(readAtFrontier(CHANGED_KEY)).isInstanceOf(Reply.Failure.class);
+    }
+
+    @Test
+    void servesListedWriteThatReplicaHoldsWithoutItsDecision() {
+        cluster.runFor(SECOND);
+        Version newVersion = writer.putValue(CHANGED_KEY);
+        cluster.injectFault(NodeAction.KILL, FIRST_OUTAGE_MICROS, 2);
+        cluster.runFor(FIRST_OUTAGE_MICROS);
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND_OUTAGE_MICROS, 0, 1);
+        cluster.runFor(3 * SECOND);
+
+        assertThat(((Reply.Value) readAtFrontier(CHANGED_KEY)).version()).isEqualTo(newVersion);
+    }
+
+    @Test
+    void showsListedWriteThatIsUndecidedInsideItsOriginsGap() {
+        ScriptedCluster.Session session = cluster.openSession(2);
+        session.getValue(CHANGED_KEY);
+        cluster.runFor(SECOND);
+        // The write is logged, but its decision is not.
+        cluster.testbed.faults().scheduleFault(new Fault(NodeAction.DISK_STALL, Scope.ofNodes(2), SECOND / 50, SECOND));
+        Version newVersion = session.putValue(CHANGED_KEY);
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND_OUTAGE_MICROS, 1);
+        cluster.getNode(2).cutPower();
+        session.moveToSite(5);
+        for (int round = 0; round < 3; round++) {
+            cluster.runFor(2 * SECOND);
+            session.getValue(UNCHANGED_KEY);
+        }
+        assertThat(session.checked.getState().getContext().getDots()).isEmpty();
+
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND_OUTAGE_MICROS, 0);
+        cluster.getNode(2).startNode();
+        cluster.runFor(4 * SECOND);
+
+        assertThat(session.getValue(CHANGED_KEY).version()).isEqualTo(newVersion);
+    }
+
+    @Test
+    void raisesCapPastUndecidedWriteOnlyForHiddenWrite() {
+        cluster.runFor(SECOND);
+        cluster.injectFault(NodeAction.KILL, 3 * SECOND, 2);
+        cluster.runFor(2 * SECOND);
+        Context earlierFrontier = cluster.getDiagnostics(0).frontier();
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND_OUTAGE_MICROS, 1);
+        cluster.getNode(0).runAction(protocol -> protocol.handleRequest(cluster.createPut(CHANGED_KEY), _ -> {}));
+        cluster.runFor(SECOND / 4);
+        // The site of node 0 issues such a frontier if it aborts the write just as it is cut off.
+        Context token = Context.of(
+                0,
+                cluster.getCluster().getTrueTimeMicros(),
+                List.of(new Cap(earlierFrontier.getLimit(2), NodeSet.of(1, 2))));
+        cluster.runFor(SECOND / 4);
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND_OUTAGE_MICROS, 0);
+        cluster.runFor(4 * SECOND);
+        assertThat(((Reply.Value) readAtFrontier(CHANGED_KEY)).version()).isEqualTo(oldVersion);
+
+        Request.Write put = cluster.createPut(ScriptedCluster.getKeys(1).getFirst());
+        cluster.sendRequest(3, new Request.Write(0, put.key(), put.value(), put.version(), token));
+        cluster.runFor(3 * SECOND);
+
+        assertThat(((Reply.Value) cluster.sendGet(4, put.key(), Context.EMPTY, Request.ReadMode.LATEST)).version())
+                .isEqualTo(put.version());
+        assertThat(((Reply.Value) readAtFrontier(UNCHANGED_KEY)).version()).isEqualTo(unchangedVersion);
         assertThat(readAtFrontier(CHANGED_KEY)).isInstanceOf(Reply.Failure.class);
     }
 

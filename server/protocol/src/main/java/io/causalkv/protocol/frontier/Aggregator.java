@@ -140,12 +140,13 @@ final class Aggregator {
                 0,
                 summaries.findHeardSiteIds(node.getTimeoutMicros()),
                 summaries.getDirectAggregatorIds(),
-                Intersection.intersectHoldings(reports, getCapWindowMicros()));
+                Intersection.intersectHoldings(reports, getCapWindowMicros(), states.hiddenLimits()));
     }
 
     private void updateView() {
         long nowMicros = node.getMonotonicMicros();
-        Holdings holdings = Intersection.intersectHoldings(summaries.listHoldings(), getCapWindowMicros());
+        Holdings holdings =
+                Intersection.intersectHoldings(summaries.listHoldings(), getCapWindowMicros(), states.hiddenLimits());
         boolean hasExpectedNodes =
                 holdings != null && holdings.nodes().reporting().containsAll(expectedNodes);
         // Others are left out only on evidence that is newer than their silence.
@@ -177,7 +178,8 @@ final class Aggregator {
     private void advanceFrontier(Holdings holdings) {
         var caps = new ArrayList<>(holdings.limits().getCaps());
         caps.addAll(shardBounds.listCaps(node.getMap(), holdings, frontier));
-        Context limits = Intersection.mergeCaps(holdings.limits().getTimestamp(), caps, getCapWindowMicros());
+        Context limits = Intersection.mergeCaps(
+                holdings.limits().getTimestamp(), caps, getCapWindowMicros(), states.hiddenLimits());
         frontier = frontier.uniteWith(Intersection.capUnusedIds(limits, node.getMap()));
     }
 

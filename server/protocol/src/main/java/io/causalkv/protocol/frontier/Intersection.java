@@ -19,7 +19,7 @@ final class Intersection {
     private Intersection() {}
 
     /** Returns what the nodes of all {@code parts} hold, with {@link #mergeCaps merged caps}; null if there is no part. */
-    static @Nullable Holdings intersectHoldings(List<Holdings> parts, long windowMicros) {
+    static @Nullable Holdings intersectHoldings(List<Holdings> parts, long windowMicros, Context requestedLimits) {
         long timestamp = Long.MAX_VALUE;
         var caps = new ArrayList<Cap>();
         var lags = new ArrayList<ReplicaLag>();
@@ -40,21 +40,30 @@ final class Intersection {
                 ? null
                 : new Holdings(
                         new NodeStates(reporting, stopped, busy, hiddenLimits),
-                        mergeCaps(timestamp, caps, windowMicros),
+                        mergeCaps(timestamp, caps, windowMicros, requestedLimits),
                         lags);
     }
 
     /**
      * Returns the limits with each that is within {@code windowMicros} of a lower cap lowered to it, so that origins that
      * fail together share one cap in every token. That includes the timestamp: an origin that is capped later must not get
-     * a cap below a limit that sessions already have.
+     * a cap below a limit that sessions already have. No limit is lowered below its value in {@code requestedLimits}, which hidden writes need.
      */
-    static Context mergeCaps(long timestamp, List<Cap> caps, long windowMicros) {
+    static Context mergeCaps(long timestamp, List<Cap> caps, long windowMicros, Context requestedLimits) {
+        var grantedCaps = new ArrayList<>(requestedLimits.getCaps());
         var shared = new ArrayList<Cap>();
         for (Cap cap : Context.of(0, timestamp, caps).getCaps()) {
             shared.add(new Cap(lowerLimit(cap.position(), shared, windowMicros), cap.origins()));
+            if (requestedLimits.exceedsCap(cap)) {
+                grantedCaps.add(new Cap(
+                        0,
+                        NodeSet.of(cap.origins().stream()
+                                .filter(origin -> requestedLimits.getLimit(origin) > cap.position())
+                                .toArray())));
+            }
         }
-        return Context.of(0, lowerLimit(timestamp, shared, windowMicros), shared);
+        return Context.of(0, lowerLimit(timestamp, shared, windowMicros), shared)
+                .uniteWith(Context.of(0, Math.min(timestamp, requestedLimits.getTimestamp()), grantedCaps));
     }
 
     /**

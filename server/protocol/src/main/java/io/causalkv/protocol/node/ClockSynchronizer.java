@@ -4,7 +4,9 @@ import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.Watermarks;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -31,7 +33,12 @@ final class ClockSynchronizer {
     private final LocalNode node;
     private final ClusterClock clock;
     private final Map<Integer, WallSample> wallSamples = new HashMap<>();
+
+    /** The nodes whose latest status had no cluster time. */
+    private final Set<Integer> startingNodeIds = new HashSet<>();
+
     private long quorumSinceMicros = NEVER;
+    private long awaitsTimeSinceMicros;
     private long awaitsTimeUntilMicros;
     private long appliedAtMicros;
     private long highestLoggedPosition;
@@ -62,12 +69,15 @@ final class ClockSynchronizer {
         // A wall clock that is a little later probably shows how long the message took.
         long wallMicros = node.host().clock().getWallClockMicros();
         boolean wallAgrees = wallMicros > sentAtMicros && wallMicros - sentAtMicros <= clock.getToleranceMicros();
-        if (wallAgrees || sentAfterStart) {
+        if (wallAgrees || sentAfterStart || isProofOverdue()) {
             establishTime(wallAgrees ? wallMicros : sentAtMicros);
             node.disk().raiseTimeOrigin(hasUsedOtherTime(originMicros) ? clock.getTimeMicros() : originMicros);
         } else {
             // The sender's next message will be recent, so the wall clocks must not decide before it arrives.
             highestLoggedPosition = Math.max(highestLoggedPosition, sentAtMicros);
+            if (node.getMonotonicMicros() >= awaitsTimeUntilMicros) {
+                awaitsTimeSinceMicros = node.getMonotonicMicros();
+            }
             awaitsTimeUntilMicros = node.getMonotonicMicros() + node.getTimeoutMicros();
         }
     }
@@ -85,7 +95,22 @@ final class ClockSynchronizer {
         }
     }
 
-    void addWallSample(int nodeId, long wallClockMicros) {
+    /**
+     * Returns whether times without a proof have kept arriving for a timeout, while another peer has no time either. The only nodes with a time may be unable to receive, and so to echo a start.
+     */
+    private boolean isProofOverdue() {
+        long nowMicros = node.getMonotonicMicros();
+        return !startingNodeIds.isEmpty()
+                && nowMicros < awaitsTimeUntilMicros
+                && nowMicros - awaitsTimeSinceMicros > node.getTimeoutMicros();
+    }
+
+    void addWallSample(int nodeId, long wallClockMicros, boolean hasClusterTime) {
+        if (hasClusterTime) {
+            startingNodeIds.remove(nodeId);
+        } else {
+            startingNodeIds.add(nodeId);
+        }
         long nowMicros = node.getMonotonicMicros();
         var sample = new WallSample(wallClockMicros - nowMicros, nowMicros);
         // Queueing only lowers a sample, so a recent higher one is the better estimate.

@@ -237,7 +237,10 @@ public final class PeerMonitor {
         if (status.clusterTimeMicros() == 0) {
             status.replicas().forEach(replica -> synchronizer.followLoggedPosition(replica.getMaxReceived()));
         }
-        synchronizer.addWallSample(senderId, status.wallClockMicros() + node.getRoundTripMicros(senderId) / 2);
+        synchronizer.addWallSample(
+                senderId,
+                status.wallClockMicros() + node.getRoundTripMicros(senderId) / 2,
+                status.clusterTimeMicros() > 0);
     }
 
     private void synchronizeClock(Supplier<IntStream> contactIds) {

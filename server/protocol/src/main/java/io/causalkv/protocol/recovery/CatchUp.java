@@ -63,13 +63,7 @@ public final class CatchUp {
 
     /** Handles a source's receipt for a request, and ignores any other acknowledgment. */
     public void handleReceipt(PeerMessage.TransferAcknowledge receipt) {
-        if (receipt.nextSequence() == PeerMessage.TransferAcknowledge.UNKNOWN_TRANSFER) {
-            transfersByShardId
-                    .values()
-                    .removeIf(transfer -> transfer.transferId == receipt.transferId() && !transfer.hasStagedChunk());
-        } else {
-            streamTransfers().forEach(transfer -> transfer.handleReceipt(receipt.transferId()));
-        }
+        streamTransfers().forEach(transfer -> transfer.handleReceipt(receipt));
     }
 
     boolean hasTransfer(long transferId) {

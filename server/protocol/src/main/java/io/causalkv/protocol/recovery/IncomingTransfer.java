@@ -25,6 +25,7 @@ abstract class IncomingTransfer {
     private int durableCount;
     private int confirmedCount;
     private boolean accepted;
+    private boolean unknownToSource;
 
     private long rowCount;
     private boolean endReceived;
@@ -70,8 +71,11 @@ abstract class IncomingTransfer {
         return accepted;
     }
 
-    void handleReceipt(long receiptId) {
-        accepted |= receiptId == transferId;
+    void handleReceipt(PeerMessage.TransferAcknowledge receipt) {
+        if (receipt.transferId() == transferId) {
+            unknownToSource = receipt.nextSequence() == PeerMessage.TransferAcknowledge.UNKNOWN_TRANSFER;
+            accepted = !unknownToSource;
+        }
     }
 
     boolean hasStarted() {
@@ -87,7 +91,10 @@ abstract class IncomingTransfer {
 
     boolean isObsolete() {
         Replica replica = node.state().findReplica(shard.id());
-        return finished || replica == null || !replica.getShard().equals(shard);
+        return finished
+                || (unknownToSource && !hasStagedChunk())
+                || replica == null
+                || !replica.getShard().equals(shard);
     }
 
     long getStalledMicros() {

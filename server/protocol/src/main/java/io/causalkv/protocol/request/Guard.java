@@ -112,10 +112,10 @@ final class Guard {
     /** Returns whether the gate can show the writes for which a witness has listed {@code dot}. */
     private static boolean holdsListedWrite(Replica replica, Context context, Dot dot) {
         OriginStream stream = replica.findStream(dot.origin());
-        if (stream == null || dot.position() <= replica.getReadablePosition(stream)) {
-            return stream == null
-                    || replica.holdsDot(dot)
-                    || !stream.getWatermarks().isInsideGap(dot.position());
+        if (stream == null
+                || (dot.position() <= replica.getReadablePosition(stream)
+                        && !stream.getWatermarks().isInsideGap(dot.position()))) {
+            return true;
         }
         UnsettledWrite write = stream.findWrite(dot.position());
         return dot.hasDigest()

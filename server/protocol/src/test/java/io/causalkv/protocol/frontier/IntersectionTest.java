@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class IntersectionTest {
     @Test
     void hasNoResultWithoutOperands() {
-        assertThat(Intersection.intersectHoldings(List.of(), 0)).isNull();
+        assertThat(Intersection.intersectHoldings(List.of(), 0, Context.EMPTY)).isNull();
     }
 
     @Test
@@ -24,21 +24,22 @@ class IntersectionTest {
         List<Holdings> parts = List.of(
                 createHoldings(Context.of(0, 1000, List.of(createCap(300, 1), createCap(950, 2)))),
                 createHoldings(Context.of(0, 900, List.of(createCap(200, 1), createCap(500, 3)))));
-        assertThat(Intersection.intersectHoldings(parts, 0))
+        assertThat(Intersection.intersectHoldings(parts, 0, Context.EMPTY))
                 .isEqualTo(createHoldings(Context.of(0, 900, List.of(createCap(200, 1), createCap(500, 3)))));
     }
 
     @Test
     void lowersCapsWithinTheWindowWithoutChaining() {
-        assertThat(Intersection.mergeCaps(1000, List.of(createCap(100, 1), createCap(150, 2), createCap(200, 3)), 50))
+        assertThat(Intersection.mergeCaps(
+                        1000, List.of(createCap(100, 1), createCap(150, 2), createCap(200, 3)), 50, Context.EMPTY))
                 .isEqualTo(Context.of(0, 1000, List.of(createCap(100, 1, 2), createCap(200, 3))));
     }
 
     /** Seed 4078142: a session had the earlier result, and its write stayed hidden above the later cap. */
     @Test
     void keepsEarlierResultsBelowTheSharedCap() {
-        Context earlier = Intersection.mergeCaps(120, List.of(createCap(100, 1)), 50);
-        Context later = Intersection.mergeCaps(1000, List.of(createCap(100, 1), createCap(120, 2)), 50);
+        Context earlier = Intersection.mergeCaps(120, List.of(createCap(100, 1)), 50, Context.EMPTY);
+        Context later = Intersection.mergeCaps(1000, List.of(createCap(100, 1), createCap(120, 2)), 50, Context.EMPTY);
         assertThat(later.containsLimits(earlier)).isTrue();
     }
 
@@ -51,6 +52,14 @@ class IntersectionTest {
         Context limits = Context.of(0, 1000, List.of(createCap(100, 1, 4, 11), createCap(500, 7)));
         assertThat(Intersection.capUnusedIds(limits, map))
                 .isEqualTo(Context.of(0, 1000, List.of(createCap(100, 1, 2, 3, 4, 11), createCap(500, 5, 6, 7))));
+    }
+
+    @Test
+    void mergingLowersNoCapBelowAnAttainableRequestedLimit() {
+        List<Cap> caps = List.of(createCap(100, 1), createCap(110, 2), createCap(140, 3));
+
+        assertThat(Intersection.mergeCaps(1000, caps, 50, Context.of(0, 130)))
+                .isEqualTo(Context.of(0, 1000, List.of(createCap(100, 1, 2), createCap(130, 3))));
     }
 
     private static Holdings createHoldings(Context limits) {

@@ -167,7 +167,7 @@ class ClusterClockTest {
         for (long elapsedMicros = 0; elapsedMicros < durationMicros; elapsedMicros += STEP_MICROS) {
             host.monotonicMicros += STEP_MICROS;
             for (int index = 0; index < errorsMicros.length; index++) {
-                synchronizer.addWallSample(PEER_IDS.get(index), host.getTrueMicros() + errorsMicros[index]);
+                synchronizer.addWallSample(PEER_IDS.get(index), host.getTrueMicros() + errorsMicros[index], false);
             }
             long previousMicros = clock.getTimeMicros();
             synchronizer.applyWallClocks(PEER_IDS);

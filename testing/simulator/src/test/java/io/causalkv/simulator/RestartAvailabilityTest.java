@@ -1,0 +1,50 @@
+package io.causalkv.simulator;
+
+import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.simulator.scenario.Fault;
+import io.causalkv.simulator.scenario.Fault.Direction;
+import io.causalkv.simulator.scenario.Fault.LinkAction;
+import io.causalkv.simulator.scenario.Fault.NodeAction;
+import io.causalkv.simulator.scenario.Scope;
+import org.junit.jupiter.api.Test;
+
+/** No node waits for an answer that a restart or a one-way link has made impossible. */
+class RestartAvailabilityTest {
+    @Test
+    void requestsTransferAgainAfterItsSourceRestarts() {
+        ScriptedCluster cluster = ScriptedCluster.startCluster(
+                ScriptedCluster.MAP,
+                ScriptedCluster.createConfig(ProtocolConfig.DEFAULT.maxVersionAgeMicros(), 100, 2));
+        cluster.injectFault(NodeAction.KILL, 4 * SECOND, 2);
+        ScriptedCluster.getKeys(0).subList(0, 20).forEach(cluster.openSession(0)::putValue);
+        cluster.runUntil(
+                () -> cluster.getNode(2).isRunning()
+                        && cluster.getNode(2).getRows().size() > 0,
+                10 * SECOND);
+
+        cluster.injectFault(NodeAction.KILL, 3 * SECOND, 0, 1);
+        cluster.runFor(3 * SECOND);
+        assertThat(cluster.getNode(2).getRows()).hasSizeLessThan(20);
+
+        cluster.runUntil(() -> cluster.getNode(2).getRows().size() == 20, 2500 * MILLISECOND);
+    }
+
+    @Test
+    void restartedNodesTakeTheTimeOfANodeThatCannotHearThem() {
+        ScriptedCluster cluster = ScriptedCluster.startCluster();
+        cluster.injectFault(LinkAction.dropMessages(Scope.EVERYTHING, Direction.INBOUND), 60 * SECOND, 1);
+        cluster.injectFault(new Fault.ClockSkew(3600 * SECOND), 60 * SECOND, 0, 2, 3, 4, 5);
+        cluster.injectFault(NodeAction.KILL, SECOND, 0, 2, 3, 4, 5);
+        cluster.runFor(4 * SECOND);
+
+        long timestamp = cluster.openSession(0)
+                .putValue(ScriptedCluster.getKeys(0).getFirst())
+                .timestamp();
+
+        assertThat(cluster.getCluster().getTrueTimeMicros() - timestamp).isBetween(-SECOND, SECOND);
+    }
+}
