@@ -22,6 +22,8 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,30 @@ class PeerConnectionTest {
 
         assertThat(silent.waitUntilClosed()).isPositive();
         assertThat(replacement.readFrame(PeerMessageCodec::readMessage)).isInstanceOf(PeerMessage.Status.class);
+    }
+
+    @Test
+    void keepsConnectionThroughItsOwnStall() throws Exception {
+        TestCluster cluster = startFirstNode();
+        RawConnection connection =
+                acceptReplicationLane(openListener(cluster.getAddress(1).port()));
+        connection.sendFrame(ReplyCodec::writeReply, ACKNOWLEDGMENT);
+        connection.readFrame(PeerMessageCodec::readMessage);
+        NodeServer server = cluster.getServer(0);
+        long stallMicros = server.getConfig().protocol().failureTimeoutMicros() * 5 / 2;
+
+        server.queryProtocol(_ -> new CompletableFuture<Boolean>()
+                        .completeOnTimeout(true, stallMicros, TimeUnit.MICROSECONDS)
+                        .join())
+                .join();
+
+        // A status is sent every third tick, so the node has checked the timeout before this time.
+        long endMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() + 200);
+        while (!(connection.readFrame(PeerMessageCodec::readMessage) instanceof PeerMessage.Status status
+                && status.wallClockMicros() > endMicros)) {
+            connection.sendFrame(ReplyCodec::writeReply, ACKNOWLEDGMENT);
+        }
+        assertThat(cluster.readMetric(0, "peer_connects_total")).isEqualTo(1);
     }
 
     @Test
