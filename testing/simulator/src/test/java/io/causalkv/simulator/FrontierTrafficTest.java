@@ -4,6 +4,7 @@ import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.core.Key;
 import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.protocol.host.Lane;
 import io.causalkv.protocol.message.PeerMessage;
@@ -42,7 +43,8 @@ class FrontierTrafficTest {
     @Test
     void oneWriteRestoresTheLagOfABusyClusterWithFewerSummariesThanTicks() {
         cluster.runFor(7 * SECOND);
-        cluster.startWorkload(ScriptedCluster.KEYS, 1);
+        Key key = ScriptedCluster.KEYS.getFirst();
+        cluster.sendRequest(cluster.getCluster().getReplicas(key).getFirst().getId(), cluster.createPut(key));
         cluster.runFor(2 * SECOND);
         measureTraffic();
 
