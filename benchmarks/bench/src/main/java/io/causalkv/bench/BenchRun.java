@@ -86,11 +86,10 @@ public final class BenchRun {
                         });
                         return true;
                     });
-                    long healMicros = applyFaults(clock, load);
-                    var probe = new ConvergenceProbe(
-                            cluster, plan.dataset(), clock, healMicros, plan.getEndMicros() + PROGRESS_DELAY_MICROS);
+                    var probe = new ConvergenceProbe(cluster, plan, clock, plan.getEndMicros() + PROGRESS_DELAY_MICROS);
                     Future<Optional<Convergence>> comparison =
                             tasks.submit(() -> probe.measureConvergence(listener::handleConvergence));
+                    applyFaults(clock, load);
                     awaitTask(load);
                     awaitTask(progress);
                     listener.handleStep("comparing the replicas");
@@ -124,10 +123,8 @@ public final class BenchRun {
         return plannedStart == null ? earliest : plannedStart;
     }
 
-    /** Follows the schedule, and returns the time of the last heal, or the end of the run if there is no fault. */
-    private long applyFaults(RunClock clock, Future<?> load) throws IOException, InterruptedException {
+    private void applyFaults(RunClock clock, Future<?> load) throws IOException, InterruptedException {
         List<Fault> active = new ArrayList<>();
-        long healMicros = plan.getEndMicros();
         try {
             for (FaultSchedule.Event event : plan.schedule().getEvents()) {
                 while (clock.getMicros() < event.timeMicros()) {
@@ -140,7 +137,6 @@ public final class BenchRun {
                 active.addAll(event.injected());
                 event.healed().forEach(active::remove);
                 listener.handleFaults(event);
-                healMicros = event.timeMicros();
             }
         } finally {
             // A cluster that outlives a failed run must not keep its faults.
@@ -148,7 +144,6 @@ public final class BenchRun {
                 faultApplier.applyFaults(List.of(), active);
             }
         }
-        return healMicros;
     }
 
     private boolean reportProgress(RunClock clock, NodeMonitor monitor) throws InterruptedException {

@@ -51,7 +51,7 @@ public final class ProgressPrinter implements RunListener {
     @Override
     public void handleConvergence(double seconds) {
         output.accept(ReportSummary.formatValues(
-                "a sample of the replicas agrees after %.1f s; a snapshot of all keys is compared after the load",
+                "the replicas agree after %.1f s; all their keys are compared after the load",
                 seconds));
     }
 

@@ -10,6 +10,7 @@ import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.site.SiteSession;
 import io.causalkv.server.admin.AdminCommand;
+import io.causalkv.server.admin.ChangeCommands;
 import io.causalkv.server.admin.DigestCommand;
 import io.causalkv.server.admin.DumpCommand;
 import io.causalkv.server.admin.Json;
@@ -320,6 +321,7 @@ public final class NodeServer implements NodeContext, AutoCloseable {
         registerAdminCommand(DumpCommand.NAME, dumps);
         new SnapshotCommands(protocol, storage::openSnapshotCursor, dumps, loop, BLOCKING_EXECUTOR)
                 .registerCommands(this::registerAdminCommand);
+        new ChangeCommands(protocol, storage, loop, BLOCKING_EXECUTOR).registerCommands(this::registerAdminCommand);
         var losses = new LossCommand(protocol, BLOCKING_EXECUTOR);
         registerAdminCommand(LossCommand.NAME, losses);
         registerAdminCommand(LossCommand.EXTENTS_NAME, _ -> CompletableFuture.completedFuture(losses.encodeExtents()));

@@ -3,6 +3,7 @@ package io.causalkv.storage;
 import io.causalkv.core.map.LocatorSet;
 import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.message.LogRecord;
+import io.causalkv.protocol.message.Row;
 import io.causalkv.storage.engine.Engine;
 import io.causalkv.storage.io.Disk;
 import io.causalkv.storage.io.StorageRuntime;
@@ -20,6 +21,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -148,6 +150,11 @@ public final class NodeStorage implements AutoCloseable {
 
     public VersionStore getStore() {
         return store;
+    }
+
+    /** See {@link CachedStore#observeChanges}. */
+    public void observeChanges(@Nullable Consumer<Row> observer, long sincePosition) {
+        store.observeChanges(observer, sincePosition);
     }
 
     /** See {@link CachedStore#openSnapshotCursor}. */

@@ -3,7 +3,6 @@ package io.causalkv.bench.verify;
 import io.causalkv.bench.admin.TargetCluster;
 import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
-import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Shard;
 import io.causalkv.server.admin.AdminClient;
@@ -12,8 +11,6 @@ import io.causalkv.server.admin.SnapshotHandle;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,21 +22,19 @@ import java.util.function.ToIntFunction;
  * comparison neither delays the proved time of agreement nor overlaps with the load.
  */
 final class ClusterSnapshot {
-    /** Every write in transit makes one range differ, whose keys are then compared one by one. */
-    private static final int KEYS_PER_RANGE = 32;
-
-    private static final int MAX_RANGES_PER_NODE = 25_000;
     private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(10);
     /** A node reads all its rows before it answers. */
     private static final Duration READ_TIMEOUT = Duration.ofMinutes(15);
 
     private final TargetCluster cluster;
     private final ClusterMap map;
+    private final RangeDigests rangeDigests;
     private final TargetCluster.Replies<SnapshotHandle> handles;
 
     ClusterSnapshot(TargetCluster cluster, ClusterMap map, Collection<Node> nodes) throws InterruptedException {
         this.cluster = cluster;
         this.map = map;
+        rangeDigests = new RangeDigests(map);
         handles = cluster.callNodes(nodes, OPEN_TIMEOUT, (_, client) -> client.openSnapshot());
     }
 
@@ -59,16 +54,13 @@ final class ClusterSnapshot {
     boolean compareRanges(long keyCount, ToIntFunction<Key> findKeyId, ReplicaComparison comparison)
             throws InterruptedException {
         Set<Node> nodes = handles.results().keySet();
-        long rangesPerRing = Math.min(keyCount / KEYS_PER_RANGE, (long) MAX_RANGES_PER_NODE * nodes.size())
-                / map.getRings().size();
-        int hashBitCount =
-                Math.clamp(Long.SIZE - 1 - Long.numberOfLeadingZeros(rangesPerRing), 0, DigestRange.MAX_HASH_BIT_COUNT);
+        int hashBitCount = rangeDigests.chooseHashBitCount(keyCount);
         var digests = cluster.callNodes(
                 nodes, READ_TIMEOUT, (node, client) -> client.fetchRangeDigests(getSnapshotId(node), hashBitCount));
         if (!digests.failures().isEmpty()) {
             return false;
         }
-        Map<Node, Set<DigestRange>> rangesByNode = findDifferentRanges(digests.results());
+        Map<Node, Set<DigestRange>> rangesByNode = rangeDigests.findDifferentRanges(digests.results());
         var dumps = cluster.callNodes(rangesByNode.keySet(), READ_TIMEOUT, (node, client) -> {
             addEntries(
                     client, getSnapshotId(node), Objects.requireNonNull(rangesByNode.get(node)), findKeyId, comparison);
@@ -83,24 +75,6 @@ final class ClusterSnapshot {
             client.dumpRanges(getSnapshotId(node), List.of(), _ -> {});
             return true;
         });
-    }
-
-    private Map<Node, Set<DigestRange>> findDifferentRanges(Map<Node, Map<DigestRange, Long>> digestsByNode) {
-        List<List<Node>> replicasByShardId =
-                map.getShards().stream().map(this::listReplicas).toList();
-        Map<Node, Set<DigestRange>> rangesByNode = new HashMap<>();
-        digestsByNode.forEach((node, digests) -> digests.forEach((range, digest) -> {
-            List<Node> replicas = replicasByShardId.get(range.shardId());
-            if (replicas.contains(node)
-                    && replicas.stream()
-                            .anyMatch(other -> !digest.equals(
-                                    digestsByNode.getOrDefault(other, Map.of()).get(range)))) {
-                replicas.forEach(replica -> rangesByNode
-                        .computeIfAbsent(replica, _ -> new HashSet<>())
-                        .add(range));
-            }
-        }));
-        return rangesByNode;
     }
 
     private void addEntries(
@@ -119,16 +93,9 @@ final class ClusterSnapshot {
             }
             int keyId = findKeyId.applyAsInt(entry.key());
             if (keyId >= 0) {
-                comparison.addEntry(keyId, listReplicas(shard).size(), entry);
+                comparison.addEntry(keyId, rangeDigests.getReplicaCount(shard.id()), entry);
             }
         });
-    }
-
-    private List<Node> listReplicas(Shard shard) {
-        return shard.members().stream()
-                .filter(Member::isServing)
-                .map(member -> map.getNode(member.nodeId()))
-                .toList();
     }
 
     private long getSnapshotId(Node node) {

@@ -1,6 +1,8 @@
 package io.causalkv.bench.verify;
 
 import io.causalkv.core.Version;
+import io.causalkv.server.admin.ChangeEntry;
+import io.causalkv.server.admin.DigestRange;
 import io.causalkv.server.admin.DumpEntry;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplicaComparison {
     private final long cutoffTimestamp;
-    private final Map<Integer, KeyState> keys = new ConcurrentHashMap<>();
+    private final Map<Object, KeyState> keys = new ConcurrentHashMap<>();
+
+    private record HashedKey(DigestRange range, long keyHash) {}
 
     ReplicaComparison(long cutoffTimestamp) {
         this.cutoffTimestamp = cutoffTimestamp;
@@ -20,8 +24,17 @@ final class ReplicaComparison {
 
     /** Adds what one of the {@code replicaCount} replicas of a key holds. */
     void addEntry(int keyId, int replicaCount, DumpEntry entry) {
-        keys.computeIfAbsent(keyId, _ -> new KeyState(replicaCount, entry.version()))
-                .addEntry(entry, cutoffTimestamp);
+        addVersion(keyId, replicaCount, entry.version(), entry.tombstone(), entry.valueChecksum());
+    }
+
+    /** As {@link #addEntry}, for a tracked change. A replica that has not listed a delete may still hold the value, unless it can have purged the tombstone. */
+    void addChange(DigestRange range, int replicaCount, ChangeEntry entry, long purgeHorizon) {
+        addVersion(
+                new HashedKey(range, entry.keyHash()),
+                replicaCount,
+                entry.version(),
+                entry.tombstone() && entry.version().timestamp() <= purgeHorizon,
+                entry.valueChecksum());
     }
 
     long countDifferentKeys() {
@@ -33,11 +46,16 @@ final class ReplicaComparison {
         return keys.values().stream().anyMatch(key -> key.isDifferentUpTo(maxTimestamp));
     }
 
+    private void addVersion(Object key, int replicaCount, Version version, boolean isPurgeable, int valueChecksum) {
+        keys.computeIfAbsent(key, _ -> new KeyState(replicaCount, version))
+                .addVersion(version, isPurgeable, valueChecksum, cutoffTimestamp);
+    }
+
     private static final class KeyState {
         private int missingCount;
         private Version oldest;
         private @Nullable Version required;
-        private boolean requiredIsTombstone;
+        private boolean requiredIsPurgeable;
         private int requiredChecksum;
         private boolean valuesDiffer;
 
@@ -46,18 +64,17 @@ final class ReplicaComparison {
             oldest = first;
         }
 
-        synchronized void addEntry(DumpEntry entry, long cutoffTimestamp) {
-            Version version = entry.version();
+        synchronized void addVersion(Version version, boolean isPurgeable, int valueChecksum, long cutoffTimestamp) {
             missingCount--;
             if (oldest.isNewerThan(version)) {
                 oldest = version;
             }
             if (version.equals(required)) {
-                valuesDiffer |= entry.valueChecksum() != requiredChecksum;
+                valuesDiffer |= valueChecksum != requiredChecksum;
             } else if (version.timestamp() <= cutoffTimestamp && (required == null || version.isNewerThan(required))) {
                 required = version;
-                requiredIsTombstone = entry.tombstone();
-                requiredChecksum = entry.valueChecksum();
+                requiredIsPurgeable = isPurgeable;
+                requiredChecksum = valueChecksum;
             }
         }
 
@@ -68,7 +85,7 @@ final class ReplicaComparison {
         /** A replica may lack a tombstone, because replicas purge them at different times. */
         synchronized boolean isDifferent() {
             return required != null
-                    && (valuesDiffer || required.isNewerThan(oldest) || (missingCount > 0 && !requiredIsTombstone));
+                    && (valuesDiffer || required.isNewerThan(oldest) || (missingCount > 0 && !requiredIsPurgeable));
         }
     }
 }

@@ -13,6 +13,7 @@ import io.causalkv.cluster.LocalCluster;
 import io.causalkv.core.Key;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.server.admin.AdminClient;
+import io.causalkv.server.admin.ChangeCommands.TableState;
 import io.causalkv.topology.TopologyReader;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,16 +35,24 @@ final class ClusterSnapshotTest {
     private final AtomicInteger dumpedEntryCount = new AtomicInteger();
 
     @Test
-    void comparesTheReplicasAsOfTheSnapshotAndDumpsOnlyRangesThatDiffer() throws Exception {
+    void findsTheSameDifferencesInSnapshotsAndInTrackedChanges() throws Exception {
         var options = new ClusterOptions(TopologyReader.parseText("t", "sites: {a: , b: , c: }"))
                 .setHeapBytes(256 << 20)
                 .setStorageMemoryBytes(64 << 20);
         try (var local = LocalCluster.startTemporary(options)) {
             TargetCluster cluster = TargetCluster.connect(ClusterAccess.ofLocal(local, TIMEOUT));
+            ClusterChanges changes;
             try (CausalKvClient client = cluster.getAccess().connectClient("a")) {
                 Session session = client.openSession();
                 IntStream.range(0, KEY_COUNT).forEach(keyId -> session.putText(createKey(keyId), "old"));
                 waitUntilReplicated(cluster);
+                changes = new ClusterChanges(
+                        cluster,
+                        cluster.getMap(),
+                        DECLARED_KEY_COUNT,
+                        fetchState(cluster, 0).timeMicros());
+                assertThat(countDifferentKeys(changes)).isZero();
+
                 local.injectFaults(List.of(Fault.of(FaultAction.PARTITION, "site:c")));
                 while (fetchState(cluster, 2).available()) {
                     Thread.sleep(50);
@@ -54,8 +63,10 @@ final class ClusterSnapshotTest {
             }
             long writeTime = fetchState(cluster, 0).timeMicros();
             ClusterSnapshot duringPartition = takeSnapshot(cluster);
+            assertThat(countDifferentKeys(changes)).isEqualTo(3);
             local.healAll();
             waitUntilReplicated(cluster);
+            assertThat(countDifferentKeys(changes)).isZero();
             ClusterSnapshot afterHeal = takeSnapshot(cluster);
 
             assertThat(afterHeal.isComplete(writeTime)).isTrue();
@@ -65,6 +76,11 @@ final class ClusterSnapshotTest {
             assertThat(countDifferentKeys(duringPartition)).isEqualTo(3);
             // The added key is missing at c, and at b until it learns that the write is committed.
             assertThat(dumpedEntryCount).hasValueBetween(7, 8);
+
+            // A restart discards the table, which the node must then load from its store.
+            local.injectFaults(List.of(Fault.of(FaultAction.KILL, "site:b")));
+            local.healAll();
+            assertThat(countDifferentKeys(changes)).isZero();
         }
     }
 
@@ -72,6 +88,15 @@ final class ClusterSnapshotTest {
         var comparison = new ReplicaComparison(Long.MAX_VALUE);
         assertThat(snapshot.compareRanges(DECLARED_KEY_COUNT, this::findKeyId, comparison))
                 .isTrue();
+        return comparison.countDifferentKeys();
+    }
+
+    private static long countDifferentKeys(ClusterChanges changes) throws InterruptedException {
+        while (changes.trackChanges(Duration.ofMinutes(5)) == TableState.LOADING) {
+            Thread.sleep(50);
+        }
+        var comparison = new ReplicaComparison(Long.MAX_VALUE);
+        assertThat(changes.compareRanges(comparison)).isTrue();
         return comparison.countDifferentKeys();
     }
 

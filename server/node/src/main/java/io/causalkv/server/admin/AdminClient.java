@@ -24,8 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /**
@@ -33,6 +33,8 @@ import java.util.stream.Gatherers;
  * refusal, timeout and disconnection is an {@link AdminException}. Thread-safe.
  */
 public final class AdminClient implements Closeable {
+    private static final int RANGES_PER_REQUEST = 128;
+
     private final NodeConnection connection;
 
     private AdminClient(NodeConnection connection) {
@@ -132,9 +134,7 @@ public final class AdminClient implements Closeable {
     /** Returns the digest of each range that has a value. The node reads all rows; it does so once for a snapshot. */
     public Map<DigestRange, Long> fetchRangeDigests(long snapshotId, int hashBitCount) throws IOException {
         ByteBuf request = Unpooled.buffer().writeLong(snapshotId).writeByte(hashBitCount);
-        ByteBuf result = Unpooled.wrappedBuffer(executeCommand(SnapshotCommands.DIGEST, ByteBufUtil.getBytes(request)));
-        return Fields.readList(result, input -> Map.entry(DigestRange.readRange(input), input.readLong())).stream()
-                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+        return DigestRange.decodeDigests(executeCommand(SnapshotCommands.DIGEST, ByteBufUtil.getBytes(request)));
     }
 
     /** Passes the snapshot's entries in {@code ranges}, and possibly others, to {@code consumer}, and ends the snapshot. */
@@ -142,6 +142,33 @@ public final class AdminClient implements Closeable {
         ByteBuf request = Unpooled.buffer().writeLong(snapshotId);
         Fields.writeList(request, ranges, DigestRange::writeRange);
         readDump(SnapshotCommands.DUMP, ByteBufUtil.getBytes(request), consumer);
+    }
+
+    /** Makes the node track the versions of {@code scope} for {@code lease}, in place of any other scope. A zero lease ends that. */
+    public ChangeCommands.TableState trackChanges(ChangeScope scope, Duration lease) throws IOException {
+        ByteBuf request = scope.writeScope(Unpooled.buffer()).writeInt(Math.toIntExact(lease.toSeconds()));
+        return Json.decode(
+                executeCommand(ChangeCommands.TRACK, ByteBufUtil.getBytes(request)), ChangeCommands.TableState.class);
+    }
+
+    /** Returns the digest of each range that has a committed version of the tracked {@code scope}. It reads no row. */
+    public Map<DigestRange, Long> fetchChangeDigests(ChangeScope scope) throws IOException {
+        return DigestRange.decodeDigests(
+                executeCommand(ChangeCommands.DIGEST, ByteBufUtil.getBytes(scope.writeScope(Unpooled.buffer()))));
+    }
+
+    /** Passes the entries of {@code ranges} to {@code consumer}. They are at least as new as the last digests. */
+    public void listChanges(ChangeScope scope, List<DigestRange> ranges, BiConsumer<DigestRange, ChangeEntry> consumer)
+            throws IOException {
+        for (List<DigestRange> batch : ranges.stream()
+                .gather(Gatherers.windowFixed(RANGES_PER_REQUEST))
+                .toList()) {
+            ByteBuf request = scope.writeScope(Unpooled.buffer());
+            Fields.writeList(request, batch, DigestRange::writeRange);
+            ByteBuf result = Unpooled.wrappedBuffer(executeCommand(ChangeCommands.LIST, ByteBufUtil.getBytes(request)));
+            batch.forEach(range ->
+                    Fields.readList(result, ChangeEntry::readEntry).forEach(entry -> consumer.accept(range, entry)));
+        }
     }
 
     /** Replaces the emulated faults. The node has applied them and written its rules file when this returns. */

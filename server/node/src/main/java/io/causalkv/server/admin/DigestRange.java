@@ -3,6 +3,11 @@ package io.causalkv.server.admin;
 import io.causalkv.core.Locator;
 import io.causalkv.core.wire.Fields;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * The keys of a shard that have one keyspace, one home, and the same leading bits of the partition hash.
@@ -27,6 +32,21 @@ public record DigestRange(int shardId, long firstLocator, int hashBitCount) {
 
     static DigestRange readRange(ByteBuf input) {
         return ofLocator(Fields.readVarInt(input), input.readLong(), Fields.readVarInt(input, MAX_HASH_BIT_COUNT));
+    }
+
+    static byte[] encodeDigests(List<Map.Entry<DigestRange, Long>> digests) {
+        ByteBuf output = Unpooled.buffer();
+        Fields.writeList(output, digests, (buffer, digest) -> {
+            writeRange(buffer, digest.getKey());
+            buffer.writeLong(digest.getValue());
+        });
+        return ByteBufUtil.getBytes(output);
+    }
+
+    static Map<DigestRange, Long> decodeDigests(byte[] bytes) {
+        return Fields.readList(Unpooled.wrappedBuffer(bytes), input -> Map.entry(readRange(input), input.readLong()))
+                .stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 
     private static long countLocators(int hashBitCount) {

@@ -27,7 +27,11 @@ public record DumpEntry(Key key, Version version, boolean tombstone, boolean set
 
     /** Returns a hash of the key, the version and the value. The digest of a set of entries is the sum of theirs. */
     long computeDigest() {
-        long hash = mixHash(key.getLocator(), key.hashCode());
+        return computeDigest(key.getLocator(), key.hashCode(), version, valueChecksum);
+    }
+
+    static long computeDigest(long firstField, long secondField, Version version, int valueChecksum) {
+        long hash = mixHash(firstField, secondField);
         hash = mixHash(hash, version.timestamp());
         hash = mixHash(hash, version.id());
         return mixHash(hash, valueChecksum);

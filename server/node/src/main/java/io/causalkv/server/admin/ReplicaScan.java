@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * that settles during the scan is not missed. Checksums are computed off the loop.
  */
 final class ReplicaScan {
-    private static final int PAGE_BYTES = 1 << 20;
+    static final int PAGE_BYTES = 1 << 20;
     private static final int UNSETTLED_PAGE_COUNT = 8192;
 
     private final VersionStore.RowCursor cursor;

@@ -9,8 +9,6 @@ import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.Watermarks;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import java.util.HashMap;
@@ -96,7 +94,7 @@ public final class SnapshotCommands {
         ReplicaSnapshot snapshot = resumeSnapshot(snapshotId);
         busyCount++;
         return snapshot.computeDigests(request.getValue(), loop)
-                .thenApplyAsync(SnapshotCommands::encodeDigests, blockingExecutor)
+                .thenApplyAsync(digests -> DigestRange.encodeDigests(List.copyOf(digests.entrySet())), blockingExecutor)
                 .whenCompleteAsync(
                         (_, _) -> {
                             busyCount--;
@@ -131,14 +129,5 @@ public final class SnapshotCommands {
         }
         idle.expiry.cancel(false);
         return idle.snapshot;
-    }
-
-    private static byte[] encodeDigests(Map<DigestRange, Long> digests) {
-        ByteBuf output = Unpooled.buffer();
-        Fields.writeList(output, List.copyOf(digests.entrySet()), (buffer, digest) -> {
-            DigestRange.writeRange(buffer, digest.getKey());
-            buffer.writeLong(digest.getValue());
-        });
-        return ByteBufUtil.getBytes(output);
     }
 }

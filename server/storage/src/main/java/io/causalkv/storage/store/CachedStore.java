@@ -44,6 +44,8 @@ public final class CachedStore implements VersionStore, AutoCloseable {
 
     private long trimPosition = Long.MIN_VALUE;
     private @Nullable PurgePolicy purgePolicy;
+    private @Nullable Consumer<Row> changeObserver;
+    private long maxTrimPosition = Long.MAX_VALUE;
     private boolean flushInFlight;
 
     public CachedStore(Engine engine, StorageConfig config, StorageRuntime runtime) {
@@ -61,6 +63,9 @@ public final class CachedStore implements VersionStore, AutoCloseable {
     @Override
     public void mergeRow(Row row) {
         buffer.mergeRow(row);
+        if (changeObserver != null) {
+            changeObserver.accept(row);
+        }
         metrics.setValue(StorageMetric.DIRTY_BYTES, cache.getPinnedBytes());
     }
 
@@ -138,7 +143,13 @@ public final class CachedStore implements VersionStore, AutoCloseable {
 
     @Override
     public void trimChangeIndex(long position) {
-        trimPosition = position;
+        trimPosition = Math.min(position, maxTrimPosition);
+    }
+
+    /** Passes each merged row to {@code observer}, unless it is null, and keeps the change index above {@code sincePosition}. */
+    public void observeChanges(@Nullable Consumer<Row> observer, long sincePosition) {
+        changeObserver = observer;
+        maxTrimPosition = sincePosition;
     }
 
     @Override
