@@ -35,14 +35,32 @@ established. If the wall clocks are far behind the floor, the time starts a minu
 That minute is a margin, not a proof. An old disk is still unprotected if all nodes restart with clocks that are behind,
 and every peer that it hears had stopped over a minute before it did.
 
-Nor can any node continue above a time that only destroyed disks had logged, if all others restart with wrong clocks. A key
-that is rewritten then can get a lower version than its lost write. This fault is open. The simulator combines both
-faults, and reports that result as `STALE_READ`. No fixed margin covers it, because the surviving disks can have been offline
-for any duration.
+The margin was at first also added when only a queued status was behind the log. On 108 starved nodes that moved the whole cluster
+by a minute. It now needs the wall clocks to be behind too.
 
 Two more findings: a status that was sent before a node started left the cluster 3 s behind, so a start now needs a status
 that echoes it, or one that agrees with the wall clock. And a cluster that had not formed gave clients a time that its next
 start forgot, so clients get none before the node is live or has a frontier.
+
+## Time that only lost disks had logged
+
+No node can continue above such a time if all others restart with clocks behind. A key that was rewritten then had a lower version
+than its lost write, and was served.
+
+| Option | Result |
+| --- | --- |
+| A larger margin | The surviving disks can have been offline for any duration |
+| A lease on time, outside the volume | A periodic fsync on every node, and no help if the hosts are destroyed |
+| Refuse all keys of a lost shard | Exact, but applications could no longer repair keys by writing them |
+| **Refuse all keys only if time has started from wall clocks since the loss began** | Chosen. That time origin spreads as a maximum, and costs 8 bytes in a status |
+
+A node whose log overlaps a time that began without it starts a new origin as well. The host record keeps the origin across a wipe.
+Except in a new cluster, a start from wall clocks now always waits half a failure timeout for a running node.
+
+One execution is left, which no design that serves rewritten keys can see. The holders restart in a partition with clocks ahead, and
+write. Every host that knew that time is then destroyed or stays unreachable, while the others never stop. The rewritten value is the
+latest, but its version is lower. Similarly, a site's session without tokens can write below a lost dependency if its own record was
+destroyed too (seed 42004324 of `VOLUME_FAULTS`).
 
 ## Result
 

@@ -55,12 +55,53 @@ Each rule was removed in turn, and 100 seeds of `DISK_LOSSES` were run:
 - A survivor with one damaged block counted as wiped, which blocked a forced removal for ever.
 - A sole survivor that had restarted suspected nothing, because it had no cluster time yet.
 
+## A remount, then a lost disk
+
+A member ran without its volume, was rebuilt and acknowledged a write. It was then remounted, and the origin was wiped. The three
+disks equal those of an execution with one wiped disk and no such write, so the shard served the older value.
+
+| Option | Why not, or why |
+| --- | --- |
+| A rebuilding member acknowledges nothing | Safe, but a shard with one wiped and one dead member is then unwritable. It is the fallback where the host has no writable storage |
+| The peers record the disk that last acknowledged | In this execution the only peer that saw the temporary disk is the one that is wiped |
+| The host records its last disk, and any other is rolled back | If all nodes start without their volumes, every volume is then rolled back, and the shard needs an operator |
+| **The host records which origins a temporary disk has acknowledged** | Chosen. The volume then counts as lost only for those origins, so all volumes can still return in any order |
+
+The host record is written at a change of disks, for each origin of a rebuild, and at a new time origin. A normal restart writes nothing.
+
+## A volume that returns after its loss was recorded
+
+`VOLUME_FAULTS` removes one member by force while another lacks its volume, which no scenario had done. The loss is recorded, the
+streams pass the writes, and then the volume returns with their only copy. It dropped the unsettled ones and kept the rows, so after
+an acceptance the replicas gave different answers: 26 failures in the first 2,500 seeds.
+
+| Option | Why not, or why |
+| --- | --- |
+| Delete those rows | Consistent, but it destroys the last copy of acknowledged writes |
+| Record no loss while a disk is missing | A wiped disk looks the same, so a forced removal would never complete. A declared loss has the same problem |
+| Write them again through the stream | The returned replica keeps the old position for an equal version, so a catch-up from it would skip the row |
+| **The peers take all ranges for missing, and repair them** | Chosen. It copies the shard once more, and adds no kind of transfer |
+
+The first version offered only the writes below the recorded loss. After reused time they can lie above it (3 of 4,600 seeds).
+
+## Refusing without a log record
+
+A replica logged its suspicion every third tick, and answered until then. Reads now compute it from the map and the statuses,
+but only for shards with a collecting member or a new map. A suspicion also kept its first bound when a further disk was lost.
+
+## Losses that were none
+
+- A rollback marked a replica that the node had joined afterwards as empty (10653104). The disk now logs when it learned of each
+  membership, and keeps those that are later than the position that exposes the rollback. The start position does not tell: a member
+  can be joining in the image and activated in the lost run.
+- 10991056 had been filed with it, but had no rollback. A founder learned a newer map before it had logged its first, and so was not `NEW`.
+
+## Result
+
+Before these changes, 73 of 400 seeds of `VOLUME_FAULTS` had a stale read, and 11 destroyed or lost a write.
+
 ## What remains
 
 - A survivor that has heard nothing of the loss cannot tell it from an outage, and answers as in one.
-- A member that acknowledges writes without its volume forgets them at the remount, as after an undetected rollback. They
-  are lost without a record if their origin loses its disk before any replica has caught up.
-  While the third replica is down, the member cannot open its stream, so the remount is not detected as a rollback. The three
-  disks then equal those of an execution with one wiped disk and no such write, which must be served. A fix needs a record
-  outside the data volume, or must refuse these writes.
+- A disk image has the id of its disk. If a node is restored from one while the only other holder of a write is wiped, nothing records that write.
 - A wiped member remembers only in memory that a dead member had sealed its own stream while leaving.

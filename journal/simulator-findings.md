@@ -204,7 +204,7 @@ newer disk, and a row that a newer unsettled write had superseded.
 - The replicas were compared while one was repairing a damaged tombstone (10850698). Convergence now waits for repairs.
 - Lost writes were probed before a map had marked the removed members as dead, or before the replica had logged the loss (10262202 and
   10986990, `DISK_LOSSES`). Delaying the probe by one failure timeout was less strict, and was undone. The second
-  case is therefore open: for a few milliseconds after that map, a replica still answers a new session.
+  case was real, and [is fixed](lost-shards.md#refusing-without-a-log-record).
 
 ### Not fixed
 
@@ -215,8 +215,6 @@ newer disk, and a row that a newer unsettled write had superseded.
   Writes from that site's sessions stay hidden until the heal.
 - **A first transfer request to a peer that only sends** is repeated elsewhere after 1.5 s. If the last good peer fails meanwhile, the
   replica refuses reads that it could have served.
-- **A rollback marks all replicas of a node as empty,** also one that it has only just joined. If another member of that shard is
-  rebuilding, the shard waits for an operator although nothing is lost (10653104).
 - **Two failures of `DISK_LOSSES` seeds lose no write.** In 11290990 a crash seems to have undone a purge after the tombstone's block was
   dropped, which exposed the deleted row. Only the simulated store can do that, since the engine's purge is durable at once. In 11091268
   a seal aborted a fenced write at two joining members, and the sole survivor still held its key.

@@ -51,8 +51,7 @@ public final class ProgressPrinter implements RunListener {
     @Override
     public void handleConvergence(double seconds) {
         output.accept(ReportSummary.formatValues(
-                "the replicas agree after %.1f s; all their keys are compared after the load",
-                seconds));
+                "the replicas agree after %.1f s; all their keys are compared after the load", seconds));
     }
 
     @Override

@@ -58,7 +58,7 @@ public final class ConvergenceProbe {
     private final List<FaultSchedule.Event> events;
     private @Nullable ClusterChanges changes;
     private boolean tablesLoaded;
- private long deadlineMicros;
+    private long deadlineMicros;
     private double differedSeconds;
 
     public ConvergenceProbe(TargetCluster cluster, RunPlan plan, RunClock clock, long loadEndMicros) {
@@ -173,7 +173,7 @@ public final class ConvergenceProbe {
         double startSeconds = getSecondsSinceHeal();
         var comparison = new ReplicaComparison(cutoff);
         tablesLoaded = changes.compareRanges(comparison);
- if (!tablesLoaded || !evaluateComparison(comparison, startSeconds, clusterTime)) {
+        if (!tablesLoaded || !evaluateComparison(comparison, startSeconds, clusterTime)) {
             return Optional.empty();
         }
         onAgreement.accept(startSeconds);
