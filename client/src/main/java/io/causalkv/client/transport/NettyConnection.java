@@ -22,6 +22,7 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -33,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A TCP connection to one node, with a second socket for bulk requests that is open only while it is in use. */
 final class NettyConnection implements Connection {
+    private static final String NO_REPLY_REASON = "the node closed the connection without a reply; it may require TLS";
+
     private static final long BULK_IDLE_CHECK_SECONDS = 30;
 
     private final EventLoop loop;
@@ -253,14 +256,21 @@ final class NettyConnection implements Connection {
                 return;
             }
             failConnection(
-                    sslContext == null && !replyReceived
-                            ? "the node closed the connection without a reply; it may require TLS"
-                            : "the node closed the connection");
+                    mayRequireTls() ? NO_REPLY_REASON : "the node closed the connection");
         }
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            failConnection(cause);
+            // A node that closes the socket with a request still unread resets the connection.
+            if (cause instanceof IOException && mayRequireTls()) {
+                failConnection(NO_REPLY_REASON + " (" + cause.getMessage() + ")");
+            } else {
+                failConnection(cause);
+            }
+        }
+
+        private boolean mayRequireTls() {
+            return sslContext == null && !replyReceived;
         }
     }
 }
