@@ -37,7 +37,7 @@ import org.junit.jupiter.api.Test;
 
 /** Uses stub nodes whose pings always report availability, as those of a node do once one of its replicas is current. */
 class RollingRestartReadinessTest {
-    private static final int NODE_COUNT = 3;
+    private static final int STUB_COUNT = 3;
     private static final int CLUSTER_ID = 1;
 
     private final List<ServerSocket> listeners = new ArrayList<>();
@@ -46,7 +46,7 @@ class RollingRestartReadinessTest {
 
     @BeforeEach
     void startNodes() throws IOException {
-        for (int index = 0; index < NODE_COUNT; index++) {
+        for (int index = 0; index < STUB_COUNT; index++) {
             int nodeId = index;
             var listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
             listeners.add(listener);

@@ -1,0 +1,64 @@
+package io.causalkv.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.cluster.LocalCluster;
+import io.causalkv.core.map.ClusterMap;
+import java.util.stream.IntStream;
+import io.causalkv.core.Key;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+
+/** Reads a hash of two pages at a site that is 200 ms from its replicas, so that writes commit between the pages. */
+class DistantHashTest {
+    private static final int READ_COUNT = 3;
+
+    private volatile boolean finished;
+
+    @Test
+    void returnsNoReplyWithoutItsMessage() throws Exception {
+        try (var cluster = LocalCluster.startTemporary(TestClusters.createOptions());
+                var writer = new RawClient(TestClusters.getPort(cluster, "a"));
+                var reader = new RawClient(TestClusters.getPort(cluster, "d"))) {
+            String key = findKeyWithoutReplicaAt(cluster.getMap(), "d");
+            setField(writer, key, "1-message", "0");
+            setField(writer, key, "2-large", "x".repeat(1 << 20));
+            setField(writer, key, "3-reply", "0");
+            assertThat(reader.runCommand("SESSION", "IMPORT", writer.runCommand("SESSION", "EXPORT")))
+                    .isEqualTo("+OK");
+            var writes = new FutureTask<>(() -> {
+                for (int index = 1; !finished; index++) {
+                    for (String field : List.of("1-message", "3-reply")) {
+                        setField(writer, key, field, Integer.toString(index));
+                    }
+                }
+                return true;
+            });
+            Thread.startVirtualThread(writes);
+
+            try {
+                for (int count = 0; count < READ_COUNT; count++) {
+                    String values = reader.runCommand("HVALS", key);
+                    int reply = Integer.parseInt(values.substring(values.lastIndexOf(' ') + 1, values.length() - 1));
+                    assertThat(Integer.parseInt(RawClient.getFirstElement(values))).isGreaterThanOrEqualTo(reply);
+                }
+            } finally {
+                finished = true;
+            }
+            writes.get();
+        }
+    }
+
+    private static String findKeyWithoutReplicaAt(ClusterMap map, String site) {
+        return "threads/" + IntStream.range(0, 1000)
+                .filter(id -> map.findShard(Key.of("threads", Integer.toString(id)).getLocator()).members().stream()
+                        .noneMatch(member -> map.getSiteOf(member.nodeId()).name().equals(site)))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static void setField(RawClient client, String key, String field, String value) throws Exception {
+        TestClusters.waitUntil(() -> client.runCommand("HSET", key, field, value).startsWith(":"));
+    }
+}
