@@ -38,3 +38,24 @@ node outside the group discards its state.
 Reusing ids would keep sites contiguous, but old tokens name them. Tokens that name sites would need the map to be decoded, and a
 denser encoding would be unreadable for released clients. Large sites therefore take ids from blocks of 64. After 1,000 random
 replacements at 1,008 nodes, the ids in use form at most 36 runs of one site each.
+
+## Changes of voters
+
+`ControlPlaneTest.resumesAChangeAfterAllNodesCrash` once ended with no leader for 120 s. Reading Ratis 3.3.0, and crashing
+the nodes at random moments, found four faults. The first three have tests that fail without their fix.
+
+| fault | how it was found | fix |
+| --- | --- | --- |
+| A member that restarts with a joint configuration that adds or removes it does not vote until it hears from a leader. If another voter is dead or lacks the log, no majority remains | read; `VoterChangeCrashTest` gives the same error in three ways | `VoterSteps` takes a step only if the up-to-date voters that it keeps are a majority before and after it |
+| A voter that was shutting down refused to start, was taken for damaged, and was removed | 2 of 84 runs with random crashes | Only the voter's own report of a failed start counts |
+| A leader that is elected during a removal keeps that voter as a follower. An attempt to add it again fails, and so does every later change in that term | the same two runs | A leader whose followers are not its voters restarts its Raft server |
+| A new leader ends a joint configuration without committing it. After a change of two voters, the old and the new ones can then have disjoint majorities | read; not reproduced | A step adds or removes one voter |
+
+| option | outcome |
+| --- | --- |
+| exchange a dead voter for its successor in one step | Built, and passed the tests. Withdrawn because of the fourth fault; the dead voter is removed first instead |
+| save the founders, so that one with an empty log can vote | Not built: Ratis ignores the vote of a member with an empty log |
+| activate every restarted member with a repeated heartbeat | Ratis shuts down one that its configuration lacks at its first election timeout. Used only for the step from one voter to two, which the rule cannot cover |
+
+One limit of Ratis remains. A voter refuses a candidate that its own log does not list. If it was down during a change, its vote
+is therefore available only to older voters until it has heard from a leader.

@@ -255,8 +255,7 @@ final class NettyConnection implements Connection {
             if (this != mainLane && this != bulkLane) {
                 return;
             }
-            failConnection(
-                    mayRequireTls() ? NO_REPLY_REASON : "the node closed the connection");
+            failConnection(mayRequireTls() ? NO_REPLY_REASON : "the node closed the connection");
         }
 
         @Override

@@ -3,11 +3,11 @@ package io.causalkv.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.cluster.LocalCluster;
-import io.causalkv.core.map.ClusterMap;
-import java.util.stream.IntStream;
 import io.causalkv.core.Key;
+import io.causalkv.core.map.ClusterMap;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Reads a hash of two pages at a site that is 200 ms from its replicas, so that writes commit between the pages. */
@@ -41,7 +41,8 @@ class DistantHashTest {
                 for (int count = 0; count < READ_COUNT; count++) {
                     String values = reader.runCommand("HVALS", key);
                     int reply = Integer.parseInt(values.substring(values.lastIndexOf(' ') + 1, values.length() - 1));
-                    assertThat(Integer.parseInt(RawClient.getFirstElement(values))).isGreaterThanOrEqualTo(reply);
+                    assertThat(Integer.parseInt(RawClient.getFirstElement(values)))
+                            .isGreaterThanOrEqualTo(reply);
                 }
             } finally {
                 finished = true;
@@ -51,14 +52,23 @@ class DistantHashTest {
     }
 
     private static String findKeyWithoutReplicaAt(ClusterMap map, String site) {
-        return "threads/" + IntStream.range(0, 1000)
-                .filter(id -> map.findShard(Key.of("threads", Integer.toString(id)).getLocator()).members().stream()
-                        .noneMatch(member -> map.getSiteOf(member.nodeId()).name().equals(site)))
-                .findFirst()
-                .orElseThrow();
+        return "threads/"
+                + IntStream.range(0, 1000)
+                        .filter(id ->
+                                map
+                                        .findShard(Key.of("threads", Integer.toString(id))
+                                                .getLocator())
+                                        .members()
+                                        .stream()
+                                        .noneMatch(member -> map.getSiteOf(member.nodeId())
+                                                .name()
+                                                .equals(site)))
+                        .findFirst()
+                        .orElseThrow();
     }
 
     private static void setField(RawClient client, String key, String field, String value) throws Exception {
-        TestClusters.waitUntil(() -> client.runCommand("HSET", key, field, value).startsWith(":"));
+        TestClusters.waitUntil(
+                () -> client.runCommand("HSET", key, field, value).startsWith(":"));
     }
 }
