@@ -1,5 +1,6 @@
 package io.causalkv.simulator;
 
+import io.causalkv.simulator.host.MessageFilter;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -120,7 +121,30 @@ class WitnessTest {
     }
 
     @Test
-    void raisesCapPastUndecidedWriteOnlyForHiddenWrite() {
+    void joinsListsOfSuccessiveSurvivors() {
+        cluster.runFor(SECOND);
+        cluster.injectFault(NodeAction.KILL, 14 * SECOND, 2);
+        cluster.runFor(3 * SECOND);
+        // Node 1's list starts above the watermarks of node 2, as if node 1 had begun to record later.
+        cluster.getCluster().setFilter(new MessageFilter() {
+            @Override
+            public PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
+                return senderId == 1 && message instanceof PeerMessage.ChangeList list ? raiseStart(list, 0, oldVersion.timestamp() + 4 * SECOND) : message;
+            }
+        });
+        writer.putValue(CHANGED_KEY);
+        cluster.runFor(4 * SECOND);
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND_OUTAGE_MICROS, 0);
+        cluster.runFor(6 * SECOND);
+        Context laterFrontier = cluster.getDiagnostics(5).frontier();
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND_OUTAGE_MICROS, 1);
+        cluster.runFor(4 * SECOND);
+
+        assertThat(cluster.sendGet(2, UNCHANGED_KEY, laterFrontier, Request.ReadMode.LATEST)).isInstanceOf(Reply.Value.class);
+        assertServesOnlyUnchangedKeys();
+    }
+
+    @Test void raisesCapPastUndecidedWriteOnlyForHiddenWrite() {
         cluster.runFor(SECOND);
         cluster.injectFault(NodeAction.KILL, 3 * SECOND, 2);
         cluster.runFor(2 * SECOND);
@@ -146,6 +170,11 @@ class WitnessTest {
                 .isEqualTo(put.version());
         assertThat(((Reply.Value) readAtFrontier(UNCHANGED_KEY)).version()).isEqualTo(unchangedVersion);
         assertThat(readAtFrontier(CHANGED_KEY)).isInstanceOf(Reply.Failure.class);
+    }
+
+    private static PeerMessage raiseStart(PeerMessage.ChangeList list, int origin, long start) {
+        List<PeerMessage.StreamRange> ranges = list.ranges().stream().map(range -> range.origin() == origin ? new PeerMessage.StreamRange(origin, start, range.end()) : range).toList();
+        return new PeerMessage.ChangeList(list.shardId(), list.rangeEpoch(), list.listId(), list.offset(), ranges, list.dots(), list.undecidedDots());
     }
 
     private void runOutages(NodeAction action, Runnable duringFirstOutage) {

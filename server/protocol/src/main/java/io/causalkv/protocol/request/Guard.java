@@ -81,7 +81,7 @@ final class Guard {
                 }
             }
         }
-        if (!replica.getMissedChanges().getListIds().isEmpty()
+        if (!replica.getMissedChanges().isEmpty()
                 && replica.findStreamBehind(context.uniteWith(state.getFrontier())) != null) {
             missing = addListedWrites(missing, replica, context, locator, locatorMask, lastResort);
         }

@@ -12,53 +12,48 @@ import java.util.stream.Stream;
 
 /** The writes above a replica's watermarks, as far as witnesses have listed them. Immutable. */
 public final class MissedChanges {
-    public static final MissedChanges NONE =
-            new MissedChanges(List.of(), Map.of(), List.of(), new Long2ObjectOpenHashMap<>());
+    public static final MissedChanges NONE = new MissedChanges(Map.of(), Map.of(), List.of(), new Long2ObjectOpenHashMap<>());
 
-    private final List<Long> listIds;
+    private final Map<Long, Boolean> addedByListId;
     private final Map<Integer, Long> endByOrigin;
     private final List<Dot> undecidedDots;
     private final Long2ObjectOpenHashMap<List<Dot>> dotsByPartition;
 
-    private MissedChanges(
-            List<Long> listIds,
-            Map<Integer, Long> endByOrigin,
-            List<Dot> undecidedDots,
-            Long2ObjectOpenHashMap<List<Dot>> dotsByPartition) {
-        this.listIds = listIds;
+    private MissedChanges(Map<Long, Boolean> addedByListId, Map<Integer, Long> endByOrigin, List<Dot> undecidedDots, Long2ObjectOpenHashMap<List<Dot>> dotsByPartition) {
+        this.addedByListId = addedByListId;
         this.endByOrigin = endByOrigin;
         this.undecidedDots = undecidedDots;
         this.dotsByPartition = dotsByPartition;
     }
 
-    /** Returns the lists that have been added or skipped. */
-    public List<Long> getListIds() {
-        return listIds;
+    public boolean isEmpty() {
+        return addedByListId.isEmpty();
     }
 
+    /** Returns the lists that have been added, or skipped since the last addition. */
+    public List<Long> getListIds() {
+        return addedByListId.keySet().stream().sorted().toList();
+    }
+
+    /** Forgets the skipped lists, because one of them may continue {@code list}. */
     public MissedChanges addList(PeerMessage.ChangeList list) {
+        var added = new HashMap<>(addedByListId);
+        added.values().removeIf(isAdded -> !isAdded);
+        added.put(list.listId(), true);
         var unitedEnds = new HashMap<>(endByOrigin);
         list.ranges().forEach(range -> unitedEnds.merge(range.origin(), range.end(), Math::max));
-        var unitedDots = new Long2ObjectOpenHashMap<List<Dot>>();
-        Stream.concat(dotsByPartition.values().stream(), Stream.of(list.dots()))
-                .flatMap(List::stream)
-                .forEach(dot -> unitedDots
-                        .computeIfAbsent(Locator.toPartition(dot.locator()), _ -> new ArrayList<>(1))
-                        .add(dot));
-        return new MissedChanges(
-                skipList(list.listId()).listIds,
-                unitedEnds,
-                Stream.concat(undecidedDots.stream(), list.undecidedDots().stream())
-                        .toList(),
-                unitedDots);
+        return new MissedChanges(added, unitedEnds, Stream.concat(undecidedDots.stream(), list.undecidedDots().stream()).toList(), uniteDots(list.dots()));
     }
 
     public MissedChanges skipList(long listId) {
-        return new MissedChanges(
-                Stream.concat(listIds.stream(), Stream.of(listId)).toList(),
-                endByOrigin,
-                undecidedDots,
-                dotsByPartition);
+        var added = new HashMap<>(addedByListId);
+        added.putIfAbsent(listId, false);
+        return new MissedChanges(added, endByOrigin, undecidedDots, dotsByPartition);
+    }
+
+    /** Makes the undecided writes count for every context, and not only for those whose limits cover them. */
+    public MissedChanges requireUndecidedWrites() {
+        return new MissedChanges(addedByListId, endByOrigin, List.of(), uniteDots(undecidedDots.stream().map(Dot::removeDigest).toList()));
     }
 
     /** Returns the writes whose decision the sender of a list lacked. */
@@ -74,7 +69,14 @@ public final class MissedChanges {
     }
 
     /** Returns the position up to which every missed write of {@code origin} is listed, or 0. */
-    long getEnd(int origin) {
+    public long getEnd(int origin) {
         return endByOrigin.isEmpty() ? 0 : endByOrigin.getOrDefault(origin, 0L);
+    }
+
+    private Long2ObjectOpenHashMap<List<Dot>> uniteDots(List<Dot> addedDots) {
+        var united = new Long2ObjectOpenHashMap<List<Dot>>();
+        Stream.concat(dotsByPartition.values().stream().flatMap(List::stream), addedDots.stream())
+                .forEach(dot -> united.computeIfAbsent(Locator.toPartition(dot.locator()), _ -> new ArrayList<>(1)).add(dot));
+        return united;
     }
 }

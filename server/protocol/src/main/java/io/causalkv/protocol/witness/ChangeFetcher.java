@@ -27,7 +27,7 @@ final class ChangeFetcher {
     void requestLists(NodeSet reportingNodes, boolean hasJustReturned) {
         for (Replica replica : node.state().getReplicas()) {
             if (!hasJustReturned
-                    && replica.getMissedChanges().getListIds().isEmpty()
+                    && replica.getMissedChanges().isEmpty()
                     && replica.findStreamBehind(node.state().getFrontier()) == null) {
                 continue;
             }
@@ -45,15 +45,16 @@ final class ChangeFetcher {
         }
     }
 
-    /** Adopts a whole list. It has an effect only if it starts at or below the replica's watermarks. */
+    /** Adopts a whole list. It has an effect only if it starts at or below the replica's watermarks, or the end of an earlier list. */
     void handleList(PeerMessage.ChangeList list) {
         Replica replica = node.state().findReplica(list.shardId(), list.rangeEpoch());
         if (replica != null && list.offset() == 0 && needsList(replica)) {
-            boolean isContiguous = list.ranges().stream().allMatch(range -> {
-                OriginStream stream = replica.findStream(range.origin());
-                return stream == null || range.start() <= stream.getGaplessComplete();
-            });
             MissedChanges missed = replica.getMissedChanges();
+boolean isContiguous = isContiguous(list, replica, missed);
+if (isContiguous && !isContiguous(list, replica, MissedChanges.NONE)) {
+// Between the two lists, a write that the first has as undecided may have committed and settled.
+missed = missed.requireUndecidedWrites();
+}
             replica.setMissedChanges(isContiguous ? missed.addList(list) : missed.skipList(list.listId()));
             node.reportEvent(
                     NodeEvent.Type.CHANGE_LIST_RECEIVED,
@@ -61,7 +62,14 @@ final class ChangeFetcher {
         }
     }
 
-    private boolean needsList(Replica replica) {
+    private static boolean isContiguous(PeerMessage.ChangeList list, Replica replica, MissedChanges missed) {
+return list.ranges().stream().allMatch(range -> {
+OriginStream stream = replica.findStream(range.origin());
+return stream == null || range.start() <= Math.max(stream.getGaplessComplete(), missed.getEnd(range.origin()));
+});
+}
+
+private boolean needsList(Replica replica) {
         return replica.isInitialized()
                 && !replica.listPeers().stream().allMatch(peer -> peers.isResponsive(peer.nodeId()))
                 && replica.listPeers().stream()
