@@ -1,6 +1,5 @@
 package io.causalkv.simulator;
 
-import io.causalkv.simulator.host.MessageFilter;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import io.causalkv.core.map.Member;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.simulator.host.MessageFilter;
 import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Fault.Direction;
 import io.causalkv.simulator.scenario.Fault.LinkAction;
@@ -129,7 +129,9 @@ class WitnessTest {
         cluster.getCluster().setFilter(new MessageFilter() {
             @Override
             public PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
-                return senderId == 1 && message instanceof PeerMessage.ChangeList list ? raiseStart(list, 0, oldVersion.timestamp() + 4 * SECOND) : message;
+                return senderId == 1 && message instanceof PeerMessage.ChangeList list
+                        ? raiseStart(list, 0, oldVersion.timestamp() + 4 * SECOND)
+                        : message;
             }
         });
         writer.putValue(CHANGED_KEY);
@@ -140,11 +142,13 @@ class WitnessTest {
         cluster.injectFault(NodeAction.POWER_LOSS, SECOND_OUTAGE_MICROS, 1);
         cluster.runFor(4 * SECOND);
 
-        assertThat(cluster.sendGet(2, UNCHANGED_KEY, laterFrontier, Request.ReadMode.LATEST)).isInstanceOf(Reply.Value.class);
+        assertThat(cluster.sendGet(2, UNCHANGED_KEY, laterFrontier, Request.ReadMode.LATEST))
+                .isInstanceOf(Reply.Value.class);
         assertServesOnlyUnchangedKeys();
     }
 
-    @Test void raisesCapPastUndecidedWriteOnlyForHiddenWrite() {
+    @Test
+    void raisesCapPastUndecidedWriteOnlyForHiddenWrite() {
         cluster.runFor(SECOND);
         cluster.injectFault(NodeAction.KILL, 3 * SECOND, 2);
         cluster.runFor(2 * SECOND);
@@ -173,8 +177,18 @@ class WitnessTest {
     }
 
     private static PeerMessage raiseStart(PeerMessage.ChangeList list, int origin, long start) {
-        List<PeerMessage.StreamRange> ranges = list.ranges().stream().map(range -> range.origin() == origin ? new PeerMessage.StreamRange(origin, start, range.end()) : range).toList();
-        return new PeerMessage.ChangeList(list.shardId(), list.rangeEpoch(), list.listId(), list.offset(), ranges, list.dots(), list.undecidedDots());
+        List<PeerMessage.StreamRange> ranges = list.ranges().stream()
+                .map(range ->
+                        range.origin() == origin ? new PeerMessage.StreamRange(origin, start, range.end()) : range)
+                .toList();
+        return new PeerMessage.ChangeList(
+                list.shardId(),
+                list.rangeEpoch(),
+                list.listId(),
+                list.offset(),
+                ranges,
+                list.dots(),
+                list.undecidedDots());
     }
 
     private void runOutages(NodeAction action, Runnable duringFirstOutage) {

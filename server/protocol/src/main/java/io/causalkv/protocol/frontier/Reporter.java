@@ -122,7 +122,8 @@ final class Reporter {
                 lags.put(
                         shardId,
                         new ReplicaLag(node.id(), shardId, true, isOwnStalled ? NodeSet.of(node.id()) : NodeSet.EMPTY));
-boundOwnStream(replica, own); return false;
+                boundOwnStream(replica, own);
+                return false;
             }
             NodeSet stalledOrigins = NodeSet.EMPTY;
             for (OriginStream stream : replica.getStreams()) {
@@ -158,12 +159,18 @@ boundOwnStream(replica, own); return false;
         }
 
         /** After a restart, a frontier above the node's own stream would be evidence of an old disk. */
-private void boundOwnStream(Replica replica, OriginStream own) {
-if (replica.isCollecting() || replica.isSuspended()) { return; }
-if (isAwaited(replica, node.id())) { timestamp = Math.min(timestamp, own.getComplete()); } else { caps.add(new Cap(own.getComplete(), NodeSet.of(node.id()))); }
-}
+        private void boundOwnStream(Replica replica, OriginStream own) {
+            if (replica.isCollecting() || replica.isSuspended()) {
+                return;
+            }
+            if (isAwaited(replica, node.id())) {
+                timestamp = Math.min(timestamp, own.getComplete());
+            } else {
+                caps.add(new Cap(own.getComplete(), NodeSet.of(node.id())));
+            }
+        }
 
-private boolean isAwaited(Replica replica, int origin) {
+        private boolean isAwaited(Replica replica, int origin) {
             return (origin == node.id() ? live : liveNodes.contains(origin))
                     && !frontier.hasCap(origin)
                     && Objects.requireNonNull(replica.getShard().findMember(origin))

@@ -12,14 +12,19 @@ import java.util.stream.Stream;
 
 /** The writes above a replica's watermarks, as far as witnesses have listed them. Immutable. */
 public final class MissedChanges {
-    public static final MissedChanges NONE = new MissedChanges(Map.of(), Map.of(), List.of(), new Long2ObjectOpenHashMap<>());
+    public static final MissedChanges NONE =
+            new MissedChanges(Map.of(), Map.of(), List.of(), new Long2ObjectOpenHashMap<>());
 
     private final Map<Long, Boolean> addedByListId;
     private final Map<Integer, Long> endByOrigin;
     private final List<Dot> undecidedDots;
     private final Long2ObjectOpenHashMap<List<Dot>> dotsByPartition;
 
-    private MissedChanges(Map<Long, Boolean> addedByListId, Map<Integer, Long> endByOrigin, List<Dot> undecidedDots, Long2ObjectOpenHashMap<List<Dot>> dotsByPartition) {
+    private MissedChanges(
+            Map<Long, Boolean> addedByListId,
+            Map<Integer, Long> endByOrigin,
+            List<Dot> undecidedDots,
+            Long2ObjectOpenHashMap<List<Dot>> dotsByPartition) {
         this.addedByListId = addedByListId;
         this.endByOrigin = endByOrigin;
         this.undecidedDots = undecidedDots;
@@ -42,7 +47,12 @@ public final class MissedChanges {
         added.put(list.listId(), true);
         var unitedEnds = new HashMap<>(endByOrigin);
         list.ranges().forEach(range -> unitedEnds.merge(range.origin(), range.end(), Math::max));
-        return new MissedChanges(added, unitedEnds, Stream.concat(undecidedDots.stream(), list.undecidedDots().stream()).toList(), uniteDots(list.dots()));
+        return new MissedChanges(
+                added,
+                unitedEnds,
+                Stream.concat(undecidedDots.stream(), list.undecidedDots().stream())
+                        .toList(),
+                uniteDots(list.dots()));
     }
 
     public MissedChanges skipList(long listId) {
@@ -53,7 +63,11 @@ public final class MissedChanges {
 
     /** Makes the undecided writes count for every context, and not only for those whose limits cover them. */
     public MissedChanges requireUndecidedWrites() {
-        return new MissedChanges(addedByListId, endByOrigin, List.of(), uniteDots(undecidedDots.stream().map(Dot::removeDigest).toList()));
+        return new MissedChanges(
+                addedByListId,
+                endByOrigin,
+                List.of(),
+                uniteDots(undecidedDots.stream().map(Dot::removeDigest).toList()));
     }
 
     /** Returns the writes whose decision the sender of a list lacked. */
@@ -76,7 +90,8 @@ public final class MissedChanges {
     private Long2ObjectOpenHashMap<List<Dot>> uniteDots(List<Dot> addedDots) {
         var united = new Long2ObjectOpenHashMap<List<Dot>>();
         Stream.concat(dotsByPartition.values().stream().flatMap(List::stream), addedDots.stream())
-                .forEach(dot -> united.computeIfAbsent(Locator.toPartition(dot.locator()), _ -> new ArrayList<>(1)).add(dot));
+                .forEach(dot -> united.computeIfAbsent(Locator.toPartition(dot.locator()), _ -> new ArrayList<>(1))
+                        .add(dot));
         return united;
     }
 }

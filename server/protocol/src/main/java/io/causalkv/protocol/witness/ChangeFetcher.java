@@ -50,11 +50,11 @@ final class ChangeFetcher {
         Replica replica = node.state().findReplica(list.shardId(), list.rangeEpoch());
         if (replica != null && list.offset() == 0 && needsList(replica)) {
             MissedChanges missed = replica.getMissedChanges();
-boolean isContiguous = isContiguous(list, replica, missed);
-if (isContiguous && !isContiguous(list, replica, MissedChanges.NONE)) {
-// Between the two lists, a write that the first has as undecided may have committed and settled.
-missed = missed.requireUndecidedWrites();
-}
+            boolean isContiguous = isContiguous(list, replica, missed);
+            if (isContiguous && !isContiguous(list, replica, MissedChanges.NONE)) {
+                // Between the two lists, a write that the first has as undecided may have committed and settled.
+                missed = missed.requireUndecidedWrites();
+            }
             replica.setMissedChanges(isContiguous ? missed.addList(list) : missed.skipList(list.listId()));
             node.reportEvent(
                     NodeEvent.Type.CHANGE_LIST_RECEIVED,
@@ -63,13 +63,14 @@ missed = missed.requireUndecidedWrites();
     }
 
     private static boolean isContiguous(PeerMessage.ChangeList list, Replica replica, MissedChanges missed) {
-return list.ranges().stream().allMatch(range -> {
-OriginStream stream = replica.findStream(range.origin());
-return stream == null || range.start() <= Math.max(stream.getGaplessComplete(), missed.getEnd(range.origin()));
-});
-}
+        return list.ranges().stream().allMatch(range -> {
+            OriginStream stream = replica.findStream(range.origin());
+            return stream == null
+                    || range.start() <= Math.max(stream.getGaplessComplete(), missed.getEnd(range.origin()));
+        });
+    }
 
-private boolean needsList(Replica replica) {
+    private boolean needsList(Replica replica) {
         return replica.isInitialized()
                 && !replica.listPeers().stream().allMatch(peer -> peers.isResponsive(peer.nodeId()))
                 && replica.listPeers().stream()
