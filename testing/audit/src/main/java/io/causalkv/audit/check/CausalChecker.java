@@ -184,11 +184,11 @@ public final class CausalChecker {
         List<Write> acknowledged = getKey(item)
                 .streamAcknowledgedBefore(read.startMicros() - delayMicros)
                 .limit(VISIBILITY_WRITE_COUNT)
-                .filter(write -> window.downSites().isEmpty() || window.coversOperation(write.operation))
+                .filter(write -> window.faults().outages().isEmpty() || window.coversOperation(write.operation))
                 .toList();
         if (!acknowledged.isEmpty()) {
             findings.incrementCount("results checked for visibility, "
-                    + (window.downSites().isEmpty() ? "all sites up" : "in an outage"));
+                    + (window.faults().outages().isEmpty() ? "all sites up" : "in an outage"));
             checkResult(Rule.WRITE_NOT_VISIBLE, read, item, acknowledged);
         }
     }

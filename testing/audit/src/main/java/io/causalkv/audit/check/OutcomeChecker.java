@@ -13,8 +13,8 @@ import java.util.stream.Collectors;
 
 /** Checks which of one cohort's operations succeeded against the replicas that were up. */
 public final class OutcomeChecker {
-    /** A write that began this long before a fault has reached every replica. It exceeds the client's timeout. */
-    private static final long REPLICATION_MICROS = 6_000_000;
+    /** The target for the duration of a request that cannot succeed. */
+    private static final long FAST_FAILURE_MICROS = 250_000;
 
     private OutcomeChecker() {}
 
@@ -27,22 +27,18 @@ public final class OutcomeChecker {
             }
         }
         for (Window window : windows) {
-            Set<Integer> partitionsInDoubt = findPartitionsInDoubt(operations, window);
+            var availability = new PartitionAvailability(cohort, operations, window);
             operations.stream()
                     .filter(operation -> window.coversOperation(operation)
                             && !operation.items().isEmpty())
-                    .forEach(operation -> checkOperation(cohort, operation, window, partitionsInDoubt, findings));
+                    .forEach(operation -> checkOperation(cohort, operation, window, availability, findings));
         }
     }
 
     private static void checkOperation(
-            int cohort, Operation operation, Window window, Set<Integer> partitionsInDoubt, Findings findings) {
-        int[] liveCounts = window.liveReplicaCounts()[cohort];
+            int cohort, Operation operation, Window window, PartitionAvailability availability, Findings findings) {
         boolean isWrite = operation.kind() == Operation.Kind.WRITE;
-        Predicate<Item> isServable = item -> isWrite
-                ? liveCounts[item.getPartition()] >= 2
-                : liveCounts[item.getPartition()] >= 1 && !partitionsInDoubt.contains(item.getPartition());
-        if (operation.items().stream().allMatch(isServable)) {
+        if (operation.items().stream().allMatch(item -> availability.canServeItem(operation, item))) {
             if (window.promisesAvailability()) {
                 findings.incrementCount(Findings.JUDGED_OPERATIONS);
                 if (operation.error() != null) {
@@ -53,25 +49,19 @@ public final class OutcomeChecker {
                             operation);
                 }
             }
-        } else if (isWrite) {
+            return;
+        }
+        if (operation.error() != null && (!isWrite || operation.items().stream().noneMatch(item -> availability.canServeItem(operation, item)))) {
+            boolean isFast = operation.endMicros() - operation.startMicros() <= FAST_FAILURE_MICROS;
+            findings.incrementCount("unavoidable %s refusals %s 250 ms".formatted(operation.kind(), isFast ? "within" : "after"));
+        }
+        if (isWrite) {
             findings.incrementCount("writes that had to fail");
             if (operation.items().stream()
-                    .anyMatch(item -> item.outcome() == Item.Outcome.OK && !isServable.test(item))) {
+                    .anyMatch(item -> item.outcome() == Item.Outcome.OK && !availability.hasTwoLiveReplicas(item))) {
                 addViolation(findings, Rule.WEAK_ACKNOWLEDGMENT, cohort, operation);
             }
         }
-    }
-
-    /** Returns the partitions of which only failed replicas may hold a write, so that a read may be refused. */
-    private static Set<Integer> findPartitionsInDoubt(List<Operation> operations, Window window) {
-        return operations.stream()
-                .filter(operation -> operation.kind() == Operation.Kind.WRITE
-                        && !window.downSites().isEmpty()
-                        && operation.startMicros() >= window.faultMicros() - REPLICATION_MICROS
-                        && operation.startMicros() < window.startMicros())
-                .flatMap(operation -> operation.items().stream())
-                .map(Item::getPartition)
-                .collect(Collectors.toSet());
     }
 
     private static boolean isRetryable(String code) {

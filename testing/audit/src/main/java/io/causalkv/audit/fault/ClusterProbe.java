@@ -55,31 +55,28 @@ final class ClusterProbe {
         this.findings = findings;
     }
 
-    /** Counts each partition's replicas outside {@code downSites}, and checks that no two share a failure group. */
-    int[][] countLiveReplicas(Set<String> downSites) throws IOException {
+    /** Returns the replicas' sites by cohort and partition, and checks that no two replicas share a failure group. */
+    List<List<List<String>>> listReplicaSites() throws IOException {
         ClusterMap map = mapSource.getMap();
-        int[][] counts = new int[datasets.size()][Dataset.PARTITION_COUNT];
-        for (Dataset dataset : datasets) {
-            Arrays.setAll(counts[dataset.cohort()], partition -> {
-                Key key = dataset.getKey(partition * Item.KEYS_PER_PARTITION);
-                List<Site> sites =
-                        listReplicaIds(map, key).stream().map(map::getSiteOf).toList();
-                List<String> groups = sites.stream()
-                        .flatMap(site -> Stream.concat(Stream.of(site.name()), site.failureGroups().stream())
-                                .distinct())
-                        .toList();
-                if (Set.copyOf(groups).size() < groups.size()) {
-                    findings.addViolation(
-                            Rule.WEAK_ACKNOWLEDGMENT,
-                            HistoryClock.readMicros(),
-                            "replicas of %s share a group: %s".formatted(key, groups));
-                }
-                return (int) sites.stream()
-                        .filter(site -> !downSites.contains(site.name()))
-                        .count();
-            });
+        return datasets.stream()
+                .map(dataset -> IntStream.range(0, Dataset.PARTITION_COUNT)
+                        .mapToObj(partition -> listReplicaSites(map, dataset.getKey(partition * Item.KEYS_PER_PARTITION)))
+                        .toList())
+                .toList();
+    }
+
+    private List<String> listReplicaSites(ClusterMap map, Key key) {
+        List<Site> sites = listReplicaIds(map, key).stream().map(map::getSiteOf).toList();
+        List<String> groups = sites.stream()
+                .flatMap(site -> Stream.concat(Stream.of(site.name()), site.failureGroups().stream()).distinct())
+                .toList();
+        if (Set.copyOf(groups).size() < groups.size()) {
+            findings.addViolation(
+                    Rule.WEAK_ACKNOWLEDGMENT,
+                    HistoryClock.readMicros(),
+                    "replicas of %s share a group: %s".formatted(key, groups));
         }
-        return counts;
+        return sites.stream().map(Site::name).toList();
     }
 
     /** Returns whether any replica has a value or a tombstone of any key. */

@@ -1,5 +1,7 @@
 package io.causalkv.audit.fault;
 
+import java.util.concurrent.TimeUnit;
+import io.causalkv.audit.history.FaultState;
 import io.causalkv.audit.check.Findings;
 import io.causalkv.audit.check.Rule;
 import io.causalkv.audit.history.HistoryClock;
@@ -16,9 +18,6 @@ import java.util.Set;
 
 /** Records the windows of an episode and checks the recovery from it, whoever injects its faults. */
 final class EpisodeChecker {
-    /** The documented time in which a fault is detected. */
-    static final Duration DETECTION_TIME = Duration.ofSeconds(3);
-
     static final long CONVERGENCE_MICROS = 30_000_000;
     private static final long RECOVERY_TIMEOUT_MICROS = 240_000_000;
 
@@ -40,19 +39,18 @@ final class EpisodeChecker {
     }
 
     /** Waits for the detection time, and records a window for the duration of {@code activity}. */
-    void recordWindow(long faultMicros, Set<String> downSites, boolean promisesAvailability, Activity activity)
+    void recordWindow(FaultState faults, boolean promisesAvailability, Activity activity)
             throws IOException, InterruptedException {
-        Thread.sleep(DETECTION_TIME);
+        TimeUnit.MICROSECONDS.sleep(Window.DETECTION_MICROS);
         long startMicros = HistoryClock.readMicros();
-        int[][] liveCounts = probe.countLiveReplicas(downSites);
+        var replicaSites = probe.listReplicaSites();
         activity.runActivity();
-        windows.appendRecord(new Window(
-                faultMicros, startMicros, HistoryClock.readMicros(), downSites, promisesAvailability, liveCounts));
+        windows.appendRecord(new Window(startMicros, HistoryClock.readMicros(), faults, promisesAvailability, replicaSites));
     }
 
     /** Runs {@code export}, which must write {@code exportFile}, and records its result and a window around it. */
     void recordBackup(Path exportFile, Activity export) throws IOException, InterruptedException {
-        recordWindow(HistoryClock.readMicros(), Set.of(), true, () -> {
+        recordWindow(FaultState.NONE, true, () -> {
             long startMicros = HistoryClock.readMicros();
             export.runActivity();
             traffic.recordBackup(exportFile, startMicros);
@@ -81,6 +79,6 @@ final class EpisodeChecker {
         }
         FaultControl.logEvent(
                 String.format(Locale.ROOT, "converged in %.1f s", (HistoryClock.readMicros() - healMicros) / 1e6));
-        recordWindow(HistoryClock.readMicros(), Set.of(), true, () -> traffic.readAllKeys(readerSite));
+        recordWindow(FaultState.NONE, true, () -> traffic.readAllKeys(readerSite));
     }
 }

@@ -1,5 +1,7 @@
 package io.causalkv.audit.fault;
 
+import java.util.Set;
+import io.causalkv.audit.history.FaultState;
 import io.causalkv.audit.check.Findings;
 import io.causalkv.audit.history.HistoryClock;
 import io.causalkv.audit.history.HistoryFile;
@@ -49,10 +51,9 @@ public final class ExternalSchedule {
             findings.incrementCount("episode EXTERNAL");
             long windowMicros = fault.healMicros() - HistoryClock.readMicros();
             if (!fault.downSites().isEmpty()
-                    && windowMicros > TimeUnit.MICROSECONDS.convert(EpisodeChecker.DETECTION_TIME)) {
+                    && windowMicros > Window.DETECTION_MICROS) {
                 checker.recordWindow(
-                        fault.beginMicros(),
-                        fault.downSites(),
+                        FaultState.NONE.applyChange(fault.downSites(), Set.of(), fault.beginMicros(), fault.completeMicros()),
                         fault.promisesAvailability(),
                         () -> sleepUntil(fault.healMicros()));
             }

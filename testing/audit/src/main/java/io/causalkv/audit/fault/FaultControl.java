@@ -1,5 +1,6 @@
 package io.causalkv.audit.fault;
 
+import io.causalkv.audit.history.FaultState;
 import io.causalkv.audit.check.Findings;
 import io.causalkv.audit.check.Rule;
 import io.causalkv.audit.history.HistoryClock;
@@ -26,6 +27,7 @@ final class FaultControl {
     private final LocalCluster cluster;
     private final int basePort;
     private final Findings findings;
+    private FaultState state = FaultState.NONE;
 
     FaultControl(LocalCluster cluster, int basePort, Findings findings) {
         this.cluster = cluster;
@@ -39,13 +41,33 @@ final class FaultControl {
 
     void injectFaults(List<Fault> faults) throws IOException {
         logEvent("inject " + faults);
+        long beginMicros = HistoryClock.readMicros();
         cluster.injectFaults(faults);
+        updateState(beginMicros);
     }
 
     void healFaults(List<Fault> faults) throws IOException {
         checkProcesses();
         logEvent("heal " + faults);
+        long beginMicros = HistoryClock.readMicros();
         cluster.healFaults(faults);
+        updateState(beginMicros);
+    }
+
+    /** Ends the episode. */
+    void healAllFaults() throws IOException {
+        logEvent("heal all");
+        cluster.healAll();
+        state = FaultState.NONE;
+    }
+
+    FaultState getState() {
+        return state;
+    }
+
+    private void updateState(long beginMicros) throws IOException {
+        var graph = new SiteGraph(cluster.getMap(), cluster.listFaults());
+        state = state.applyChange(graph.findDownSites(), graph.getFailedLinks(), beginMicros, HistoryClock.readMicros());
     }
 
     /** Returns the nodes that no topology change has removed. */

@@ -73,8 +73,7 @@ public final class FaultSchedule {
         runner.runScenario(scenario);
         control.checkProcesses();
         long healMicros = HistoryClock.readMicros();
-        FaultControl.logEvent("heal all");
-        cluster.healAll();
+        control.healAllFaults();
         traffic.setMap(cluster.getMap());
         List<NodeInfo> members = control.listMembers();
         String readerSite = members.get(random.nextInt(members.size())).site();

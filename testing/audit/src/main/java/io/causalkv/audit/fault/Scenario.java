@@ -28,6 +28,8 @@ public enum Scenario {
     DISK_FAILURE,
     ONE_WAY_PARTITION,
     PARTIAL_PARTITION,
+    /** Ten random sets of failed links, half of them one-way, with no recovery in between. All sites stay connected. */
+    FAILED_LINKS,
     TWO_HALVES,
     CLOCK_SKEW,
     /** Most sites have the same wrong time. */
@@ -35,6 +37,8 @@ public enum Scenario {
     FLAPPING,
     /** Faults of all kinds that keep the disk, begun and ended at random, two at a time. */
     OVERLAPPING,
+    /** Three groups fail in turn, two at a time, so that replicas return while their peers are down. */
+    ROLLING_OUTAGE,
     /** A group is down while a disk, a clock or some links fail elsewhere. They are healed in either order. */
     OUTAGE_WITH_SECOND_FAULT,
     GRACEFUL_RESTART,

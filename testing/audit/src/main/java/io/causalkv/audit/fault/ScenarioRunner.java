@@ -1,5 +1,7 @@
 package io.causalkv.audit.fault;
 
+import java.util.concurrent.TimeUnit;
+import io.causalkv.audit.history.Window;
 import io.causalkv.audit.history.HistoryClock;
 import io.causalkv.cluster.Fault;
 import io.causalkv.cluster.FaultAction;
@@ -37,6 +39,9 @@ final class ScenarioRunner {
             FaultAction.DISK_FULL);
     private static final List<Long> SKEW_MILLIS =
             List.of(200L, 900L, 5000L, 60_000L, Duration.ofDays(365).toMillis());
+
+    private static final int LINK_SETS_PER_EPISODE = 10;
+    private static final double MAX_FAILED_LINK_FRACTION = 0.3;
 
     private final LocalCluster cluster;
     private final FaultControl control;
@@ -90,16 +95,18 @@ final class ScenarioRunner {
             case DAMAGED_TABLES -> chooseShard().runDamagedTables();
             case DISK_ROLLBACK -> holdFaults(createFaults(FaultAction.DISK_ROLLBACK, chooseGroups(1)));
             case DISK_ROLLBACK_IN_OUTAGE -> runRollbackInOutage();
-            case DISK_STALL -> holdFaults(createFaults(FaultAction.DISK_STALL, chooseGroups(2)));
-            case DISK_FULL -> holdFaults(createFaults(FaultAction.DISK_FULL, chooseGroups(2)));
-            case DISK_FAILURE -> holdFaults(createFaults(FaultAction.DISK_FAILURE, chooseGroups(2)));
+            case DISK_STALL -> holdToleratedFaults(createFaults(FaultAction.DISK_STALL, chooseGroups(2)));
+            case DISK_FULL -> holdToleratedFaults(createFaults(FaultAction.DISK_FULL, chooseGroups(2)));
+            case DISK_FAILURE -> holdToleratedFaults(createFaults(FaultAction.DISK_FAILURE, chooseGroups(2)));
             case ONE_WAY_PARTITION -> runOneWayPartitions();
             case PARTIAL_PARTITION -> holdToleratedFaults(createSplit(chooseElements(allSites, 4)));
+            case FAILED_LINKS -> runFailedLinks();
             case TWO_HALVES -> holdFaults(createSplit(chooseElements(allSites, allSites.size())));
             case CLOCK_SKEW -> runClockSkew();
             case MAJORITY_CLOCK_SKEW -> runMajorityClockSkew();
             case FLAPPING -> runFlapping();
             case OVERLAPPING -> runOverlappingFaults();
+            case ROLLING_OUTAGE -> runRollingOutage();
             case OUTAGE_WITH_SECOND_FAULT -> runOutageWithSecondFault();
             case GRACEFUL_RESTART -> restartNode();
             case BACKUP -> takeBackup();
@@ -115,29 +122,24 @@ final class ScenarioRunner {
 
     private void runOutage(FaultAction action, int groupCount) throws IOException, InterruptedException {
         List<String> groups = chooseGroups(groupCount);
-        long faultMicros = HistoryClock.readMicros();
         control.injectFaults(createFaults(action, groups));
-        recordOutage(faultMicros, groups);
+        recordOutage(groups.size());
     }
 
     private void runStaggeredOutage() throws IOException, InterruptedException {
         List<String> groups = chooseGroups(2);
         List<FaultAction> actions = chooseElements(OUTAGE_ACTIONS, 2);
-        long faultMicros = HistoryClock.readMicros();
         control.injectFaults(List.of(Fault.of(actions.get(0), groups.get(0))));
         sleepBetween(200, 3000);
         control.injectFaults(List.of(Fault.of(actions.get(1), groups.get(1))));
-        recordOutage(faultMicros, groups);
+        recordOutage(groups.size());
     }
 
-    private void recordOutage(long faultMicros, List<String> groups) throws IOException, InterruptedException {
-        Set<String> downSites = groups.stream()
-                .flatMap(group -> Objects.requireNonNull(sitesByGroup.get(group)).stream())
-                .collect(Collectors.toSet());
+    private void recordOutage(int groupCount) throws IOException, InterruptedException {
         // A long outage outlasts the maximum version age, and with it the retention of tombstones.
         int seconds = random.nextInt(6) == 0 ? 40 : 10;
         checker.recordWindow(
-                faultMicros, downSites, groups.size() <= 2, () -> Thread.sleep(Duration.ofSeconds(seconds)));
+                control.getState(), groupCount <= 2, () -> Thread.sleep(Duration.ofSeconds(seconds)));
     }
 
     private void runWipeThenOutage() throws IOException, InterruptedException {
@@ -172,9 +174,11 @@ final class ScenarioRunner {
             control.injectFaults(List.of(fault));
             sleepBetween(300, 3000);
         }
-        sleepBetween(3000, 5000);
-        control.healFaults(List.of(chooseElement(faults)));
-        sleepBetween(3000, 8000);
+        recordFaultsBetween(3000, 5000, true);
+        Fault healedFault = chooseElement(faults);
+        control.healFaults(List.of(healedFault));
+        // A wiped node needs more than the detection time to rebuild.
+        recordFaultsBetween(3000, 8000, healedFault.action() != FaultAction.WIPE);
     }
 
     /** One group cannot send, and another cannot receive. */
@@ -185,7 +189,37 @@ final class ScenarioRunner {
                 .filter(site ->
                         !Objects.requireNonNull(sitesByGroup.get(groups.get(1))).contains(site))
                 .forEach(site -> faults.add(Fault.of(FaultAction.ONE_WAY_PARTITION, "site:" + site, groups.get(1))));
-        holdFaults(faults);
+        holdToleratedFaults(faults);
+    }
+
+    private void runFailedLinks() throws IOException, InterruptedException {
+        for (int index = 0; index < LINK_SETS_PER_EPISODE; index++) {
+            List<Fault> faults = chooseFailedLinks();
+            control.injectFaults(faults);
+            recordFaultsBetween(8000, 10_000, true);
+            control.healFaults(faults);
+        }
+    }
+
+    /** Returns faults of random links, without those that would disconnect a site. */
+    private List<Fault> chooseFailedLinks() throws IOException {
+        List<List<String>> links = new ArrayList<>();
+        for (int index = 0; index < allSites.size(); index++) {
+            for (String site : allSites.subList(0, index)) {
+                links.add(chooseElements(List.of(site, allSites.get(index)), 2));
+            }
+        }
+        int maxLinkCount = Math.max(2, (int) Math.ceil(links.size() * MAX_FAILED_LINK_FRACTION));
+        ClusterMap map = cluster.getMap();
+        List<Fault> faults = new ArrayList<>();
+        for (List<String> link : chooseElements(links, random.nextInt(2, maxLinkCount + 1))) {
+            FaultAction action = random.nextBoolean() ? FaultAction.PARTITION : FaultAction.ONE_WAY_PARTITION;
+            faults.add(Fault.of(action, "site:" + link.getFirst(), "site:" + link.getLast()));
+            if (!new SiteGraph(map, faults).findDownSites().isEmpty()) {
+                faults.removeLast();
+            }
+        }
+        return faults;
     }
 
     /** The site restarts with the wrong clock half of the time. */
@@ -234,7 +268,21 @@ final class ScenarioRunner {
             }
             active.addLast(Fault.of(chooseElement(OVERLAPPING_ACTIONS), group));
             control.injectFaults(List.of(active.getLast()));
-            sleepBetween(300, 5000);
+            recordFaultsBetween(300, 5000, true);
+        }
+    }
+
+    private void runRollingOutage() throws IOException, InterruptedException {
+        List<String> groups = chooseGroups(3);
+        var active = new ArrayDeque<Fault>();
+        for (int index = 0; index <= groups.size(); index++) {
+            if (active.size() == 2) {
+                control.healFaults(List.of(active.removeFirst()));
+                recordFaultsBetween(0, 6000, true);
+            }
+            active.addLast(Fault.of(chooseElement(OUTAGE_ACTIONS), groups.get(index % groups.size())));
+            control.injectFaults(List.of(active.getLast()));
+            recordFaultsBetween(8000, 12_000, true);
         }
     }
 
@@ -290,7 +338,7 @@ final class ScenarioRunner {
     private void changeGroup() throws IOException, InterruptedException {
         List<String> sites = chooseElements(allSites, 2);
         control.runTopologyCommand("set-group", "audit", sites.get(0), sites.get(1));
-        probe.countLiveReplicas(Set.of());
+        probe.listReplicaSites();
         control.runTopologyCommand("set-group", "audit", "--allow-lower-protection");
     }
 
@@ -309,10 +357,20 @@ final class ScenarioRunner {
         sleepBetween(5000, 12_000);
     }
 
-    /** Holds faults that take no site down, so that every request must still succeed. */
+    /** Holds faults that take at most two groups down, so that every servable request must succeed. */
     private void holdToleratedFaults(List<Fault> faults) throws IOException, InterruptedException {
         control.injectFaults(faults);
-        checker.recordWindow(HistoryClock.readMicros(), Set.of(), true, () -> sleepBetween(5000, 12_000));
+        checker.recordWindow(control.getState(), true, () -> sleepBetween(5000, 12_000));
+    }
+
+    /** Keeps the active faults for a random time, and records a window for what remains after the detection time. */
+    private void recordFaultsBetween(int minMillis, int maxMillis, boolean promisesAvailability) throws IOException, InterruptedException {
+        long durationMicros = TimeUnit.MILLISECONDS.toMicros(random.nextInt(minMillis, maxMillis));
+        if (durationMicros <= Window.DETECTION_MICROS) {
+            TimeUnit.MICROSECONDS.sleep(durationMicros);
+        } else {
+            checker.recordWindow(control.getState(), promisesAvailability, () -> TimeUnit.MICROSECONDS.sleep(durationMicros - Window.DETECTION_MICROS));
+        }
     }
 
     private void sleepBetween(int minMillis, int maxMillis) throws InterruptedException {

@@ -1,25 +1,27 @@
 package io.causalkv.audit.history;
 
-import java.util.Set;
+import java.util.List;
 
 /**
- * An interval in which the same sites were down throughout, and the time for detecting that had passed.
+ * An interval in which the same sites and links were down throughout, and the time for detecting that had passed.
  *
- * @param faultMicros when the sites went down
  * @param promisesAvailability false if more than two groups were down
- * @param liveReplicaCounts by cohort and partition
+ * @param replicaSites by cohort and partition
  */
 public record Window(
-        long faultMicros,
         long startMicros,
         long endMicros,
-        Set<String> downSites,
+        FaultState faults,
         boolean promisesAvailability,
-        int[][] liveReplicaCounts) {
+        List<List<List<String>>> replicaSites) {
+
+    /** The documented time in which a fault is detected, and in which a restarted node serves again. */
+    public static final long DETECTION_MICROS = 3_000_000;
+
     /** Returns whether {@code operation} lies within the window, and its client could reach the surviving sites. */
     public boolean coversOperation(Operation operation) {
         return operation.startMicros() >= startMicros
                 && operation.endMicros() <= endMicros
-                && (operation.protocol() == Operation.Protocol.JAVA || !downSites.contains(operation.site()));
+                && (operation.protocol() == Operation.Protocol.JAVA || !faults.isSiteDown(operation.site()));
     }
 }

@@ -2,6 +2,7 @@ package io.causalkv.audit.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.audit.history.FaultState;
 import io.causalkv.audit.history.Item;
 import io.causalkv.audit.history.Operation;
 import io.causalkv.audit.history.Window;
@@ -133,7 +134,7 @@ class CheckerTest {
 
     @Test
     void detectsALostWrite() {
-        addWindow(Set.of(), 3, 3);
+        addWindow(FaultState.NONE, "abc", "abc");
         addWrite(0, createPut(MESSAGE, 1));
         addRead(1, createAbsent(MESSAGE));
         nowMicros += 3 * SECOND_MICROS;
@@ -143,7 +144,7 @@ class CheckerTest {
 
     @Test
     void detectsABackupThatMissesAWriteAcknowledgedJustBeforeIt() {
-        addWindow(Set.of(), 3, 3);
+        addWindow(FaultState.NONE, "abc", "abc");
         addWrite(0, createPut(MESSAGE, 1));
         addRead(1, createAbsent(MESSAGE));
         protocol = Operation.Protocol.BACKUP;
@@ -153,7 +154,7 @@ class CheckerTest {
 
     @Test
     void detectsAnAcknowledgmentByOneReplica() {
-        addWindow(Set.of("b", "c"), 2, 1);
+        addWindow(setDownSites(FaultState.NONE, "b", "c"), "abd", "abc");
         addWrite(0, createPut(MESSAGE, 1));
         addWrite(0, createPut(LISTING, 2));
         assertLastOperationBreaks(Rule.WEAK_ACKNOWLEDGMENT);
@@ -161,9 +162,38 @@ class CheckerTest {
 
     @Test
     void detectsAnAvoidableRefusal() {
-        addWindow(Set.of("b", "c"), 1, 0);
+        addWindow(setDownSites(FaultState.NONE, "b", "c"), "abc", "bc");
         addOperation(0, Operation.Kind.READ, 0, "UNREACHABLE", createAbsent(LISTING));
         addOperation(0, Operation.Kind.READ, 0, "UNREACHABLE", createAbsent(MESSAGE));
+        assertLastOperationBreaks(Rule.AVOIDABLE_READ_REFUSAL);
+    }
+
+    @Test
+    void detectsARefusalByAReplicaWhoseLinkWorks() {
+        var failedLinks = Set.of(Set.of("a", "b"), Set.of("a", "c"), Set.of("a", "d"));
+        addWindow(new FaultState(List.of(), failedLinks), "bce", "bcd");
+        addOperation(0, Operation.Kind.WRITE, 0, "UNREACHABLE", Item.createRequest(LISTING, 1));
+        addOperation(0, Operation.Kind.WRITE, 0, "UNREACHABLE", Item.createRequest(MESSAGE, 2));
+        assertLastOperationBreaks(Rule.AVOIDABLE_WRITE_REFUSAL);
+    }
+
+    @Test
+    void detectsARefusalOfAKeyThatDidNotChangeWhileItsLastReplicaWasDown() {
+        FaultState faults = setDownSites(FaultState.NONE, "b");
+        addWrite(0, createPut(LISTING, 1));
+        addWindow(setDownSites(faults, "c", "d"), "bcd", "bcd");
+        addOperation(0, Operation.Kind.READ, 0, "REPLICA_BEHIND", createAbsent(LISTING));
+        addOperation(0, Operation.Kind.READ, 0, "REPLICA_BEHIND", createAbsent(MESSAGE));
+        assertLastOperationBreaks(Rule.AVOIDABLE_READ_REFUSAL);
+    }
+
+    @Test
+    void detectsARefusalOfAChangedKeyWithAReplicaThatNeverFailed() {
+        FaultState faults = setDownSites(FaultState.NONE, "b");
+        addWrite(0, createPut(LISTING, 1), createPut(MESSAGE, 2));
+        addWindow(setDownSites(faults, "c", "d"), "bce", "bcd");
+        addOperation(0, Operation.Kind.READ, 0, "REPLICA_BEHIND", createAbsent(LISTING));
+        addOperation(0, Operation.Kind.READ, 0, "REPLICA_BEHIND", createAbsent(MESSAGE));
         assertLastOperationBreaks(Rule.AVOIDABLE_READ_REFUSAL);
     }
 
@@ -186,8 +216,17 @@ class CheckerTest {
         return findings.findBrokenRules();
     }
 
-    private void addWindow(Set<String> downSites, int... liveReplicaCounts) {
-        windows.add(new Window(0, 0, Long.MAX_VALUE, downSites, true, new int[][] {liveReplicaCounts}));
+    /** Changes the sites that are down, 10 s after the previous operation and 10 s before the next. */
+    private FaultState setDownSites(FaultState faults, String... sites) {
+        long faultMicros = nowMicros + 10 * SECOND_MICROS;
+        nowMicros = faultMicros + 10 * SECOND_MICROS;
+        return faults.applyChange(Set.of(sites), Set.of(), faultMicros, faultMicros);
+    }
+
+    /** Each letter of {@code messageSites} and {@code listingSites} is the site of one replica. */
+    private void addWindow(FaultState faults, String messageSites, String listingSites) {
+        var replicaSites = List.of(List.of(messageSites.split("")), List.of(listingSites.split("")));
+        windows.add(new Window(nowMicros, Long.MAX_VALUE, faults, true, List.of(replicaSites)));
     }
 
     private void addWrite(int session, Item... items) {
