@@ -14,6 +14,7 @@ final class Attempt {
     /** The request id: a sequence number in the upper half, and the slot in the table of attempts in the lower. */
     long id;
 
+    /** Whether the request was a last resort, or its refusal applies to one too. */
     boolean lastResort;
 
     /** Whether the node has refused the attempt for a reason that lasts for the outage. */

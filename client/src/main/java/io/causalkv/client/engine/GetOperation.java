@@ -27,6 +27,11 @@ final class GetOperation extends Operation {
     }
 
     @Override
+    Context getReadContext() {
+        return context;
+    }
+
+    @Override
     void completeOperation(Reply reply) {
         var value = (Reply.Value) reply;
         session.applyRead(context, value.context(), value.inherited());

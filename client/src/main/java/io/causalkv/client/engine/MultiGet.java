@@ -145,6 +145,11 @@ final class MultiGet {
         }
 
         @Override
+        Context getReadContext() {
+            return context;
+        }
+
+        @Override
         void completeOperation(Reply reply) {
             var value = (Reply.Value) reply;
             resultBytes += getValueSize(value);

@@ -49,6 +49,7 @@ final class NodeLink {
     private boolean bulkSocketUsed;
     private boolean available = true;
     private @Nullable Failure failure;
+    private boolean timedOut;
     private long reconnectMicros = Long.MIN_VALUE;
     private long reconnectDelayMicros = MIN_RECONNECT_MICROS;
     private boolean stateRequested;
@@ -94,6 +95,11 @@ final class NodeLink {
         return !isUsable()
                 && !isReturning(nowMicros)
                 && (isSilent() || nowMicros - MAX_RECONNECT_MICROS < reconnectMicros);
+    }
+
+    /** Returns whether the last connection ended in a timeout, and no later one has been answered. */
+    boolean hasTimedOut() {
+        return failure != null && timedOut;
     }
 
     /**
@@ -234,6 +240,7 @@ final class NodeLink {
     /** Closes the connection and hands its attempts and queued operations back for routing. */
     private void failConnection(Failure cause, boolean mayHaveRun) {
         long nowMicros = dispatcher.host.getMonotonicMicros();
+        timedOut = silence.getSilenceMicros() >= CONNECTION_TIMEOUT_MICROS;
         closeConnection();
         failure = cause;
         if (cause.code() == ErrorCode.RECOVERING) {
@@ -300,6 +307,7 @@ final class NodeLink {
             if (refusal.code() == ErrorCode.RECOVERING) {
                 markReturning(nowMicros);
             }
+            attempt.lastResort |= refusal.refusesLastResort();
             attempt.lastingRefusal = OutagePolicy.isLasting(refusal);
             attempt.operation.handleAttemptFailure(
                     attempt, refusal.code(), refusal.message(), refusal.code() == ErrorCode.WRITE_ABORTED, nowMicros);

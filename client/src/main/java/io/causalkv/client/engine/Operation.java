@@ -3,6 +3,7 @@ package io.causalkv.client.engine;
 import io.causalkv.client.model.Failure;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
+import io.causalkv.core.context.Context;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Shard;
@@ -86,6 +87,11 @@ abstract class Operation {
 
     boolean isWrite() {
         return false;
+    }
+
+    /** Returns the context under which a read is sent. It is empty for any other operation. */
+    Context getReadContext() {
+        return Context.EMPTY;
     }
 
     /** Returns whether an overdue reply causes a hedge. If not, the next attempt waits until the current one fails. */

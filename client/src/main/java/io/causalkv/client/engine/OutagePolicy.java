@@ -1,6 +1,9 @@
 package io.causalkv.client.engine;
 
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Locator;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.context.Dot;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
 import io.causalkv.core.wire.Reply;
@@ -41,6 +44,28 @@ final class OutagePolicy {
                         || code == ErrorCode.STORAGE_UNAVAILABLE);
     }
 
+    /**
+     * Returns whether all survivors will probably refuse a read: one already has, or the session lists a write of the
+     * partition whose origin has failed. Such a write would have been handed off if any survivor held it.
+     */
+    static boolean expectsReadRefusals(Operation operation, Shard target, long nowMicros) {
+        ClusterView view = operation.dispatcher.view;
+        if (operation.lastingRefusalMask != 0) {
+            return !operation.isWrite()
+                    && operation.allowsHedging()
+                    && target.members().stream().anyMatch(member -> !view.isLive(member.nodeId()));
+        }
+        Context context = operation.getReadContext();
+        for (int index = 0; index < context.getDotCount(); index++) {
+            Dot dot = context.getDot(index);
+            if (Long.compareUnsigned(dot.locator() ^ operation.key.getLocator(), Locator.SORT_HASH_COUNT) < 0
+                    && view.getDownMicros(dot.origin(), nowMicros) >= FAILOVER_MICROS) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Judges an operation that has tried every usable replica. */
     static Verdict judgeOperation(Operation operation, Shard target, Binding route, long nowMicros) {
         ClusterView view = operation.dispatcher.view;
@@ -52,7 +77,8 @@ final class OutagePolicy {
                 continue;
             }
             NodeLink link = route.getLink(members.get(index).nodeId());
-            boolean refused = (operation.lastingRefusalMask >> index & 1) != 0;
+            boolean refused =
+                    (operation.lastingRefusalMask >> index & 1) != 0 || isWriteFutile(operation, link, nowMicros);
             boolean failed = hasFailed(operation, link, nowMicros);
             if (hasJustReturned(view, link, nowMicros) || (!refused && (!failed || mayAnswer(view, link)))) {
                 return Verdict.MAY_SUCCEED;
@@ -87,13 +113,30 @@ final class OutagePolicy {
         return link.getHandshakeMicros() + link.getRoundTripMicros() > PROBE_WAIT_MICROS;
     }
 
-    /** With no live set, only an operation that began after the outage was known counts all nodes as failed. */
+    /**
+     * Returns whether a write need not be sent to {@code link}'s node: another replica has refused it for the outage, and
+     * this one has both left the live set and reported itself unavailable, as a node with a stalled disk does.
+     */
+    static boolean isWriteFutile(Operation operation, NodeLink link, long nowMicros) {
+        return operation.lastingRefusalMask != 0
+                && operation.isWrite()
+                && link.isReady()
+                && !link.isAvailable()
+                && !link.isReturning(nowMicros)
+                && operation.dispatcher.view.getDownMicros(link.node.id(), nowMicros) >= FAILOVER_MICROS;
+    }
+
+    /**
+     * With no live set, only an operation that began after the outage was known counts all nodes as failed. A live node
+     * counts as failed if this client's connection to it has timed out.
+     */
     private static boolean hasFailed(Operation operation, NodeLink link, long nowMicros) {
         ClusterView view = operation.dispatcher.view;
         long ageMicros = operation.getAgeMicros(nowMicros);
         return view.getDownMicros(link.node.id(), nowMicros)
                         >= FAILOVER_MICROS + Math.min(ageMicros, RESTART_WAIT_MICROS)
-                || view.wasExpiredAt(nowMicros - ageMicros);
+                || view.wasExpiredAt(nowMicros - ageMicros)
+                || (view.hasLiveNodes() && view.isLive(link.node.id()) && link.hasTimedOut());
     }
 
     private static boolean mayAnswer(ClusterView view, NodeLink link) {

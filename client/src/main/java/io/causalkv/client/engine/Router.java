@@ -58,6 +58,9 @@ final class Router {
             QueuePolicy.waitForCapacity(operation, link, nowMicros);
         } else if (!OutagePolicy.isSoleSurvivor(operation, target, route, link, nowMicros)) {
             operation.sendAttempt(link, nowMicros);
+            if (OutagePolicy.expectsReadRefusals(operation, target, nowMicros)) {
+                sendToOtherSurvivors(operation, target, route, link, nowMicros);
+            }
         } else if (operation.isWrite() && OutagePolicy.isDistant(link) && !operation.hasAttemptInFlight()) {
             probeReplicas(operation, target, route, nowMicros);
             operation.lastFailure = describeSoleSurvivor(operation);
@@ -91,7 +94,10 @@ final class Router {
                 dispatcher.pings.requestPing();
             }
             // A write that is sent to a dead node becomes indeterminate, so a doubtful node must answer first.
-            if (link.isUsable() && (live || link.isReady()) && !operation.hasAttemptAt(link)) {
+            if (link.isUsable()
+                    && (live || link.isReady())
+                    && !operation.hasAttemptAt(link)
+                    && !OutagePolicy.isWriteFutile(operation, link, nowMicros)) {
                 if (member.nodeId() == operation.preferredNodeId) {
                     return link;
                 }
@@ -106,10 +112,24 @@ final class Router {
         return best;
     }
 
+    /** Sends the rest of the pass at once, so that the round trips of the refusals do not add up. */
+    private static void sendToOtherSurvivors(
+            Operation operation, Shard target, Binding route, NodeLink firstLink, long nowMicros) {
+        // An attempt that fails while it is sent has already routed or ended the operation.
+        for (NodeLink link = firstLink; operation.hasAttemptAt(link); ) {
+            NodeLink nextLink = selectReplica(operation, target, route, nowMicros);
+            if (nextLink == null || !nextLink.isAvailable() || nextLink.isSaturated() || nextLink.isCongested()) {
+                return;
+            }
+            operation.sendAttempt(nextLink, nowMicros);
+            link = nextLink;
+        }
+    }
+
     private static void finishPass(Operation operation, Shard target, Binding route, long nowMicros) {
         if (operation.replicaBehind && !operation.lastResort) {
             operation.lastResort = true;
-            operation.triedMask = 0;
+            operation.triedMask = operation.lastingRefusalMask;
             routeAttempt(operation, nowMicros);
             return;
         }
@@ -124,7 +144,8 @@ final class Router {
             operation.setTimer(nowMicros + ClientEngine.TICK_MICROS);
         } else if (obstacle == null || operation.hasAttemptInFlight()) {
             operation.budgetRequired = operation.triedMask != 0;
-            operation.triedMask = 0;
+            // A replica whose refusal lasts is not asked again while another one's answer is outstanding.
+            operation.triedMask = operation.isAwaitingResponsiveNode() ? operation.lastingRefusalMask : 0;
             operation.startBackoff(nowMicros);
         } else if (obstacle.code().isRetryable() && operation.getAgeMicros(nowMicros) < REPLICA_RETURN_WAIT_MICROS) {
             // The pass stays open, so only a replica that returns gets an attempt.

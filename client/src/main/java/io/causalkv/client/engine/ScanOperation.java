@@ -34,6 +34,11 @@ final class ScanOperation extends Operation {
     }
 
     @Override
+    Context getReadContext() {
+        return context;
+    }
+
+    @Override
     void completeOperation(Reply reply) {
         var page = (Reply.Page) reply;
         session.applyRead(context, page.context(), page.inherited());

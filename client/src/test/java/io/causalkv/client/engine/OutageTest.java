@@ -3,8 +3,11 @@ package io.causalkv.client.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.client.engine.FakeCluster.Mode;
+import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Version;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
@@ -47,6 +50,73 @@ class OutageTest extends EngineFixture {
         cluster.refuseRequests(2, ErrorCode.REPLICA_BEHIND);
 
         expectFastFailures(this::runGet, ErrorCode.REPLICA_BEHIND);
+    }
+
+    @Test
+    void readOfAStrandedWriteAsksAllSurvivorsAtOnce() {
+        failOriginOfUnreplicatedWrite(100_000, 0, 1, 2);
+        runGet();
+        session.applyReply(Context.EMPTY, Context.EMPTY.addDot(Dot.forWrite(0, 1, KEY)));
+
+        Outcome<ReadResult> outcome = runGet();
+
+        assertThat(outcome.getFailure().code()).isEqualTo(ErrorCode.REPLICA_BEHIND);
+        assertThat(outcome.latencyMicros).isLessThan(MAX_FAILURE_MICROS);
+    }
+
+    @Test
+    void readThatOneSurvivorRefusesAsksTheOthersAtOnce() {
+        failOriginOfUnreplicatedWrite(100_000, 0, 1, 2, 3);
+        runGet();
+
+        Outcome<ReadResult> outcome = runGet();
+
+        assertThat(outcome.getFailure().code()).isEqualTo(ErrorCode.REPLICA_BEHIND);
+        assertThat(outcome.latencyMicros).isLessThan(MAX_FAILURE_MICROS);
+    }
+
+    @Test
+    void readOfAStrandedWriteWaitsForTheFarthestSurvivor() {
+        failOriginOfUnreplicatedWrite(150_000, 0, 1, 2, 3);
+        session.applyReply(Context.EMPTY, Context.EMPTY.addDot(Dot.forWrite(0, 1, KEY)));
+        cluster.nodes.get(1).interceptor = request -> null;
+
+        assertThat(runGet().getResult()).isNotNull();
+    }
+
+    @Test
+    void operationsFailFastWhileTheLinksToAllLiveReplicasDropTraffic() {
+        restartEngine(CONFIG.withSite("s3").withRebindEnabled(false));
+        IntStream.range(0, 3).forEach(nodeId -> cluster.nodes.get(nodeId).mode = Mode.SILENT);
+        runGet();
+
+        for (Outcome<?> outcome : List.of(runGet(), runPut())) {
+            assertThat(outcome.getFailure().code()).isEqualTo(ErrorCode.UNREACHABLE);
+            assertThat(outcome.latencyMicros).isLessThan(MAX_FAILURE_MICROS);
+        }
+        cluster.nodes.get(0).mode = Mode.UP;
+        cluster.runFor(3_000_000);
+        assertThat(runGet().getResult()).isNotNull();
+    }
+
+    @Test
+    void writeIsNotSentToReplicasWhoseDisksAreKnownToBeStalled() {
+        cluster.map = FakeCluster.createMapWithSpacing(70_000, 0, 0, 1, 2);
+        restartEngine(CONFIG.withSite("s3"));
+        for (int nodeId = 0; nodeId < 2; nodeId++) {
+            cluster.nodes.get(nodeId).available = false;
+            cluster.refuseRequests(nodeId, ErrorCode.STORAGE_UNAVAILABLE);
+        }
+        cluster.refuseRequests(2, ErrorCode.NOT_ENOUGH_REPLICAS);
+        failNodes(Mode.UP, 0, 1);
+        runPut();
+        // A node that is unavailable on first contact may be starting.
+        cluster.runFor(ClusterView.RETURN_MICROS + MAX_FAILURE_MICROS);
+
+        Outcome<Version> outcome = runPut();
+
+        assertThat(outcome.getFailure().code()).isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
+        assertThat(outcome.latencyMicros).isLessThan(MAX_FAILURE_MICROS);
     }
 
     @Test
@@ -144,6 +214,16 @@ class OutageTest extends EngineFixture {
 
         assertThat(outcome.getFailure().code()).isEqualTo(ErrorCode.ISOLATED);
         assertThat(outcome.latencyMicros).isLessThan(MAX_FAILURE_MICROS);
+    }
+
+    /** Fails node 0. The other members are current, and refuse every get. */
+    private void failOriginOfUnreplicatedWrite(int spacingMicros, int... memberIds) {
+        cluster.map = FakeCluster.createMapWithSpacing(spacingMicros, 0, memberIds);
+        restartEngine(CONFIG.withSite("s3"));
+        failNodes(Mode.STOPPED, 0);
+        cluster.nodes.forEach(node -> node.interceptor = request -> request instanceof Request.Get
+                ? new Reply.Failure(request.id(), ErrorCode.REPLICA_BEHIND, "behind", false, true)
+                : null);
     }
 
     private void refuseAtAllNodes(ErrorCode code) {

@@ -101,8 +101,18 @@ public sealed interface Reply {
 
     record AdminResult(long id, byte[] payload) implements Reply {}
 
-    /** A refusal. It is {@code imminent} if the node expects its cause to pass within a WAN delay. */
-    record Failure(long id, ErrorCode code, String message, boolean imminent) implements Reply {
+    /**
+     * A refusal.
+     *
+     * @param imminent whether the node expects the cause to pass within a WAN delay
+     * @param refusesLastResort whether the node would refuse the read with {@code lastResort} set too
+     */
+    record Failure(long id, ErrorCode code, String message, boolean imminent, boolean refusesLastResort)
+            implements Reply {
+        public Failure(long id, ErrorCode code, String message, boolean imminent) {
+            this(id, code, message, imminent, false);
+        }
+
         public Failure(long id, ErrorCode code, String message) {
             this(id, code, message, false);
         }

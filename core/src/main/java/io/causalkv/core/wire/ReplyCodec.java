@@ -42,6 +42,9 @@ public final class ReplyCodec {
     private static final int INHERITED_FLAG = 1;
     private static final int CAPPED_VALIDITY_FLAG = 2;
 
+    private static final int IMMINENT_FLAG = 1;
+    private static final int REFUSES_LAST_RESORT_FLAG = 2;
+
     private ReplyCodec() {}
 
     public static void writeReply(ByteBuf output, Reply reply) {
@@ -70,7 +73,11 @@ public final class ReplyCodec {
         } else if (reply instanceof Reply.Failure failure) {
             ErrorCode code = wireVersion == WireVersion.V1 ? failure.code().getVersion1Code() : failure.code();
             writeString(writeHeader(output, FAILURE, reply).writeByte(code.getNumber()), failure.message());
-            writeTrailingFlag(output, failure.imminent(), wireVersion);
+            int flags = (failure.imminent() ? IMMINENT_FLAG : 0)
+                    | (failure.refusesLastResort() ? REFUSES_LAST_RESORT_FLAG : 0);
+            if (flags != 0 && wireVersion != WireVersion.V1) {
+                output.writeByte(flags);
+            }
         } else if (reply instanceof Reply.NodeState state) {
             writeHeader(output, NODE_STATE, reply)
                     .writeInt(state.nodeId())
@@ -125,8 +132,11 @@ public final class ReplyCodec {
 
     /** A method of its own, so that the first failure does not deoptimize the caller. */
     private static Reply readFailure(ByteBuf input, long id) {
+        ErrorCode code = ErrorCode.fromNumber(input.readUnsignedByte());
+        String message = readString(input);
+        int flags = input.isReadable() ? input.readByte() : 0;
         return new Reply.Failure(
-                id, ErrorCode.fromNumber(input.readUnsignedByte()), readString(input), readTrailingFlag(input));
+                id, code, message, (flags & IMMINENT_FLAG) != 0, (flags & REFUSES_LAST_RESORT_FLAG) != 0);
     }
 
     private static void writeTrailingFlag(ByteBuf output, boolean flag, WireVersion wireVersion) {

@@ -1,6 +1,7 @@
 package io.causalkv.simulator;
 
 import static io.causalkv.simulator.ScriptedCluster.PARTITION_KEYS;
+import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,6 +53,17 @@ class StrandedWriteTest {
                 .isInstanceOf(Reply.Value.class);
         assertThat(cluster.sendGet(2, STRANDED_KEY, getToken(), Request.ReadMode.LATEST))
                 .isInstanceOf(Reply.Failure.class);
+    }
+
+    @Test
+    void refusesStrandedKeyInOneRoundTrip() {
+        writer.moveToSite(5);
+        writer.getRefusal(STRANDED_KEY);
+        long startMicros = cluster.getCluster().getTrueTimeMicros();
+
+        writer.getRefusal(STRANDED_KEY);
+
+        assertThat(cluster.getCluster().getTrueTimeMicros() - startMicros).isLessThan(60 * MILLISECOND);
     }
 
     @Test

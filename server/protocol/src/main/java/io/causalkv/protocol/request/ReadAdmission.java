@@ -137,7 +137,18 @@ public final class ReadAdmission {
 
     void parkOrRefuse(Refusal refusal, Request request, Consumer<Reply> onReply, long deadlineMicros, Runnable retry) {
         if (!refusal.imminent() || !parked.tryPark(request, deadlineMicros, retry)) {
-            onReply.accept(refusal.toReply(request));
+            boolean refusesLastResort = refusal.code() == ErrorCode.REPLICA_BEHIND && isReplicaCurrent(request);
+            onReply.accept(new Reply.Failure(
+                    request.id(), refusal.code(), refusal.message(), refusal.imminent(), refusesLastResort));
         }
+    }
+
+    /** Returns whether the replica of a get or scan follows the frontier. If so, {@code lastResort} has no effect. */
+    private boolean isReplicaCurrent(Request read) {
+        Key key = read instanceof Request.Scan scan ? scan.range().start() : ((Request.Get) read).key();
+        Replica replica = node.state().findReplicaByLocator(key.getLocator());
+        return replica != null
+                && tracker.isReporting()
+                && replica.findStreamBehind(node.state().getFrontier()) == null;
     }
 }

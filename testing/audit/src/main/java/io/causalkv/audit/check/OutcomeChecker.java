@@ -7,9 +7,6 @@ import io.causalkv.core.ErrorCode;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /** Checks which of one cohort's operations succeeded against the replicas that were up. */
 public final class OutcomeChecker {
@@ -51,9 +48,12 @@ public final class OutcomeChecker {
             }
             return;
         }
-        if (operation.error() != null && (!isWrite || operation.items().stream().noneMatch(item -> availability.canServeItem(operation, item)))) {
+        if (operation.error() != null
+                && (!isWrite
+                        || operation.items().stream().noneMatch(item -> availability.canServeItem(operation, item)))) {
             boolean isFast = operation.endMicros() - operation.startMicros() <= FAST_FAILURE_MICROS;
-            findings.incrementCount("unavoidable %s refusals %s 250 ms".formatted(operation.kind(), isFast ? "within" : "after"));
+            findings.incrementCount(
+                    "unavoidable %s refusals %s 250 ms".formatted(operation.kind(), isFast ? "within" : "after"));
         }
         if (isWrite) {
             findings.incrementCount("writes that had to fail");

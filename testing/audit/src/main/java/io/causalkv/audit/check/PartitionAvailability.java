@@ -59,8 +59,8 @@ final class PartitionAvailability {
                         && replicaSites.get(partition).contains(outage.site()))
                 .toList();
         boolean wasInTransit = concurrentOutages.stream()
-                .anyMatch(outage ->
-                        outage.isActive() && writeMicros - Window.DETECTION_MICROS < outage.completeMicros());
+                .anyMatch(
+                        outage -> outage.isActive() && writeMicros - Window.DETECTION_MICROS < outage.completeMicros());
         List<String> liveSites = liveReplicaSites.get(partition);
         return wasInTransit
                 || (liveSites.size() < replicaSites.get(partition).size()

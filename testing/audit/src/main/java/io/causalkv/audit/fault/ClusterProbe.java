@@ -16,7 +16,6 @@ import io.causalkv.server.admin.DumpEntry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -60,7 +59,8 @@ final class ClusterProbe {
         ClusterMap map = mapSource.getMap();
         return datasets.stream()
                 .map(dataset -> IntStream.range(0, Dataset.PARTITION_COUNT)
-                        .mapToObj(partition -> listReplicaSites(map, dataset.getKey(partition * Item.KEYS_PER_PARTITION)))
+                        .mapToObj(
+                                partition -> listReplicaSites(map, dataset.getKey(partition * Item.KEYS_PER_PARTITION)))
                         .toList())
                 .toList();
     }
@@ -68,7 +68,8 @@ final class ClusterProbe {
     private List<String> listReplicaSites(ClusterMap map, Key key) {
         List<Site> sites = listReplicaIds(map, key).stream().map(map::getSiteOf).toList();
         List<String> groups = sites.stream()
-                .flatMap(site -> Stream.concat(Stream.of(site.name()), site.failureGroups().stream()).distinct())
+                .flatMap(site -> Stream.concat(Stream.of(site.name()), site.failureGroups().stream())
+                        .distinct())
                 .toList();
         if (Set.copyOf(groups).size() < groups.size()) {
             findings.addViolation(

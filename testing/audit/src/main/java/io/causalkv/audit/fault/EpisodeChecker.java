@@ -1,9 +1,8 @@
 package io.causalkv.audit.fault;
 
-import java.util.concurrent.TimeUnit;
-import io.causalkv.audit.history.FaultState;
 import io.causalkv.audit.check.Findings;
 import io.causalkv.audit.check.Rule;
+import io.causalkv.audit.history.FaultState;
 import io.causalkv.audit.history.HistoryClock;
 import io.causalkv.audit.history.HistoryFile;
 import io.causalkv.audit.history.Window;
@@ -11,10 +10,9 @@ import io.causalkv.audit.traffic.Traffic;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /** Records the windows of an episode and checks the recovery from it, whoever injects its faults. */
 final class EpisodeChecker {
@@ -45,7 +43,8 @@ final class EpisodeChecker {
         long startMicros = HistoryClock.readMicros();
         var replicaSites = probe.listReplicaSites();
         activity.runActivity();
-        windows.appendRecord(new Window(startMicros, HistoryClock.readMicros(), faults, promisesAvailability, replicaSites));
+        windows.appendRecord(
+                new Window(startMicros, HistoryClock.readMicros(), faults, promisesAvailability, replicaSites));
     }
 
     /** Runs {@code export}, which must write {@code exportFile}, and records its result and a window around it. */

@@ -1,8 +1,7 @@
 package io.causalkv.audit.fault;
 
-import java.util.Set;
-import io.causalkv.audit.history.FaultState;
 import io.causalkv.audit.check.Findings;
+import io.causalkv.audit.history.FaultState;
 import io.causalkv.audit.history.HistoryClock;
 import io.causalkv.audit.history.HistoryFile;
 import io.causalkv.audit.history.Window;
@@ -11,6 +10,7 @@ import io.causalkv.audit.traffic.Traffic;
 import io.causalkv.core.map.ClusterMap;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
@@ -50,10 +50,10 @@ public final class ExternalSchedule {
             FaultControl.logEvent("episode %s, sites down: %s".formatted(name, new TreeSet<>(fault.downSites())));
             findings.incrementCount("episode EXTERNAL");
             long windowMicros = fault.healMicros() - HistoryClock.readMicros();
-            if (!fault.downSites().isEmpty()
-                    && windowMicros > Window.DETECTION_MICROS) {
+            if (!fault.downSites().isEmpty() && windowMicros > Window.DETECTION_MICROS) {
                 checker.recordWindow(
-                        FaultState.NONE.applyChange(fault.downSites(), Set.of(), fault.beginMicros(), fault.completeMicros()),
+                        FaultState.NONE.applyChange(
+                                fault.downSites(), Set.of(), fault.beginMicros(), fault.completeMicros()),
                         fault.promisesAvailability(),
                         () -> sleepUntil(fault.healMicros()));
             }

@@ -1,8 +1,8 @@
 package io.causalkv.audit.fault;
 
-import io.causalkv.audit.history.FaultState;
 import io.causalkv.audit.check.Findings;
 import io.causalkv.audit.check.Rule;
+import io.causalkv.audit.history.FaultState;
 import io.causalkv.audit.history.HistoryClock;
 import io.causalkv.cluster.Fault;
 import io.causalkv.cluster.FaultAction;
@@ -67,7 +67,8 @@ final class FaultControl {
 
     private void updateState(long beginMicros) throws IOException {
         var graph = new SiteGraph(cluster.getMap(), cluster.listFaults());
-        state = state.applyChange(graph.findDownSites(), graph.getFailedLinks(), beginMicros, HistoryClock.readMicros());
+        state = state.applyChange(
+                graph.findDownSites(), graph.getFailedLinks(), beginMicros, HistoryClock.readMicros());
     }
 
     /** Returns the nodes that no topology change has removed. */

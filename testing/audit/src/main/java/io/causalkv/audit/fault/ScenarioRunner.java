@@ -1,8 +1,6 @@
 package io.causalkv.audit.fault;
 
-import java.util.concurrent.TimeUnit;
 import io.causalkv.audit.history.Window;
-import io.causalkv.audit.history.HistoryClock;
 import io.causalkv.cluster.Fault;
 import io.causalkv.cluster.FaultAction;
 import io.causalkv.cluster.FaultTarget;
@@ -21,9 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.concurrent.TimeUnit;
 
 /** Applies a scenario to random targets. The caller heals the faults that remain. */
 final class ScenarioRunner {
@@ -138,8 +135,7 @@ final class ScenarioRunner {
     private void recordOutage(int groupCount) throws IOException, InterruptedException {
         // A long outage outlasts the maximum version age, and with it the retention of tombstones.
         int seconds = random.nextInt(6) == 0 ? 40 : 10;
-        checker.recordWindow(
-                control.getState(), groupCount <= 2, () -> Thread.sleep(Duration.ofSeconds(seconds)));
+        checker.recordWindow(control.getState(), groupCount <= 2, () -> Thread.sleep(Duration.ofSeconds(seconds)));
     }
 
     private void runWipeThenOutage() throws IOException, InterruptedException {
@@ -364,12 +360,16 @@ final class ScenarioRunner {
     }
 
     /** Keeps the active faults for a random time, and records a window for what remains after the detection time. */
-    private void recordFaultsBetween(int minMillis, int maxMillis, boolean promisesAvailability) throws IOException, InterruptedException {
+    private void recordFaultsBetween(int minMillis, int maxMillis, boolean promisesAvailability)
+            throws IOException, InterruptedException {
         long durationMicros = TimeUnit.MILLISECONDS.toMicros(random.nextInt(minMillis, maxMillis));
         if (durationMicros <= Window.DETECTION_MICROS) {
             TimeUnit.MICROSECONDS.sleep(durationMicros);
         } else {
-            checker.recordWindow(control.getState(), promisesAvailability, () -> TimeUnit.MICROSECONDS.sleep(durationMicros - Window.DETECTION_MICROS));
+            checker.recordWindow(
+                    control.getState(),
+                    promisesAvailability,
+                    () -> TimeUnit.MICROSECONDS.sleep(durationMicros - Window.DETECTION_MICROS));
         }
     }
 

@@ -29,7 +29,8 @@ public record FaultState(List<Outage> outages, Set<Set<String>> failedLinks) {
     }
 
     public boolean isSiteDown(String site) {
-        return outages.stream().anyMatch(outage -> outage.isActive() && outage.site().equals(site));
+        return outages.stream()
+                .anyMatch(outage -> outage.isActive() && outage.site().equals(site));
     }
 
     public boolean isLinkFailed(String site, String otherSite) {
