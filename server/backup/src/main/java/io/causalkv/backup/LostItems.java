@@ -39,8 +39,7 @@ record LostItems(ClusterMap map, Map<Integer, LossExtent> extentsByShardId, Surv
                     values.add(item.toValue(item.version()));
                 }
             } else if (isDamaged) {
-                // Outside such ranges a replica has this version, a newer one, or has purged the delete that followed
-                // it.
+                // Elsewhere a replica has this version or a newer one, or has purged a later delete.
                 damagedItemsByShardId
                         .computeIfAbsent(extent.shardId(), _ -> new LinkedHashMap<>())
                         .put(item.key(), item);

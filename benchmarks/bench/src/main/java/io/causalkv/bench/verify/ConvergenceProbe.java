@@ -72,7 +72,8 @@ public final class ConvergenceProbe {
     }
 
     /**
-     * Compares the replicas from the last heal, or from the end of a run with no fault, until they agree. Call it before the first fault. The result is empty after a timeout.
+     * Compares the replicas from the last heal, or from the end of a run with no fault, until they agree.
+     * Call it before the first fault. The result is empty after a timeout.
      *
      * @param onAgreement receives the seconds after the heal at which the changes agreed, or a snapshot was taken
      */

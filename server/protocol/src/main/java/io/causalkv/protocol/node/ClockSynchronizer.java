@@ -86,9 +86,8 @@ final class ClockSynchronizer {
     void followLoggedPosition(long position) {
         highestLoggedPosition = Math.max(highestLoggedPosition, position);
         if (clock.isEstablished()) {
-            // Wall clocks that are behind do not show for how long the nodes that are still down went on. If only the
-            // time is
-            // behind, it came from a message that was queued.
+            // Wall clocks that are behind do not show for how long the nodes that are still down went on.
+            // If only the time is behind, it came from a message that was queued.
             boolean isFarBehind = position - Math.max(clock.getTimeMicros(), estimateWallTime())
                     > node.config().maxClockAheadMicros() + node.getTimeoutMicros();
             clock.advanceTo(position + (isFarBehind ? RESTART_MARGIN_MICROS : 1));

@@ -175,9 +175,8 @@ public final class LossMonitor {
                 .map(member -> new LostCopy(
                         member.nodeId(), member.role(), incarnationByPeerId.getOrDefault(member.nodeId(), 0L)))
                 .collect(Collectors.toSet());
-        // The established time rises when the time steps forward. A sole survivor has no cluster time after a restart,
-        // but
-        // its versions are at or below its watermarks.
+        // The established time rises when the time steps forward. A sole survivor has no cluster time
+        // after a restart, but its versions are at or below its watermarks.
         long lostAtMicros = loss.suspectedThrough() > 0 && areCovered(replica, lostCopies)
                 ? node.clock().getEstablishedTimeMicros()
                 : Math.max(node.clock().getTimeMicros(), replica.getStatus().getMaxReceived());
