@@ -206,6 +206,42 @@ class ShardLossTest {
         assertThat(cluster.getCount("event.divergence_repaired")).isZero();
     }
 
+    /** Node 2 fails as node 0 opens its stream, so only the temporary disk of node 1 sees that stream continue. */
+    @Test
+    void refusesAWriteOfTwoTemporaryDisksIfTheOriginHasLostItsHostRecord() {
+        writer.putValue(MESSAGE);
+        cluster.getNode(0).killNode();
+        cluster.getNode(0).unmountVolume();
+        long resumedCount = cluster.getCount("event.stream_resumed");
+        cluster.getNode(0).startNode();
+        cluster.runUntil(() -> cluster.getCount("event.stream_resumed") > resumedCount, 10 * SECOND);
+        cluster.getNode(2).killNode();
+        restartNode1(SimulatedNode::unmountVolume);
+        assertThat(cluster.sendRequest(0, cluster.createPut(MESSAGE))).isInstanceOf(Reply.Done.class);
+
+        restartNodes(
+                node -> {
+                    node.remountVolume();
+                    if (node.getId() == 0) {
+                        node.replaceHost();
+                    }
+                },
+                0,
+                1);
+
+        assertRefusedEverywhere(ErrorCode.RECOVERING, 0, 1, 2);
+    }
+
+    @Test
+    void needsNoOperatorIfAllVolumesMoveToNewHosts() {
+        Version version = writeWhileNode2IsDown();
+
+        restartNodes(SimulatedNode::replaceHost, 0, 1, 2, 3, 4);
+
+        assertThat(writer.getValue(MESSAGE).version()).isEqualTo(version);
+        assertThat(cluster.getCount("event.rollback_detected")).isZero();
+    }
+
     @Test
     void needsNoOperatorIfARemountedMemberHasCaughtUpBeforeTheOriginIsWiped() {
         Version version = writeWhileNode1LacksItsVolume();

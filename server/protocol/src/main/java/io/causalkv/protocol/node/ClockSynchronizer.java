@@ -199,12 +199,17 @@ final class ClockSynchronizer {
     }
 
     private long findHighestPosition() {
+        // A new map can have reset an old disk's streams, and kept only their writes.
+        long retainedPosition = node.state().getReplicas().stream()
+                .flatMap(replica -> replica.listRetainedWrites().stream())
+                .mapToLong(held -> held.entry().position())
+                .reduce(node.state().getFrontier().getTimestamp(), Math::max);
         return node.state().getReplicas().stream()
                 .flatMap(replica -> replica.getStreams().stream())
                 .flatMapToLong(stream ->
                         LongStream.of(stream.getReceived(), stream.getFence().withheld()))
                 .filter(position -> position != Watermarks.SEALED)
-                .reduce(node.state().getFrontier().getTimestamp(), Math::max);
+                .reduce(retainedPosition, Math::max);
     }
 
     private IntStream addSelf(Collection<Integer> nodeIds) {

@@ -164,9 +164,7 @@ public final class DiskTracker {
         Remount previous = replica.getLoss().remount();
         var remount = new Remount(
                 previous.retainsWrites() ? previous.phase() : Remount.Phase.RETURNED,
-                previous.lackedOriginIds()
-                        .uniteWith(replica.isInitialized() ? originIds : NodeSet.EMPTY)
-                        .subtract(NodeSet.of(replica.getSelf().nodeId())));
+                previous.lackedOriginIds().uniteWith(replica.isInitialized() ? originIds : NodeSet.EMPTY));
         commits.stageRecord(new LogRecord.LossChanged(
                 replica.getShard().id(), replica.getLoss().withRemount(remount)));
     }

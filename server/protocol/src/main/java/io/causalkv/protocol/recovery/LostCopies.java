@@ -54,8 +54,9 @@ record LostCopies(ClusterMap map, Replica replica, Map<Integer, ReplicaStatus> s
 
     /** Returns whether a write can have no copy if the members that {@code isLost} selects have none. */
     private boolean canLoseWrite(Predicate<Member> isLost) {
-        NodeSet lackedOriginIds = statuses.values().stream()
-                .map(status -> status.loss().remount().lackedOriginIds())
+        NodeSet lackedOriginIds = statuses.entrySet().stream()
+                .map(entry ->
+                        entry.getValue().loss().remount().lackedOriginIds().subtract(NodeSet.of(entry.getKey())))
                 .reduce(NodeSet.EMPTY, NodeSet::uniteWith);
         return spansTwoSites(isLost)
                 || replica.getShard().members().stream()

@@ -61,16 +61,12 @@ public final class StreamResumer {
                     : Math.max(maxLimit, status.getFence(node.id()).end());
             if (theirs == null) {
                 unansweredIds.set(peer.nodeId());
-            } else if (!stream.getWatermarks().includes(theirs)) {
+            } else if (!stream.getWatermarks().includes(theirs)
+                    || RemountRecovery.mayHideRollback(replica, peer, status)) {
                 int shardId = replica.getShard().id();
                 node.reportEvent(NodeEvent.Type.ROLLBACK_DETECTED, "shard=" + shardId + " peer=" + peer.nodeId());
                 node.commits().stageRecord(new LogRecord.ReplicaMarked(shardId, false, true));
                 return;
-            } else if (status != null
-                    && status.phase().mayLackAcknowledgedWrites()
-                    && replica.getLoss().remount().lackedOriginIds().contains(peer.nodeId())) {
-                // Only the peer's missing disk may know that this node has extended its stream on another disk.
-                unansweredIds.set(peer.nodeId());
             }
         }
         if ((unansweredIds.isEmpty() && stream.findNextWrite(stream.getComplete()) == null)
