@@ -32,9 +32,9 @@ final class AsyncFrameWriter implements AutoCloseable {
     private static final long MAX_SUBMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     /** The pause after a slow submission, as a multiple of its duration. It bounds the loop's share of such waits. */
-    private static final int PAUSE_RATIO = 200;
+    private static final int PAUSE_RATIO = 50;
 
-    private static final long MAX_PAUSE_NANOS = TimeUnit.MINUTES.toNanos(1);
+    private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private static final int ENOSPC = 28;
     private static final int EDQUOT = 122;
