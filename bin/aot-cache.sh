@@ -1,6 +1,6 @@
 # shellcheck shell=bash
-# Sourced by bin/causalkv. The JVM's ahead-of-time cache holds a node's classes and lambdas, already loaded and linked.
-# A node runs correctly without it, and only starts later. See journal/jit-compilation.md.
+# Sourced by bin/causalkv. The JVM's ahead-of-time cache holds a node's classes, already linked, and the profiles of its
+# hot methods. A node runs correctly without it, and only gets fast later. See journal/jit-compilation.md.
 
 # Prints the path of the cache for the JDK $1 and the library directory $2. The name changes with everything that would
 # make the JVM reject the file: the JDK, and the order, sizes and modification times of the jars.
@@ -22,10 +22,10 @@ create_aot_cache() (
   echo "causalkv: creating the nodes' ahead-of-time cache" >&2
   training_directory=$(mktemp -d) || return 0
   trap 'rm -rf "$training_directory" "$cache".new*' EXIT
-  # The cache gets no machine code, which would depend on this processor, and no profiles, which gained nothing.
-  if timeout --foreground --signal KILL 120 "$jdk/bin/java" "@$installation/bin/jvm.options" \
+  # The cache gets no machine code, which would depend on this processor.
+  if timeout --foreground --signal KILL 180 "$jdk/bin/java" "@$installation/bin/jvm.options" \
     "@$installation/bin/node.options" -Xmx512m -XX:-AlwaysPreTouch -XX:+UseSerialGC -XX:-AOTAdapterCaching \
-    -XX:-AOTRecordTraining "-XX:AOTCacheOutput=$cache.new" -cp "$jar_directory/*" io.causalkv.cli.AotTraining \
+    "-XX:AOTCacheOutput=$cache.new" -cp "$jar_directory/*" io.causalkv.cli.AotTraining \
     "$training_directory" </dev/null >"$cache.log" 2>&1 && sync "$cache.new"; then
     mv "$cache.new" "$cache"
   elif (($? == 130)); then

@@ -5,6 +5,7 @@ RUN useradd --system --uid 10001 causalkv && install -d -o causalkv /var/lib/cau
 COPY bin /opt/causalkv/bin
 COPY lib /opt/causalkv/lib
 COPY workloads /opt/causalkv/workloads
+RUN /opt/causalkv/bin/causalkv create-aot-cache
 
 USER 10001
 VOLUME /var/lib/causalkv

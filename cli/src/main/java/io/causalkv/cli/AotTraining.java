@@ -1,5 +1,6 @@
 package io.causalkv.cli;
 
+import io.causalkv.server.config.EmulationConfig;
 import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.Session;
 import io.causalkv.cluster.NodePorts;
@@ -24,26 +25,24 @@ import java.util.stream.IntStream;
 
 /**
  * The training run of the nodes' ahead-of-time cache, which {@code bin/aot-cache.sh} starts. Three nodes in this
- * process serve requests while one of them fails and restarts, so that the JVM records the classes and lambdas of a
- * start, an outage and a catch-up.
+ * process serve a steady load while one of them fails and restarts. The JVM records the classes that they load, and which
+ * methods it compiles with which profiles, so that a later node compiles those before its first request.
  */
 final class AotTraining {
     private static final String TOPOLOGY = "{name: training, sites: {a: {region: r}, b: {region: r}, c: {region: r}},"
-            + " default_keyspace: {replicas: 3}}";
+            + " default_keyspace: {replicas: 3}, round_trip_ms: {a: {b: 30, c: 40}, b: {c: 50}}}";
     private static final int SITE_COUNT = 3;
-    private static final int KEY_COUNT = 50;
     private static final long STORAGE_MEMORY_BYTES = 32 << 20;
-    private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
 
-    /** Longer than the failure timeout, so that the frontier gets a cap. */
-    private static final Duration PHASE_DURATION = Duration.ofMillis(1500);
+    /** Longer than the failure timeout, so that the frontier gets a cap, and long enough for the optimizing compiler. */
+    private static final Duration PHASE_DURATION = Duration.ofSeconds(5);
 
     private AotTraining() {}
 
     /** The only argument is an empty directory for the nodes' files. */
     public static void main(String[] arguments) {
         try {
-            runTraining(Path.of(arguments[0]));
+            runTraining(Path.of(arguments[0]), PHASE_DURATION);
             System.exit(ExitStatus.SUCCESS);
         } catch (IOException | RuntimeException e) {
             System.err.println("the training run failed: " + e);
@@ -51,24 +50,20 @@ final class AotTraining {
         }
     }
 
-    static void runTraining(Path directory) throws IOException {
+    static void runTraining(Path directory, Duration phaseDuration) throws IOException {
         NodeMain.prepareProcess();
         ClusterMap map = createMap();
         Path mapFile = Files.write(directory.resolve("cluster-map.bin"), ClusterMapCodec.toBytes(map));
-        Node seed = map.getNode(0);
         try (NodeServer _ = startNode(0, mapFile);
                 NodeServer _ = startNode(1, mapFile);
-                CausalKvClient client = CausalKvClient.createBuilder()
-                        .setSeeds(seed.host() + ":" + seed.port())
-                        .setTimeout(START_TIMEOUT)
-                        .connect()) {
-            Session session = client.openSession();
+                var load = new TrainingLoad(map.getNode(0))) {
             try (NodeServer _ = startNode(2, mapFile)) {
-                sendRequests(session, Duration.ZERO);
+                load.addClients(map.getSites());
+                load.sendRequests(phaseDuration);
             }
-            sendRequests(session, PHASE_DURATION);
+            load.sendRequests(phaseDuration);
             try (NodeServer restarted = startNode(2, mapFile)) {
-                sendRequests(session, PHASE_DURATION);
+                load.sendRequests(phaseDuration.multipliedBy(2));
                 restarted.fetchStatus().join();
             }
         }
@@ -87,25 +82,11 @@ final class AotTraining {
         Path configFile = mapFile.resolveSibling(nodeId + ".yaml");
         NodeConfigFile.writeConfig(
                 NodeConfig.createDefault(nodeId, mapFile.resolveSibling("data-" + nodeId), mapFile)
-                        .withStorage(StorageConfig.ofMemoryBytes(STORAGE_MEMORY_BYTES)),
+                        .withStorage(StorageConfig.ofMemoryBytes(STORAGE_MEMORY_BYTES))
+.withEmulation(new EmulationConfig(true, mapFile.resolveSibling("rules.json"))),
                 configFile);
         return NodeServer.start(NodeConfigFile.readConfig(configFile), NodeMain.loadServices());
     }
 
-    /** Sends one round of requests, and further ones until {@code duration} has elapsed. */
-    private static void sendRequests(Session session, Duration duration) {
-        List<Key> keys = IntStream.range(0, KEY_COUNT)
-                .mapToObj(index -> Key.of("training", "key-" + index))
-                .toList();
-        long startNanos = System.nanoTime();
-        do {
-            keys.stream()
-                    .map(key -> session.putValueAsync(key, key.getEncoded()))
-                    .toList()
-                    .forEach(CompletableFuture::join);
-            session.deleteValue(keys.getFirst());
-            session.getValues(keys);
-            var _ = session.streamPartition(keys.getLast()).toList();
-        } while (System.nanoTime() - startNanos < duration.toNanos());
-    }
+
 }

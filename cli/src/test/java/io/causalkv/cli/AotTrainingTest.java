@@ -1,5 +1,6 @@
 package io.causalkv.cli;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.nio.file.Path;
@@ -10,6 +11,6 @@ class AotTrainingTest {
     /** The launcher tolerates a failed training run, so nothing else would fail if this one broke. */
     @Test
     void servesEveryRequestThroughAnOutageAndARestart(@TempDir Path directory) {
-        assertThatNoException().isThrownBy(() -> AotTraining.runTraining(directory));
+        assertThatNoException().isThrownBy(() -> AotTraining.runTraining(directory, Duration.ofMillis(1500)));
     }
 }

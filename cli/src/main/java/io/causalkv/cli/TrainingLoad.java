@@ -1,0 +1,93 @@
+package io.causalkv.cli;
+
+import io.causalkv.client.CausalKvClient;
+import io.causalkv.client.Session;
+import io.causalkv.core.Key;
+import io.causalkv.core.map.Node;
+import io.causalkv.core.map.Site;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+
+/** The clients of {@link AotTraining}. Their requests arrive at a steady rate, so that the nodes batch them. */
+final class TrainingLoad implements AutoCloseable {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration TICK = Duration.ofMillis(1);
+    private static final int REQUESTS_PER_TICK = 30;
+
+    /** Bounds the requests in flight, so that a small machine gets a lower rate. */
+    private static final int SESSIONS_PER_CLIENT = 300;
+
+    /** Enough for a returning node to fetch the changed keys before their values. */
+    private static final int KEY_COUNT = 20_000;
+
+    private static final int MULTI_GET_KEY_COUNT = 20;
+    private static final int MAX_VALUE_BYTES = 1024;
+
+    private final Node seed;
+    private final List<Key> keys = IntStream.range(0, KEY_COUNT)
+            .mapToObj(index -> Key.of("training", "key-" + index))
+            .toList();
+    private final List<CausalKvClient> clients = new ArrayList<>();
+    private final Queue<Session> idleSessions = new ConcurrentLinkedQueue<>();
+    private final SplittableRandom random = new SplittableRandom(0);
+
+    TrainingLoad(Node seed) {
+        this.seed = seed;
+    }
+
+    /** Connects one client at each of {@code sites}. */
+    void addClients(List<Site> sites) {
+        for (Site site : sites) {
+            clients.add(CausalKvClient.createBuilder()
+                    .setSeeds(seed.host() + ":" + seed.port())
+                    .setSite(site.name())
+                    .setThreadCount(1)
+                    .setTimeout(REQUEST_TIMEOUT)
+                    .setReturnPeriod(Duration.ZERO)
+                    .connect());
+        }
+        for (int count = 0; count < SESSIONS_PER_CLIENT; count++) {
+            clients.forEach(client -> idleSessions.add(client.openSession()));
+        }
+    }
+
+    /** Sends one request of each kind, which must succeed, and then gets and writes for {@code duration}. */
+    void sendRequests(Duration duration) {
+        Session session = clients.getFirst().openSession();
+        session.putValue(keys.getFirst(), new byte[1]);
+        session.getValues(keys.subList(0, MULTI_GET_KEY_COUNT));
+        session.getPartition(keys.getFirst());
+        long startNanos = System.nanoTime();
+        while (System.nanoTime() - startNanos < duration.toNanos()) {
+            for (int count = 0; count < REQUESTS_PER_TICK && !idleSessions.isEmpty(); count++) {
+                Session idle = idleSessions.remove();
+                var _ = sendRequest(idle).whenComplete((_, _) -> idleSessions.add(idle));
+            }
+            LockSupport.parkNanos(TICK.toNanos());
+        }
+    }
+
+    @Override
+    public void close() {
+        clients.forEach(CausalKvClient::close);
+    }
+
+    private CompletableFuture<?> sendRequest(Session session) {
+        // The inner bound skews the keys, so that reads meet unsettled versions.
+        Key key = keys.get(random.nextInt(1 + random.nextInt(KEY_COUNT)));
+        int percentile = random.nextInt(100);
+        if (percentile < 80) {
+            return session.getValueAsync(key);
+        }
+        return percentile < 98
+                ? session.putValueAsync(key, new byte[random.nextInt(MAX_VALUE_BYTES)])
+                : session.deleteValueAsync(key);
+    }
+}
