@@ -34,6 +34,12 @@ final class ClientConnection
     /** The unsent output at which large replies to requests in flight are replaced by refusals. */
     private static final int MAX_OUTPUT_BYTES = 32 << 20;
 
+    /** While the node batches, the values for a distant client share packets for this long. */
+    private static final long DISTANT_DEFERRAL_MICROS = 3_500;
+
+    /** The round trip from which a client is distant, so that the deferral adds little to its latency. */
+    private static final long DISTANT_ROUND_TRIP_MICROS = 20_000;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private final ClientFrontend frontend;
@@ -46,6 +52,7 @@ final class ClientConnection
     private final ServerMetrics metrics;
     private final RequestQueue requests = new RequestQueue();
     private final FrameOutput output;
+    private final boolean distant;
     private final BiConsumer<ByteBuf, Reply> replyEncoder;
     private int requestsInFlight;
     private long turnReplyBytes;
@@ -57,7 +64,7 @@ final class ClientConnection
     private long incompleteSinceNanos = NEVER;
     private long unsentSinceNanos = NEVER;
 
-    ClientConnection(ClientFrontend frontend, ByteStream stream, Principal principal, WireVersion wireVersion) {
+    ClientConnection(ClientFrontend frontend, ByteStream stream, Principal principal, WireVersion wireVersion, long roundTripMicros) {
         this.frontend = frontend;
         this.stream = stream;
         this.principal = principal;
@@ -66,7 +73,8 @@ final class ClientConnection
         scheduler = frontend.admission().scheduler();
         memory = frontend.admission().memory();
         charge = memory.createCharge(this);
-        output = new FrameOutput(loop, stream);
+        output = new FrameOutput(loop, stream, DISTANT_DEFERRAL_MICROS);
+ distant = roundTripMicros >= DISTANT_ROUND_TRIP_MICROS;
         replyEncoder = (buffer, reply) -> ReplyCodec.writeReply(buffer, reply, wireVersion);
     }
 
@@ -216,7 +224,7 @@ final class ClientConnection
             metrics.countRefusal(failure.code());
         }
         if (!closed) {
-            int byteCount = output.writeFrame(replyEncoder, reply);
+            int byteCount = distant && reply instanceof Reply.Value && loop.getPollIntervalNanos() > 0 ? output.writeDeferrableFrame(replyEncoder, reply) : output.writeFrame(replyEncoder, reply);
             metrics.addCount(Counter.CLIENT_SENT_BYTES, byteCount);
             turnReplyBytes += byteCount;
             charge.addBytes(byteCount);

@@ -19,11 +19,9 @@ public final class FrameOutput extends OutputBatcher {
     /** An iteration sends this fraction of a longer backlog, so that slicing does not limit the throughput. */
     private static final int SLICES_PER_BACKLOG = 4;
 
-    /** Deferrable frames leave at most this often, unless they can share the packet of another frame. */
-    private static final long DEFERRAL_NANOS = TimeUnit.MICROSECONDS.toNanos(PeerNetwork.MAX_DEFERRAL_MICROS);
-
     private final NodeLoop loop;
     private final ByteStream stream;
+    private final long deferralNanos;
     /** A large chunk, and those that follow it. */
     private final ArrayDeque<ByteBuf> backlog = new ArrayDeque<>(0);
 
@@ -33,11 +31,17 @@ public final class FrameOutput extends OutputBatcher {
     private int deferrableBytes;
 
     public FrameOutput(NodeLoop loop, ByteStream stream) {
+        this(loop, stream, 0);
+    }
+
+    /** Deferrable frames leave at most every {@code deferralMicros}, unless they can share the packet of another frame. */
+    public FrameOutput(NodeLoop loop, ByteStream stream, long deferralMicros) {
+        deferralNanos = TimeUnit.MICROSECONDS.toNanos(deferralMicros);
         this.loop = loop;
         this.stream = stream;
     }
 
-    /** As {@link #writeFrame}, for a message that no request waits for. */
+    /** As {@link #writeFrame}, for a message that may wait for others. */
     public <T> int writeDeferrableFrame(BiConsumer<ByteBuf, T> encoder, T message) {
         int byteCount = writeFrame(encoder, message);
         deferrableBytes += byteCount;
@@ -46,7 +50,7 @@ public final class FrameOutput extends OutputBatcher {
 
     /** Returns when the buffered frames must be written. */
     long getDueNanos() {
-        return getBufferedBytes() > deferrableBytes ? 0 : lastWriteNanos + DEFERRAL_NANOS;
+        return getBufferedBytes() > deferrableBytes ? 0 : lastWriteNanos + deferralNanos;
     }
 
     /** Writes the buffered frames, and closes the stream. */

@@ -1,6 +1,7 @@
 package io.causalkv.server.peer;
 
 import io.causalkv.client.transport.HostResolver;
+import io.causalkv.protocol.host.PeerNetwork;
 import io.causalkv.client.transport.Sockets;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.wire.Frames;
@@ -209,7 +210,7 @@ final class OutboundConnection implements ByteStream.Listener {
     }
 
     private void sendHello() {
-        output = new FrameOutput(loop, Objects.requireNonNull(stream));
+        output = new FrameOutput(loop, Objects.requireNonNull(stream), PeerNetwork.MAX_DEFERRAL_MICROS);
         output.writeFrame(PeerHello::writeHello, hello);
     }
 }

@@ -1,5 +1,8 @@
 package io.causalkv.server.frontend;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.Executor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
@@ -35,6 +38,8 @@ class ClientFrontendTest {
     private static final int FLOOD_COUNT = 20_000;
 
     private long prefetchCount;
+ private Executor replyExecutor = Runnable::run;
+ private LongFunction<Reply> replyFactory = id -> new Reply.Done(id, Context.EMPTY);
     private final NodeLoop loop = new NodeLoop("unused", EventLoops.createHandlerFactory());
     private final ServerMetrics metrics = new ServerMetrics();
     private final AdmissionControl admission = AdmissionControl.createControl(ServerLimits.DEFAULT, loop, metrics);
@@ -110,6 +115,30 @@ class ClientFrontendTest {
         assertThat(client.replies).hasSize(10).allMatch(Reply.Done.class::isInstance);
     }
 
+    @ParameterizedTest
+    @CsvSource({"100000, 2000000, 1", "100000, 0, 2", "500, 2000000, 2"})
+    void defersASecondValueOnlyForADistantClientOfANodeThatBatches(long roundTripMicros, long pollIntervalNanos, int expectedReplyCount) throws InterruptedException {
+        replyFactory = id -> new Reply.Value(id, Context.EMPTY, null, null, 0);
+        loop.setPollInterval(pollIntervalNanos);
+        var client = new TestClient(roundTripMicros);
+        var heldReplies = new ArrayList<Runnable>();
+        replyExecutor = heldReplies::add;
+        client.sendRequests(2, ClientFrontendTest::createRequest);
+        Thread.sleep(5);
+        runIteration();
+
+        // The loop's time stands still until the next iteration.
+        for (Runnable reply : heldReplies) {
+            reply.run();
+            loop.flushOutputs();
+        }
+        assertThat(client.replies).hasSize(expectedReplyCount);
+
+        Thread.sleep(5);
+        runIteration();
+        assertThat(client.replies).hasSize(2);
+    }
+
     private static Request createRequest(long id) {
         return new Request.Compact(id, Context.EMPTY);
     }
@@ -125,16 +154,24 @@ class ClientFrontendTest {
         while (System.nanoTime() < endNanos) {
             Thread.onSpinWait();
         }
-        onReply.accept(new Reply.Done(request.id(), Context.EMPTY));
+        replyExecutor.execute(() -> onReply.accept(replyFactory.apply(request.id())));
     }
 
     private final class TestClient {
         final List<Reply> replies = new ArrayList<>();
         private final FrameInput input = new FrameInput();
-        private final ByteStream.Listener connection = frontend.acceptConnection(
+        private final ByteStream.Listener connection;
+
+        TestClient() {
+            this(0);
+        }
+
+        TestClient(long roundTripMicros) {
+            connection = frontend.acceptConnection(
                 new StubByteStream(this::receiveChunk, () -> fail("the connection was closed")),
                 Principal.UNRESTRICTED,
-                WireVersion.LATEST);
+                WireVersion.LATEST, roundTripMicros);
+        }
 
         void sendRequests(int count, LongFunction<Request> requestFactory) {
             ByteBuf chunk = Unpooled.buffer();
