@@ -1,15 +1,11 @@
 package io.causalkv.cli;
 
-import io.causalkv.server.config.EmulationConfig;
-import io.causalkv.client.CausalKvClient;
-import io.causalkv.client.Session;
 import io.causalkv.cluster.NodePorts;
-import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
-import io.causalkv.core.map.Node;
 import io.causalkv.core.wire.ClusterMapCodec;
 import io.causalkv.server.NodeMain;
 import io.causalkv.server.NodeServer;
+import io.causalkv.server.config.EmulationConfig;
 import io.causalkv.server.config.NodeConfig;
 import io.causalkv.server.config.NodeConfigFile;
 import io.causalkv.storage.StorageConfig;
@@ -19,9 +15,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
  * The training run of the nodes' ahead-of-time cache, which {@code bin/aot-cache.sh} starts. Three nodes in this
@@ -83,10 +76,8 @@ final class AotTraining {
         NodeConfigFile.writeConfig(
                 NodeConfig.createDefault(nodeId, mapFile.resolveSibling("data-" + nodeId), mapFile)
                         .withStorage(StorageConfig.ofMemoryBytes(STORAGE_MEMORY_BYTES))
-.withEmulation(new EmulationConfig(true, mapFile.resolveSibling("rules.json"))),
+                        .withEmulation(new EmulationConfig(true, mapFile.resolveSibling("rules.json"))),
                 configFile);
         return NodeServer.start(NodeConfigFile.readConfig(configFile), NodeMain.loadServices());
     }
-
-
 }

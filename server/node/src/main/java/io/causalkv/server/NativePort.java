@@ -1,10 +1,10 @@
 package io.causalkv.server;
 
-import io.causalkv.core.map.Node;
-import io.causalkv.core.map.Site;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Node;
+import io.causalkv.core.map.Site;
 import io.causalkv.core.wire.Fields;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.ReplyCodec;
@@ -186,9 +186,10 @@ final class NativePort implements ConnectionAcceptor.Port {
             Emulator emulator = runtime.getEmulator();
             ByteStream stream = emulator == null ? socket : emulator.wrapClientStream(socket, map, hello.site());
             Site site = map.findSite(hello.site());
- Node self = map.findNode(nodeId);
- long roundTripMicros = site == null || self == null ? 0 : site.roundTripMicros().get(self.siteId());
- passStream(stream, runtime.getFrontend().acceptConnection(stream, principal, wireVersion, roundTripMicros));
+            Node self = map.findNode(nodeId);
+            long roundTripMicros =
+                    site == null || self == null ? 0 : site.roundTripMicros().get(self.siteId());
+            passStream(stream, runtime.getFrontend().acceptConnection(stream, principal, wireVersion, roundTripMicros));
         }
 
         private void passStream(ByteStream stream, ByteStream.Listener listener) {

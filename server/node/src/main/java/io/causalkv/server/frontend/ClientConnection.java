@@ -64,7 +64,12 @@ final class ClientConnection
     private long incompleteSinceNanos = NEVER;
     private long unsentSinceNanos = NEVER;
 
-    ClientConnection(ClientFrontend frontend, ByteStream stream, Principal principal, WireVersion wireVersion, long roundTripMicros) {
+    ClientConnection(
+            ClientFrontend frontend,
+            ByteStream stream,
+            Principal principal,
+            WireVersion wireVersion,
+            long roundTripMicros) {
         this.frontend = frontend;
         this.stream = stream;
         this.principal = principal;
@@ -74,7 +79,7 @@ final class ClientConnection
         memory = frontend.admission().memory();
         charge = memory.createCharge(this);
         output = new FrameOutput(loop, stream, DISTANT_DEFERRAL_MICROS);
- distant = roundTripMicros >= DISTANT_ROUND_TRIP_MICROS;
+        distant = roundTripMicros >= DISTANT_ROUND_TRIP_MICROS;
         replyEncoder = (buffer, reply) -> ReplyCodec.writeReply(buffer, reply, wireVersion);
     }
 
@@ -224,7 +229,9 @@ final class ClientConnection
             metrics.countRefusal(failure.code());
         }
         if (!closed) {
-            int byteCount = distant && reply instanceof Reply.Value && loop.getPollIntervalNanos() > 0 ? output.writeDeferrableFrame(replyEncoder, reply) : output.writeFrame(replyEncoder, reply);
+            int byteCount = distant && reply instanceof Reply.Value && loop.getPollIntervalNanos() > 0
+                    ? output.writeDeferrableFrame(replyEncoder, reply)
+                    : output.writeFrame(replyEncoder, reply);
             metrics.addCount(Counter.CLIENT_SENT_BYTES, byteCount);
             turnReplyBytes += byteCount;
             charge.addBytes(byteCount);

@@ -23,7 +23,8 @@ public record ClientFrontend(
         Consumer<List<Key>> rowPrefetcher) {
 
     /** Returns the listener for the stream of an authenticated client, whose site is {@code roundTripMicros} away. */
-    public ByteStream.Listener acceptConnection(ByteStream stream, Principal principal, WireVersion wireVersion, long roundTripMicros) {
+    public ByteStream.Listener acceptConnection(
+            ByteStream stream, Principal principal, WireVersion wireVersion, long roundTripMicros) {
         return new ClientConnection(this, stream, principal, wireVersion, roundTripMicros);
     }
 }

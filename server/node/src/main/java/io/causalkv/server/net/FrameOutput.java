@@ -1,7 +1,6 @@
 package io.causalkv.server.net;
 
 import io.causalkv.client.transport.OutputBatcher;
-import io.causalkv.protocol.host.PeerNetwork;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;

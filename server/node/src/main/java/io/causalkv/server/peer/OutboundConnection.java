@@ -1,12 +1,12 @@
 package io.causalkv.server.peer;
 
 import io.causalkv.client.transport.HostResolver;
-import io.causalkv.protocol.host.PeerNetwork;
 import io.causalkv.client.transport.Sockets;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.wire.Frames;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.ReplyCodec;
+import io.causalkv.protocol.host.PeerNetwork;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.PeerMessageCodec;
 import io.causalkv.server.metrics.ServerMetrics.Counter;

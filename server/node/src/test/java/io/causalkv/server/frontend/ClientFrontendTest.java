@@ -1,8 +1,5 @@
 package io.causalkv.server.frontend;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.Executor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
@@ -27,10 +24,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Scheduling and shedding, with the test as the loop's thread and with a handler that is slower than the arrivals. */
 class ClientFrontendTest {
@@ -38,8 +38,8 @@ class ClientFrontendTest {
     private static final int FLOOD_COUNT = 20_000;
 
     private long prefetchCount;
- private Executor replyExecutor = Runnable::run;
- private LongFunction<Reply> replyFactory = id -> new Reply.Done(id, Context.EMPTY);
+    private Executor replyExecutor = Runnable::run;
+    private LongFunction<Reply> replyFactory = id -> new Reply.Done(id, Context.EMPTY);
     private final NodeLoop loop = new NodeLoop("unused", EventLoops.createHandlerFactory());
     private final ServerMetrics metrics = new ServerMetrics();
     private final AdmissionControl admission = AdmissionControl.createControl(ServerLimits.DEFAULT, loop, metrics);
@@ -117,7 +117,8 @@ class ClientFrontendTest {
 
     @ParameterizedTest
     @CsvSource({"100000, 2000000, 1", "100000, 0, 2", "500, 2000000, 2"})
-    void defersASecondValueOnlyForADistantClientOfANodeThatBatches(long roundTripMicros, long pollIntervalNanos, int expectedReplyCount) throws InterruptedException {
+    void defersASecondValueOnlyForADistantClientOfANodeThatBatches(
+            long roundTripMicros, long pollIntervalNanos, int expectedReplyCount) throws InterruptedException {
         replyFactory = id -> new Reply.Value(id, Context.EMPTY, null, null, 0);
         loop.setPollInterval(pollIntervalNanos);
         var client = new TestClient(roundTripMicros);
@@ -168,9 +169,10 @@ class ClientFrontendTest {
 
         TestClient(long roundTripMicros) {
             connection = frontend.acceptConnection(
-                new StubByteStream(this::receiveChunk, () -> fail("the connection was closed")),
-                Principal.UNRESTRICTED,
-                WireVersion.LATEST, roundTripMicros);
+                    new StubByteStream(this::receiveChunk, () -> fail("the connection was closed")),
+                    Principal.UNRESTRICTED,
+                    WireVersion.LATEST,
+                    roundTripMicros);
         }
 
         void sendRequests(int count, LongFunction<Request> requestFactory) {

@@ -54,6 +54,11 @@ public interface VersionStore {
      */
     RowCursor openCursor(LocatorSet locators, long sincePosition);
 
+    /** As {@link #openCursor}, for a peer that waits. The rows may come from memory, and are then not those of one instant. */
+    default RowCursor openCatchUpCursor(LocatorSet locators, long sincePosition) {
+        return openCursor(locators, sincePosition);
+    }
+
     /** Opens a cursor over all of {@code locators} for a task that can wait, so that it does not hurry a flush. */
     default RowCursor openBackgroundCursor(LocatorSet locators) {
         return openCursor(locators, -1);

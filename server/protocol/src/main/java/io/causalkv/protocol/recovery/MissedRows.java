@@ -59,7 +59,9 @@ final class MissedRows implements VersionStore.RowCursor {
         return new MissedRows(
                 store,
                 new ArrayDeque<>(keys),
-                scanPosition == NO_SCAN ? null : store.openCursor(node.state().getLocators(replica), scanPosition));
+                scanPosition == NO_SCAN
+                        ? null
+                        : store.openCatchUpCursor(node.state().getLocators(replica), scanPosition));
     }
 
     @Override

@@ -51,7 +51,7 @@ final class OutgoingRanges extends OutgoingTransfer {
         VersionStore store = node.host().store();
         return offer.sincePosition() == 0
                 ? store.openSortedCursor(locators)
-                : store.openCursor(
+                : store.openCatchUpCursor(
                         offer.ranges().getRangeCount() > MAX_SOUGHT_RANGE_COUNT ? shardLocators : locators,
                         offer.sincePosition());
     }

@@ -56,6 +56,7 @@ final class RecordRing {
 
     private long clearedAddress;
     private long maxEvictedTimestamp;
+    private long maxEvictedPosition = Long.MIN_VALUE;
 
     RecordRing(Arena arena, long byteCount, long maxEvictedTimestamp, StorageRuntime.Worker pageCommitter) {
         long maxRecordCount = byteCount / (Records.MIN_SIZE + INDEX_BYTES_PER_RECORD);
@@ -82,6 +83,19 @@ final class RecordRing {
 
     void raiseMaxEvictedTimestamp(long timestamp) {
         maxEvictedTimestamp = Math.max(maxEvictedTimestamp, timestamp);
+    }
+
+    /** Returns the highest position of a row whose record was evicted. */
+    long getMaxEvictedPosition() {
+        return maxEvictedPosition;
+    }
+
+    long getHeadAddress() {
+        return head;
+    }
+
+    long getTailAddress() {
+        return tail;
     }
 
     long getPinnedBytes() {
@@ -204,6 +218,7 @@ final class RecordRing {
             } else {
                 if (records.hasRow(offset)) {
                     raiseMaxEvictedTimestamp(records.getVersion(offset).timestamp());
+                    maxEvictedPosition = Math.max(maxEvictedPosition, records.getPosition(offset));
                 }
                 removeRecord(offset);
             }

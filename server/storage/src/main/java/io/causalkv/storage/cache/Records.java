@@ -148,6 +148,16 @@ final class Records {
         return RowCodec.readVersion(memory, getPayloadOffset(offset));
     }
 
+    /** The record must have a row. */
+    long getPosition(long offset) {
+        return RowCodec.readPosition(memory, getPayloadOffset(offset));
+    }
+
+    Key readKey(long offset) {
+        return Key.fromEncoded(
+                memory.asSlice(offset + HEADER_BYTES, getKeyLength(offset)).toArray(JAVA_BYTE));
+    }
+
     @Nullable
     Row readRow(long offset, Key key) {
         int payloadLength = getPayloadLength(offset);

@@ -46,20 +46,27 @@ public final class RowCache implements AutoCloseable {
     private final RecordIndex index;
     private final Records records;
     private final AdmissionFilter admission;
+    private final CachedChanges changes;
     private final int[] prefetchHashes = new int[MAX_PREFETCH_COUNT];
     private final long[] prefetchEntries = new long[MAX_PREFETCH_COUNT + 1];
     private long maxMergedTimestamp = Long.MIN_VALUE;
 
-    /** {@code maxStoredTimestamp} is a bound on the timestamps in the engine. */
-    public RowCache(long byteCount, long maxStoredTimestamp, StorageRuntime.Worker pageCommitter) {
+    /** {@code maxStoredTimestamp} and {@code maxStoredPosition} are bounds on the rows in the engine. */
+    public RowCache(
+            long byteCount, long maxStoredTimestamp, long maxStoredPosition, StorageRuntime.Worker pageCommitter) {
         this.ring = new RecordRing(arena, byteCount, maxStoredTimestamp, pageCommitter);
         this.index = ring.getIndex();
         this.records = ring.getRecords();
         this.admission = new AdmissionFilter(byteCount);
+        this.changes = new CachedChanges(ring, maxStoredPosition);
     }
 
     public long getCapacity() {
         return records.getCapacity();
+    }
+
+    public CachedChanges getChanges() {
+        return changes;
     }
 
     /** Returns the memory that cannot be reused before all frozen and mutable rows are flushed. */
@@ -120,10 +127,14 @@ public final class RowCache implements AutoCloseable {
 
     public MergeResult mergeRow(Row row) {
         maxMergedTimestamp = Math.max(maxMergedTimestamp, row.version().timestamp());
+        changes.recordMerge(row.position());
         byte[] key = row.key().getEncoded();
         int hash = index.computeHash(key);
         long offset = ring.findRecord(key, hash);
         int flags = row.version().timestamp() > ring.getMaxEvictedTimestamp() ? DIRTY | VERIFIED : DIRTY;
+        if (((flags | (offset == NOT_FOUND ? 0 : records.getFlags(offset))) & VERIFIED) == 0) {
+            changes.recordUnverifiedMerge(row.position());
+        }
         boolean coalesced = false;
         if (offset != NOT_FOUND) {
             if (!isNewerThanRecord(row, offset)) {
@@ -140,6 +151,7 @@ public final class RowCache implements AutoCloseable {
         }
         if (!ring.appendRecord(key, hash, row, flags)) {
             ring.raiseMaxEvictedTimestamp(row.version().timestamp());
+            changes.forgetMerges();
             return MergeResult.NO_SPACE;
         }
         return coalesced ? MergeResult.COALESCED : MergeResult.ADDED;
@@ -170,6 +182,7 @@ public final class RowCache implements AutoCloseable {
 
     /** Returns the rows merged since the last call. They stay in the cache until {@link #releaseOldestRange}. */
     public DirtyRange freezeRows() {
+        changes.recordFreeze();
         return ring.freezeRecords();
     }
 
@@ -182,6 +195,7 @@ public final class RowCache implements AutoCloseable {
     public void clearRows(LocatorSet locators) {
         ring.raiseMaxEvictedTimestamp(maxMergedTimestamp);
         ring.clearRecords(locators);
+        changes.forgetMerges();
     }
 
     @Override

@@ -82,6 +82,14 @@ public final class Engine implements AutoCloseable {
         return database.getMetadata().maxTimestamp();
     }
 
+    /** Returns a bound on the positions of all rows, which is at least 0. */
+    public long getMaxPosition() {
+        EngineMetadata metadata = database.getMetadata();
+        return metadata.changeLists().stream()
+                .mapToLong(EngineMetadata.ChangeList::maxPosition)
+                .reduce(Math.max(0, metadata.unindexedPosition()), Math::max);
+    }
+
     public void updateMetrics() throws IOException {
         metrics.setValue(StorageMetric.STORE_DISK_BYTES, readProperty("total-sst-files-size"));
         metrics.setValue(StorageMetric.COMPACTION_ERRORS, readProperty("background-errors"));

@@ -91,7 +91,7 @@ public final class RowCodec {
         return memory.get(LONG, offset) ^ Long.MIN_VALUE;
     }
 
-    static long readPosition(MemorySegment memory, long offset) {
+    public static long readPosition(MemorySegment memory, long offset) {
         return memory.get(LONG, offset + POSITION_OFFSET);
     }
 

@@ -10,6 +10,7 @@ import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.storage.StorageConfig;
 import io.causalkv.storage.StorageMetric;
+import io.causalkv.storage.cache.CachedChanges;
 import io.causalkv.storage.cache.RowCache;
 import io.causalkv.storage.engine.EncodedRow;
 import io.causalkv.storage.engine.Engine;
@@ -35,6 +36,7 @@ public final class CachedStore implements VersionStore, AutoCloseable {
     private final RowCache cache;
     private final WriteBuffer buffer;
     private final ReadScheduler reads;
+    private final CacheCursors cacheCursors;
     private final StorageRuntime.Worker writer;
     /** Separate from the readers, so that a catch-up does not delay clients. */
     private final StorageRuntime.Worker cursorWorker;
@@ -52,10 +54,14 @@ public final class CachedStore implements VersionStore, AutoCloseable {
         this.engine = engine;
         this.runtime = runtime;
         this.metrics = runtime.getMetrics();
-        this.cache =
-                new RowCache(config.rowCacheBytes(), engine.getMaxTimestamp(), runtime.createWorker("cache-commit", 1));
+        this.cache = new RowCache(
+                config.rowCacheBytes(),
+                engine.getMaxTimestamp(),
+                engine.getMaxPosition(),
+                runtime.createWorker("cache-commit", 1));
         this.buffer = new WriteBuffer(cache);
         this.reads = new ReadScheduler(runtime, engine, buffer, config.readerCount());
+        this.cacheCursors = new CacheCursors(runtime);
         this.writer = runtime.createWorker("store-write", 1);
         this.cursorWorker = runtime.createWorker("store-cursor", config.readerCount());
     }
@@ -100,6 +106,14 @@ public final class CachedStore implements VersionStore, AutoCloseable {
     @Override
     public RowCursor openCursor(LocatorSet locators, long sincePosition) {
         return openCursor(locators, sincePosition, buffer.copyMutableRows(locators));
+    }
+
+    @Override
+    public RowCursor openCatchUpCursor(LocatorSet locators, long sincePosition) {
+        CachedChanges.Reader reader = buffer.getChanges().openReader(locators, sincePosition);
+        return reader == null
+                ? openCursor(locators, sincePosition)
+                : cacheCursors.openCursor(reader, () -> openCursor(locators, sincePosition));
     }
 
     @Override

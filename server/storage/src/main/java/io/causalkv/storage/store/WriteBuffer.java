@@ -8,6 +8,7 @@ import io.causalkv.core.map.LocatorSet;
 import io.causalkv.protocol.host.VersionStore.Lookup;
 import io.causalkv.protocol.host.VersionStore.RowPage;
 import io.causalkv.protocol.message.Row;
+import io.causalkv.storage.cache.CachedChanges;
 import io.causalkv.storage.cache.DirtyRange;
 import io.causalkv.storage.cache.RowCache;
 import io.causalkv.storage.engine.EncodedRow;
@@ -134,6 +135,12 @@ final class WriteBuffer {
         return current.getSpilledRows().isEmpty()
                 ? cache.copyMutableRows(locators, Math.min(MAX_COPY_BYTES, cache.getCapacity() / 8))
                 : null;
+    }
+
+    /** Returns the changes that the cache holds, with every merge so far. */
+    CachedChanges getChanges() {
+        merges.applyMerges();
+        return cache.getChanges();
     }
 
     /** Returns whether the engine may still hold a row of {@code key} that has been cleared. */

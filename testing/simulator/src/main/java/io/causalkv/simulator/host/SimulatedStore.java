@@ -71,6 +71,7 @@ final class SimulatedStore implements VersionStore {
                 || row.version().isNewerThan(stored.version())
                 || (row.version().equals(stored.version()) && random.nextBoolean())) {
             applyChange(new Change(row.key(), row));
+            cursors.forEach(cursor -> cursor.offerLaterRow(row));
         }
     }
 
@@ -103,6 +104,15 @@ final class SimulatedStore implements VersionStore {
                 .filter(row -> row.position() > sincePosition || random.drawChance(extraRowProbability))
                 .toList();
         return new Cursor(new ArrayDeque<>(random.drawSample(selected, selected.size())));
+    }
+
+    /** A cursor over a cache also yields rows that are merged after it was opened. */
+    @Override
+    public RowCursor openCatchUpCursor(LocatorSet locators, long sincePosition) {
+        var cursor = (Cursor) openCursor(locators, sincePosition);
+        cursor.followedLocators = locators;
+        cursor.laterRowCount = random.drawOne(0, 8);
+        return cursor;
     }
 
     @Override
@@ -310,6 +320,8 @@ final class SimulatedStore implements VersionStore {
     /** Yields each row as it was when the cursor opened, or the key's current row if that is newer. */
     private final class Cursor implements RowCursor {
         private final Queue<Row> remainingRows;
+        private LocatorSet followedLocators = LocatorSet.ALL;
+        private int laterRowCount;
         private boolean readInFlight;
         private boolean closed;
 
@@ -340,6 +352,13 @@ final class SimulatedStore implements VersionStore {
         public void close() {
             closed = true;
             cursors.remove(this);
+        }
+
+        void offerLaterRow(Row row) {
+            if (laterRowCount > 0 && followedLocators.contains(row.key().getLocator())) {
+                laterRowCount--;
+                remainingRows.add(row);
+            }
         }
 
         private List<Row> takeRows(int maxBytes) {
