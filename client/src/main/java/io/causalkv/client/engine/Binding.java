@@ -38,7 +38,7 @@ final class Binding {
     private int probeOffset;
     private long availableMicros;
     private long unavailableMicros;
-    private long lastProbeMicros;
+    private long nextIdleProbeMicros = Long.MIN_VALUE;
     private Site site;
     private Health health = Health.UNKNOWN;
     private boolean closed;
@@ -90,8 +90,8 @@ final class Binding {
         }
     }
 
-    void handleTick(long nowMicros, long elapsedMicros, Binding current) {
-        health = siteNodeIds.length == 0 ? Health.DOWN : monitorSite(nowMicros, current);
+    void handleTick(long nowMicros, long elapsedMicros, boolean isCurrent) {
+        health = siteNodeIds.length == 0 ? Health.DOWN : monitorSite(nowMicros, isCurrent);
         if (health == Health.AVAILABLE
                 && dispatcher.config.rebindEnabled()
                 && PartitionDetector.isCutOff(dispatcher, site, nowMicros)) {
@@ -105,14 +105,11 @@ final class Binding {
         }
     }
 
-    private Health monitorSite(long nowMicros, Binding current) {
-        // Thousands of idle clients would otherwise overload a site as it returns.
-        boolean mayProbe = current == this
-                || current.health != Health.AVAILABLE
-                || nowMicros - lastProbeMicros >= dispatcher.pings.getReturnProbeIntervalMicros();
-        lastProbeMicros = mayProbe ? nowMicros : lastProbeMicros;
+    private Health monitorSite(long nowMicros, boolean isCurrent) {
+        boolean mayProbe = !dispatcher.pings.isIdle() || tryStartIdleProbe(nowMicros);
         NodeLink monitor = getLink(monitorNodeId);
-        boolean isPingDue = current != this
+        boolean isPingDue = !isCurrent
+                || dispatcher.pings.isIdle()
                 || getNodeHealth(monitor) != Health.AVAILABLE
                 || dispatcher.pings.tryStartPing(monitor.getStateAgeMicros(nowMicros), availableMicros);
         useLink(monitor, mayProbe && isPingDue, nowMicros);
@@ -151,6 +148,14 @@ final class Binding {
             isFirstProbe = false;
         }
         return best;
+    }
+
+    private boolean tryStartIdleProbe(long nowMicros) {
+        if (nowMicros < nextIdleProbeMicros) {
+            return false;
+        }
+        nextIdleProbeMicros = nowMicros + PingSchedule.IDLE_INTERVAL_MICROS;
+        return true;
     }
 
     private static void useLink(NodeLink link, boolean refreshesState, long nowMicros) {

@@ -26,7 +26,7 @@ final class ClusterView {
     private boolean expired;
     private long reportMicros = LONG_AGO;
 
-    /** When the live set was last reported, or the bound site was available and so could have been asked for it. */
+    /** When the live set was last reported, or was not asked for because the bound site was available or the client idle. */
     private long confirmedMicros;
 
     ClusterView(long nowMicros) {
@@ -99,8 +99,8 @@ final class ClusterView {
         confirmedMicros = nowMicros;
     }
 
-    void handleTick(long nowMicros, boolean boundSiteAvailable) {
-        confirmedMicros = boundSiteAvailable ? nowMicros : confirmedMicros;
+    void handleTick(long nowMicros, boolean isConfirmed) {
+        confirmedMicros = isConfirmed ? nowMicros : confirmedMicros;
         expired |= wasExpiredAt(nowMicros);
     }
 }

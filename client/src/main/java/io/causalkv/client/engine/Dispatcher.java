@@ -172,11 +172,11 @@ final class Dispatcher {
         lastTickMicros = nowMicros;
         retryBudget.recordElapsed(elapsedMicros);
         hedgeBudget.recordElapsed(elapsedMicros);
-        pings.recordElapsed(elapsedMicros);
+        pings.recordIdleTime(operations.getSize() == 0 ? elapsedMicros : 0);
         links.handleTick(nowMicros, elapsedMicros);
         if (selector != null) {
             selector.handleTick(nowMicros, elapsedMicros);
-            view.handleTick(nowMicros, selector.getCurrent().getHealth() == Binding.Health.AVAILABLE);
+            view.handleTick(nowMicros, pings.isIdle() || selector.getCurrent().getHealth() == Binding.Health.AVAILABLE);
         }
         discovery.handleTick(nowMicros);
         operations.visitDue(nowMicros, operation -> operation.handleTimer(nowMicros));

@@ -18,6 +18,7 @@ final class HealthCheck implements PolledTask {
     HealthCheck(Dispatcher dispatcher, Callback<ClientHealth> callback) {
         this.dispatcher = dispatcher;
         this.callback = callback;
+        dispatcher.pings.recordUse();
         startMicros = dispatcher.host.getMonotonicMicros();
     }
 

@@ -7,30 +7,37 @@ package io.causalkv.client.engine;
 final class PingSchedule {
     static final long MIN_INTERVAL_MICROS = 100_000;
     static final long ACTIVE_INTERVAL_MICROS = 1_000_000;
+    static final long IDLE_INTERVAL_MICROS = 30_000_000;
 
-    private static final long IDLE_INTERVAL_MICROS = 30_000_000;
     private static final int OPERATIONS_PER_PING = 100;
 
-    /** An interval is this fraction of the time for which the site has been available, or the client has been idle. */
-    private static final int ELAPSED_TIME_DIVISOR = 4;
+    /** The interval is at most this fraction of the time for which the site has been available. */
+    private static final int AVAILABLE_TIME_DIVISOR = 4;
 
     private long operationCount;
     private boolean pingRequested;
-    /** The time since the last operation, or since the engine's start. */
+    /** The time since the last operation or health check, or since the engine's start. */
     private long idleMicros;
 
     void recordOperation() {
         operationCount++;
+        recordUse();
+    }
+
+    void recordUse() {
         idleMicros = 0;
     }
 
-    void recordElapsed(long elapsedMicros) {
+    void recordIdleTime(long elapsedMicros) {
         idleMicros += elapsedMicros;
     }
 
-    /** Returns the time between two probes of the preferred site while another site is available. */
-    long getReturnProbeIntervalMicros() {
-        return Math.min(idleMicros / ELAPSED_TIME_DIVISOR, IDLE_INTERVAL_MICROS);
+    /**
+     * Returns whether the client is idle. It then probes rarely and does not rebind until its next use, because thousands of
+     * idle clients would fill the connections of the surviving nodes, and overload those that return.
+     */
+    boolean isIdle() {
+        return idleMicros >= IDLE_INTERVAL_MICROS;
     }
 
     void requestPing() {
@@ -42,7 +49,7 @@ final class PingSchedule {
         long intervalMicros = pingRequested || operationCount >= OPERATIONS_PER_PING
                 ? 0
                 : Math.min(
-                        Math.max(availableMicros, idleMicros) / ELAPSED_TIME_DIVISOR,
+                        availableMicros / AVAILABLE_TIME_DIVISOR,
                         operationCount > 0 ? ACTIVE_INTERVAL_MICROS : IDLE_INTERVAL_MICROS);
         if (sinceLastPingMicros < Math.max(MIN_INTERVAL_MICROS, intervalMicros)) {
             return false;

@@ -68,7 +68,7 @@ final class SiteSelector {
 
     void handleTick(long nowMicros, long elapsedMicros) {
         for (int index = 0; index < bindings.size(); index++) {
-            bindings.get(index).handleTick(nowMicros, elapsedMicros, current);
+            bindings.get(index).handleTick(nowMicros, elapsedMicros, bindings.get(index) == current);
         }
         if (!dispatcher.config.rebindEnabled() || dispatcher.getTerminalFailure() != null) {
             return;
@@ -81,7 +81,7 @@ final class SiteSelector {
                 advanceReturn(nowMicros);
             }
         } else if (current.getHealth() != Health.UNKNOWN) {
-            if (!searching) {
+            if (!searching && !dispatcher.pings.isIdle()) {
                 startSearch();
             }
             advanceSearch(nowMicros);

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which connections a client keeps, and how it finds the cluster again. */
 class ConnectionTest extends EngineFixture {
@@ -59,21 +60,39 @@ class ConnectionTest extends EngineFixture {
 
     @ParameterizedTest
     @EnumSource(names = {"SILENT", "STOPPED"})
-    void idleClientSendsFewRequestsWhileItIsAwayAndWhenItReturns(Mode mode) {
+    void idleClientProbesOnlyItsOwnSiteThroughAnOutage(Mode mode) {
         cluster.runFor(130_000_000);
         cluster.received.clear();
 
         cluster.nodes.get(0).mode = mode;
-        cluster.liveNodes = NodeSet.of(1, 2, 3);
         cluster.runFor(60_000_000);
-        assertThat(getBoundSite()).isEqualTo("s1");
         cluster.nodes.get(0).mode = Mode.UP;
-        cluster.liveNodes = NodeSet.of(0, 1, 2, 3);
         cluster.runFor(60_000_000);
 
-        assertThat(getBoundSite()).isEqualTo("s0");
-        assertThat(cluster.received).hasSizeLessThan(20);
-        assertThat(cluster.connectionCount).isLessThan(12);
+        assertThat(cluster.openConnections).containsExactly(0);
+        assertThat(cluster.received).hasSizeLessThan(6).allMatch(entry -> entry.nodeId() == 0);
+        assertThat(cluster.connectionCount).isLessThan(5);
+    }
+
+    @Test
+    void idleClientLeavesAFailedSiteAtItsNextOperation() {
+        failBoundSiteWhileIdle();
+
+        assertThat(runPut().latencyMicros).isLessThan(200_000);
+        assertThat(runGet().getResult().isFound()).isTrue();
+        cluster.runFor(200_000);
+
+        assertThat(getBoundSite()).isEqualTo("s1");
+    }
+
+    @Test
+    void idleClientLeavesAFailedSiteAtItsNextHealthCheck() {
+        failBoundSiteWhileIdle();
+
+        Outcome<ClientHealth> outcome = cluster.runOperation(engine::checkHealth);
+
+        assertThat(outcome.getResult().ready()).isTrue();
+        assertThat(getBoundSite()).isEqualTo("s1");
     }
 
     @Test
@@ -144,15 +163,18 @@ class ConnectionTest extends EngineFixture {
         assertThat(outcome.latencyMicros).isLessThan(300_000);
     }
 
-    @Test
-    void asksTheSeedsAgainAfterEveryKnownNodeWasReplaced() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 100_000_000})
+    void asksTheSeedsAgainAfterEveryKnownNodeWasReplaced(long idleMicros) {
         resolveSeedTo(0);
         restartEngine(CONFIG.withSeeds(List.of(SEED)));
         runPut().getResult();
+        cluster.runFor(idleMicros);
 
         IntStream.range(0, 4).forEach(nodeId -> cluster.nodes.get(nodeId).mode = Mode.STOPPED);
         cluster.replaceNodes(4, 5, 6);
         resolveSeedTo(5);
+        cluster.runFor(idleMicros);
 
         assertThat(runGet().getResult().value()).isEqualTo(VALUE);
     }
@@ -194,5 +216,12 @@ class ConnectionTest extends EngineFixture {
         Outcome<ClientHealth> outcome = cluster.runOperation(engine::checkHealth);
         assertThat(outcome.latencyMicros).isLessThan(1_000_000);
         return outcome.getResult();
+    }
+
+    private void failBoundSiteWhileIdle() {
+        cluster.runFor(130_000_000);
+        cluster.nodes.get(0).mode = Mode.SILENT;
+        cluster.liveNodes = NodeSet.of(1, 2, 3);
+        cluster.runFor(60_000_000);
     }
 }
