@@ -15,6 +15,7 @@ import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.Remount;
 import io.causalkv.protocol.message.ReplicaStatus;
+import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.protocol.state.CommitQueue;
 import io.causalkv.protocol.state.DurableState;
 import io.causalkv.protocol.state.Replica;
@@ -101,11 +102,11 @@ public final class DiskTracker {
                         || savedRecord.acknowledgedOriginIds().contains(originId));
     }
 
-    /** Lists the sender of {@code status} in the host record, if it has an open stream and this disk is not the primary. */
+    /** Lists the sender of {@code status} in the host record, if it extends a stream and this disk is not the primary. */
     void handleEchoedStatus(int senderId, PeerMessage.Status status) {
         if (primaryDiskId != history.diskId()
                 && host.records() != null
-                && !status.replicas().stream().allMatch(ReplicaStatus::collecting)) {
+                && status.replicas().stream().anyMatch(replica -> isExtended(replica, senderId))) {
             acknowledgedOriginIds = acknowledgedOriginIds.uniteWith(NodeSet.of(senderId));
             saveRecord();
         }
@@ -158,6 +159,15 @@ public final class DiskTracker {
     public boolean hasJoinedAfter(Member self, long position) {
         return history.joins().stream()
                 .anyMatch(join -> join.joinEpoch() == self.joinEpoch() && join.timeMicros() > position);
+    }
+
+    /** A stream that is still suspended after a restart has no write to acknowledge, and may prove to be rolled back. */
+    private boolean isExtended(ReplicaStatus replica, int originId) {
+        Watermarks stream = replica.findStream(originId);
+        return !replica.collecting()
+                && stream != null
+                && clock.isEstablished()
+                && stream.received() > clock.getEstablishedTimeMicros();
     }
 
     private void stageRemount(Replica replica, NodeSet originIds) {
