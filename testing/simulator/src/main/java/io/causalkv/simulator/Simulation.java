@@ -20,6 +20,7 @@ import io.causalkv.simulator.runtime.Trace;
 import io.causalkv.simulator.scenario.DiskLosses;
 import io.causalkv.simulator.scenario.FaultTrigger;
 import io.causalkv.simulator.scenario.FrontierAdversary;
+import io.causalkv.simulator.scenario.PromiseScope;
 import io.causalkv.simulator.scenario.Scenario;
 import io.causalkv.simulator.scenario.ScenarioKind;
 import io.causalkv.simulator.scenario.SimulatedImports;
@@ -93,7 +94,7 @@ public final class Simulation {
                     Scenario.BACKUP_MICROS, () -> cluster.getNodes().forEach(SimulatedNode::takeBackup));
         }
         OperationListener listener = scenario.kind().isOutage()
-                ? new LivenessChecker(cluster, testbed.ledger(), testbed.faults())
+                ? new LivenessChecker(cluster, testbed.ledger(), testbed.faults()).addSizeChecks()
                 : OperationListener.NONE;
         var workload = new Workload(cluster, testbed.ledger(), listener, scenario.workload());
         if (scenario.kind() == ScenarioKind.SITE_SESSION) {
@@ -103,6 +104,9 @@ public final class Simulation {
                     4 * scenario.workload().userCount());
         } else if (hasSiteUsers) {
             workload.addSiteUsers(testbed.faults());
+        }
+        if (!scenario.kind().isOutage()) {
+            addJudgedUsers(workload);
         }
         scheduleClockErrors();
         if (hasTinyChunks()) {
@@ -134,6 +138,13 @@ public final class Simulation {
             throw new Violation(
                     Violation.Kind.NO_CONVERGENCE, "the replicas converged only through the digest comparison");
         }
+    }
+
+    /** The scenario's own users may have short timeouts and never rebind, so further ones test the availability. */
+    private void addJudgedUsers(Workload workload) {
+        long delayMicros = scenario.kind() == ScenarioKind.ADVERSARIAL_FRONTIER ? scenario.getHealMicros() : 0;
+        var scope = new PromiseScope(cluster, testbed.faults(), events.getNowMicros() + delayMicros);
+        workload.addJudgedUsers(new LivenessChecker(cluster, testbed.ledger(), scope));
     }
 
     private void scheduleClockErrors() {
@@ -208,6 +219,10 @@ public final class Simulation {
                     .forEach(node -> counters.recordSample(
                             "outage.messages_per_node_second",
                             node.getSentMessageCount() * SECOND / events.getNowMicros()));
+        } else {
+            // The promises apply again after the heal, even if they covered none of the faults.
+            long endMicros = healMicros + LivenessChecker.computeTransitionMicros(scenario.config()) + SECOND;
+            events.runFor(Math.max(0, endMicros - events.getNowMicros()));
         }
         workload.stopUsers();
         imports.stopWrites();

@@ -6,11 +6,13 @@ import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.client.model.Failure;
 import io.causalkv.client.token.TokenCodec;
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.Site;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.message.Watermarks;
@@ -28,13 +30,15 @@ import java.util.Locale;
  * Checks availability, visibility, and the size of tokens and unsettled tables during an outage. It applies only if the healthy nodes reach each other, directly or through one relay.
  */
 public final class LivenessChecker implements OperationListener {
-    /** The time that the cluster has to adapt to a fault or a heal. */
+    /** The time that the cluster has to adapt to a fault or a heal, with the default failure timeout. */
     public static final long TRANSITION_MICROS = 3 * SECOND;
 
-    private static final long MAX_UNSETTLED_MICROS = 2 * TRANSITION_MICROS;
     private static final int MAX_TOKEN_BYTES = 4096;
 
     private static final long PROBE_INTERVAL_MICROS = 250 * MILLISECOND;
+
+    /** A cluster with more nodes is probed ten times as often, because its run measures the visibility delay. */
+    private static final int LARGE_CLUSTER_SIZE = 100;
 
     private final SimulatedCluster cluster;
     private final Environment environment;
@@ -42,8 +46,15 @@ public final class LivenessChecker implements OperationListener {
     private final FaultHistory faults;
     private final TokenCodec tokenCodec;
     private final RefusalClassifier classifier;
+    private final long transitionMicros;
+    private final long probeIntervalMicros;
     private long quorumCheckedAtMicros;
     private boolean hasQuorum;
+
+    /** False if two failed groups leave only one, whose frontier cannot advance. */
+    private boolean hasFrontier;
+
+    private boolean checksSizes;
     /** Whether more than 5% of the nodes have ever been down at once. */
     private boolean hadMajorOutage;
 
@@ -51,10 +62,22 @@ public final class LivenessChecker implements OperationListener {
         this.cluster = cluster;
         this.ledger = ledger;
         this.faults = faults;
+        probeIntervalMicros = PROBE_INTERVAL_MICROS / (cluster.getNodes().size() > LARGE_CLUSTER_SIZE ? 10 : 1);
+        transitionMicros = computeTransitionMicros(cluster.getConfig());
         classifier = new RefusalClassifier(cluster, ledger, faults);
         tokenCodec = new TokenCodec(cluster.getMap().getClusterId(), List.of());
         environment = cluster.getEnvironment();
+    }
+
+    /** Adds the bounds on tokens and unsettled tables, which hold only if no fault stalls the frontier for long. */
+    public LivenessChecker addSizeChecks() {
+        checksSizes = true;
         environment.events().scheduleRepeating(SECOND, this::checkUnsettledTables);
+        return this;
+    }
+
+    public static long computeTransitionMicros(ProtocolConfig config) {
+        return TRANSITION_MICROS * config.failureTimeoutMicros() / ProtocolConfig.DEFAULT.failureTimeoutMicros();
     }
 
     @Override
@@ -71,7 +94,7 @@ public final class LivenessChecker implements OperationListener {
         if (!hadMajorOutage) {
             environment.counters().recordSample("minor_faults.token_bytes", byteCount);
         }
-        if (byteCount > MAX_TOKEN_BYTES) {
+        if (checksSizes && byteCount > MAX_TOKEN_BYTES) {
             throw new Violation(
                     Violation.Kind.UNBOUNDED_STATE,
                     String.format(Locale.ROOT, "a token has byteCount=%d: %s", byteCount, session.getContext()));
@@ -80,7 +103,7 @@ public final class LivenessChecker implements OperationListener {
 
     @Override
     public void handleReadFailed(long startMicros, List<Key> keys, CausalPast past, Context token, Failure failure) {
-        if (!isSteadySince(startMicros)) {
+        if (!isSteadySince(startMicros) || isDueToSettings(failure.code())) {
             return;
         }
         String cause = classifier.findCause(keys, past, token);
@@ -93,10 +116,10 @@ public final class LivenessChecker implements OperationListener {
 
     @Override
     public void handleWriteFailed(long startMicros, WriteRecord write, Failure failure) {
-        if (!isSteadySince(startMicros)) {
+        if (!isSteadySince(startMicros) || isDueToSettings(failure.code())) {
             return;
         }
-        if (classifier.getHealthyReplicas(write.getKey()).size() >= 2) {
+        if (classifier.isWritable(write.getKey())) {
             throw new Violation(Violation.Kind.UNAVAILABLE, write + " failed avoidably: " + failure);
         }
         environment.counters().incrementSum("outage.necessary_refusals");
@@ -110,8 +133,20 @@ public final class LivenessChecker implements OperationListener {
         }
     }
 
+    /** Returns whether a limit that the scenario has lowered below its default explains {@code code}. */
+    private boolean isDueToSettings(ErrorCode code) {
+        ProtocolConfig config = cluster.getConfig();
+        return switch (code) {
+            case OVERLOADED ->
+                config.maxUnsettledBytes() < ProtocolConfig.DEFAULT.maxUnsettledBytes()
+                        || config.maxPendingReads() < ProtocolConfig.DEFAULT.maxPendingReads();
+            case VERSION_EXPIRED -> config.maxVersionAgeMicros() < ProtocolConfig.DEFAULT.maxVersionAgeMicros();
+            default -> false;
+        };
+    }
+
     private boolean isSteadySince(long timeMicros) {
-        return timeMicros - getSteadyStartMicros() >= TRANSITION_MICROS;
+        return timeMicros - getSteadyStartMicros() >= transitionMicros;
     }
 
     /** Returns the time of the last change of the faults, or the present if too few groups are up for any promise. */
@@ -121,6 +156,9 @@ public final class LivenessChecker implements OperationListener {
             hadMajorOutage |=
                     cluster.getNodes().stream().filter(faults::isHealthy).count()
                             < 0.95 * cluster.getNodes().size();
+            hasFrontier = cluster.spansTwoGroups(
+                    cluster.getNodes().stream().filter(faults::isHealthy).toList(),
+                    cluster.getMap().getEpoch());
             hasQuorum = areFaultsWithinTwoGroups()
                     || new GroupQuorum(
                                     cluster.getMap(),
@@ -133,11 +171,11 @@ public final class LivenessChecker implements OperationListener {
     }
 
     private void scheduleProbe(WriteRecord write, SimulatedNode replica, long acknowledgedMicros) {
-        environment.events().scheduleAfter(PROBE_INTERVAL_MICROS, () -> {
-            if (faults.isHealthy(replica)) {
+        environment.events().scheduleAfter(probeIntervalMicros, () -> {
+            if (classifier.getHealthyReplicas(write.getKey()).contains(replica)) {
                 var request = new Request.Get(0, write.getKey(), Context.EMPTY, Request.ReadMode.LATEST, true);
                 // A read selects its version before it waits for the disk.
-                boolean isDue = getDelayMicros(acknowledgedMicros) >= TRANSITION_MICROS - PROBE_INTERVAL_MICROS
+                boolean isDue = getDelayMicros(acknowledgedMicros) >= transitionMicros - probeIntervalMicros
                         && mustBeVisible(write, replica);
                 replica.runAction(protocol -> protocol.handleRequest(
                         request, reply -> checkProbe(write, replica, acknowledgedMicros, isDue, reply)));
@@ -149,7 +187,8 @@ public final class LivenessChecker implements OperationListener {
     private void checkProbe(
             WriteRecord write, SimulatedNode replica, long acknowledgedMicros, boolean wasDue, Reply reply) {
         long delayMicros = getDelayMicros(acknowledgedMicros);
-        if (!faults.isHealthy(replica)) {
+        if (!classifier.getHealthyReplicas(write.getKey()).contains(replica)
+                || (reply instanceof Reply.Failure failure && isDueToSettings(failure.code()))) {
             return;
         }
         if (reply instanceof Reply.Value value && showsWrite(value, write, replica)) {
@@ -161,7 +200,7 @@ public final class LivenessChecker implements OperationListener {
                                 "minor_faults.visibility_delay_ms",
                                 (environment.getNowMicros() - acknowledgedMicros) / MILLISECOND);
             }
-        } else if (delayMicros < TRANSITION_MICROS || (!wasDue && mustBeVisible(write, replica))) {
+        } else if (delayMicros < transitionMicros || (!wasDue && mustBeVisible(write, replica))) {
             scheduleProbe(write, replica, acknowledgedMicros);
         } else if (mustBeVisible(write, replica)) {
             throw new Violation(
@@ -187,7 +226,10 @@ public final class LivenessChecker implements OperationListener {
     /** A sole survivor cannot decide an entry of a failed origin, and no replica can show what none of them holds. */
     private boolean mustBeVisible(WriteRecord write, SimulatedNode replica) {
         List<SimulatedNode> survivors = classifier.getHealthyReplicas(write.getKey());
-        if (survivors.size() >= 2) {
+        if (!hasFrontier || write.lossAccepted) {
+            return false;
+        }
+        if (classifier.isWritable(write.getKey())) {
             return survivors.stream().anyMatch(write.durableNodes::contains);
         }
         return replica.getProtocol().listUnsettled().stream()
@@ -205,7 +247,7 @@ public final class LivenessChecker implements OperationListener {
 
     /** The table is bounded for an outage of any length if only the last, undecided writes of failed origins stay. */
     private void checkUnsettledTables() {
-        long oldestMicros = environment.getNowMicros() - MAX_UNSETTLED_MICROS;
+        long oldestMicros = environment.getNowMicros() - 2 * transitionMicros;
         for (SimulatedNode node : cluster.getNodes()) {
             if (!faults.isHealthy(node)) {
                 continue;

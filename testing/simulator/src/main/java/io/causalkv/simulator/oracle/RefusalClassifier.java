@@ -4,6 +4,7 @@ import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.map.Member;
 import io.causalkv.protocol.message.Entry;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
@@ -45,6 +46,17 @@ record RefusalClassifier(SimulatedCluster cluster, WriteLedger ledger, FaultHist
 
     List<SimulatedNode> getHealthyReplicas(Key key) {
         return cluster.getReplicas(key).stream().filter(faults::isHealthy).toList();
+    }
+
+    /** Returns whether the healthy replicas that no topology change has replaced span two groups. */
+    boolean isWritable(Key key) {
+        return cluster.spansTwoGroups(
+                cluster.getShard(key).members().stream()
+                        .filter(Member::isActive)
+                        .map(member -> cluster.getNode(member.nodeId()))
+                        .filter(faults::isHealthy)
+                        .toList(),
+                cluster.getMap().getEpoch());
     }
 
     private boolean dependsOnWriteInPartition(Context token, Key key) {

@@ -77,6 +77,10 @@ public record Fault(Action action, Scope target, long startMicros, long duration
             return delayMessages(peers, direction, UNLIMITED_DELAY_MICROS);
         }
 
+        boolean blocksAllMessages() {
+            return messageType == Object.class && (lossProbability == 1 || maxDelayMicros == UNLIMITED_DELAY_MICROS);
+        }
+
         public LinkAction restrictToType(Class<?> type) {
             return new LinkAction(peers, direction, type, lossProbability, maxDelayMicros);
         }

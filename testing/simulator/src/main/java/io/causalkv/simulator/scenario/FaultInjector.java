@@ -68,7 +68,11 @@ public final class FaultInjector implements FaultHistory {
                 .orElse(Long.MAX_VALUE);
     }
 
-    private static boolean takesDown(Fault fault, SimulatedNode node) {
+    List<Fault> getActiveFaults() {
+        return activeFaults;
+    }
+
+    static boolean takesDown(Fault fault, SimulatedNode node) {
         return fault.affectsWholeTarget() && fault.target().containsEndpoint(node.getEndpoint());
     }
 
@@ -202,7 +206,7 @@ public final class FaultInjector implements FaultHistory {
         }
     }
 
-    private static boolean affectsLink(Scope target, Fault.LinkAction action, Endpoint sender, Endpoint receiver) {
+    static boolean affectsLink(Scope target, Fault.LinkAction action, Endpoint sender, Endpoint receiver) {
         return (action.direction() != Fault.Direction.INBOUND
                         && target.containsEndpoint(sender)
                         && action.peers().containsEndpoint(receiver))

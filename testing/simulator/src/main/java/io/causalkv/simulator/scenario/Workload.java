@@ -19,6 +19,7 @@ import io.causalkv.simulator.runtime.SeededRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Users that issue random operations, move between sites, and pass tokens to each other. */
 public final class Workload {
@@ -27,6 +28,7 @@ public final class Workload {
     private static final int PROBE_WRITE_COUNT = 8;
 
     private static final int SITE_USER_COUNT = 6;
+    private static final int JUDGED_USER_COUNT = 4;
     private static final int HOT_KEY_COUNT = 3;
     private static final double HOT_FRACTION = 0.4;
     /** Reads of recently written keys are the ones that replicas disagree about. */
@@ -51,6 +53,7 @@ public final class Workload {
     private final List<Key> writtenKeys = new ArrayList<>();
 
     private final List<SiteUsers> siteUsers = new ArrayList<>();
+    private @Nullable Workload judgedUsers;
     private int sessionCount;
     private int activeUserCount;
     private boolean stopping;
@@ -93,13 +96,34 @@ public final class Workload {
         }
     }
 
+    /** Adds a few users whose clients rebind and wait 2.5 s, and whose outcomes go to {@code judge}. */
+    public void addJudgedUsers(OperationListener judge) {
+        judgedUsers = new Workload(
+                cluster,
+                ledger,
+                judge,
+                new WorkloadProfile(
+                        profile.keys(),
+                        JUDGED_USER_COUNT,
+                        profile.meanSessionLength(),
+                        200 * EventQueue.MILLISECOND,
+                        0.2,
+                        profile.deleteFraction(),
+                        profile.roamingFraction(),
+                        2500 * EventQueue.MILLISECOND,
+                        true));
+    }
+
     /** Lets each user finish its operation and start no other. */
     public void stopUsers() {
         stopping = true;
+        if (judgedUsers != null) {
+            judgedUsers.stopUsers();
+        }
     }
 
     public boolean isIdle() {
-        return activeUserCount == 0;
+        return activeUserCount == 0 && (judgedUsers == null || judgedUsers.isIdle());
     }
 
     /** Makes each session read, and some also write, and fails the simulation if any is refused. */
