@@ -488,7 +488,8 @@ public final class DurableState {
             Member oldSelf = mapLogged ? map.getShards().get(ancestorId).findMember(nodeId) : null;
             Replica old = findReplica(ancestorId);
             if (oldSelf != null && (self == null || self.joinEpoch() != oldSelf.joinEpoch())) {
-                if (!salvage.isActive()) {
+                // A replica that has reopened since a damaged log has had its membership confirmed by all its peers.
+                if (!salvage.isActive() || (!salvage.isReplaying() && old != null && !old.isCollecting())) {
                     discardedShardIds.set(shard.id());
                 } else if (old != null) {
                     salvage.retainWrites(listWrites(old, newMap.getLocators(id -> id == shard.id())));
