@@ -408,12 +408,17 @@ public final class ProtocolNode {
 
     /** Returns the entries that are not in the version store yet. */
     public List<HeldEntry> listUnsettled() {
-        var entries = new ArrayList<>(node.state().listUnassignedWrites());
+        var entries = new ArrayList<HeldEntry>();
         for (Replica replica : node.state().getReplicas()) {
             entries.addAll(replica.listEntries(_ -> 0));
             entries.addAll(replica.listRetainedWrites());
         }
         return entries;
+    }
+
+    /** Returns the writes from a damaged log that belong to no replica, and so cannot settle. */
+    public List<HeldEntry> listUnassignedWrites() {
+        return node.state().listUnassignedWrites();
     }
 
     public KeyDiagnostics explainKey(Key key, Context context) {

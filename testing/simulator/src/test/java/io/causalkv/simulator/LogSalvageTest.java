@@ -119,6 +119,22 @@ final class LogSalvageTest {
         cluster.awaitConvergence();
     }
 
+    /** A second recovery would count as a lost disk, although the node had reported that a peer may lose one again. */
+    @Test
+    void doesNotRecoverAgainAfterItHasReopenedItsStreams() {
+        // A flush waits for the stall twice, and so outlasts the rest of the recovery.
+        cluster.injectFault(NodeAction.DISK_STALL, 10 * SECOND, node.getId());
+        node.killNode();
+        node.damageLog(0);
+        node.startNode();
+        cluster.runUntil(node::hasRebuiltReplicas, 60 * SECOND);
+        node.killNode();
+        node.startNode();
+        assertThat(cluster.getDiagnostics(node.getId()).replicas())
+                .isNotEmpty()
+                .allMatch(replica -> replica.status().isWholeCopy());
+    }
+
     private void waitUntilRebuiltWithRow(SimulatedNode damaged, Key key) {
         cluster.runUntil(
                 () -> {
@@ -149,7 +165,7 @@ final class LogSalvageTest {
             cluster.injectFault(NodeAction.KILL, MILLISECOND, damaged.getId());
             cluster.runFor(500 * MILLISECOND);
             Stream<Version> unsettledVersions =
-                    damaged.getProtocol().listUnsettled().stream().map(held -> ((Entry.Write) held.entry()).version());
+                    damaged.listHeldEntries().stream().map(held -> ((Entry.Write) held.entry()).version());
             assertThat(Stream.concat(
                             unsettledVersions, damaged.getRows().stream().map(Row::version)))
                     .contains(version);

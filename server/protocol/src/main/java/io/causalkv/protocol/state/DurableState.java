@@ -184,8 +184,9 @@ public final class DurableState {
         retainedBytes = Math.min(snapshotBytes, retainedBytes + byteCount);
     }
 
-    /** Declares that the result of {@link #createSnapshot} is no longer referenced. */
+    /** Declares that the result of {@link #createSnapshot} is durable, and no longer referenced. */
     void releaseSnapshot() {
+        salvage.handleCheckpointDurable();
         snapshotBytes = 0;
         retainedBytes = 0;
     }
@@ -231,7 +232,7 @@ public final class DurableState {
     }
 
     /** Returns whether a restart would repeat the recovery from a damaged log. */
-    boolean needsCheckpoint() {
+    public boolean needsCheckpoint() {
         return salvage.isCheckpointDue();
     }
 

@@ -50,6 +50,10 @@ final class LogSalvage {
         return checkpointDue;
     }
 
+    void handleCheckpointDurable() {
+        checkpointDue = false;
+    }
+
     List<HeldEntry> listUnassignedWrites() {
         return List.copyOf(unassignedWrites);
     }
@@ -99,7 +103,6 @@ final class LogSalvage {
 
     /** Adds the records that continue the recovery after a checkpoint. They must follow those of the replicas. */
     void addSnapshotRecords(List<LogRecord> records) {
-        checkpointDue = false;
         if (isActive()) {
             records.add(new LogRecord.EntriesReceived(TRANSFER_ID, List.of()));
             unassignedWrites.forEach(held -> records.add(new LogRecord.EntriesReceived(TRANSFER_ID, List.of(held))));

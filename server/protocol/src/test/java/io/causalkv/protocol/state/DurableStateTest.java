@@ -33,6 +33,7 @@ class DurableStateTest {
         state.finishReplay();
         assertThat(state.needsCheckpoint()).isTrue();
         state.createSnapshot();
+        state.releaseSnapshot();
         assertThat(state.needsCheckpoint()).isFalse();
     }
 

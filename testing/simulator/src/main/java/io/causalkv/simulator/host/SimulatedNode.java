@@ -1,5 +1,6 @@
 package io.causalkv.simulator.host;
 
+import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
@@ -110,6 +111,11 @@ public final class SimulatedNode {
 
     public Collection<Row> getRows() {
         return getProcess().getStore().getRows();
+    }
+
+    /** Returns all entries that the running node holds outside its store. */
+    public List<HeldEntry> listHeldEntries() {
+        return Stream.concat(getProtocol().listUnsettled().stream(), getProtocol().listUnassignedWrites().stream()).toList();
     }
 
     public @Nullable Row findRow(Key key) {

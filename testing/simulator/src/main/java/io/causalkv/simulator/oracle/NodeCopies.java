@@ -22,7 +22,7 @@ record NodeCopies(Map<Key, Version> newestCommittedByKey, Map<WriteRecord.EntryI
     static NodeCopies readCopies(SimulatedNode runningNode) {
         var copies = new NodeCopies(new LinkedHashMap<>(), new LinkedHashMap<>());
         runningNode.getRows().forEach(row -> copies.newestCommittedByKey.put(row.key(), row.version()));
-        for (HeldEntry held : runningNode.getProtocol().listUnsettled()) {
+        for (HeldEntry held : runningNode.listHeldEntries()) {
             if (held.entry() instanceof Entry.Write write && !copies.hasCommitted(write.key(), write.version())) {
                 if (held.committed()) {
                     copies.newestCommittedByKey.put(write.key(), write.version());
