@@ -84,7 +84,7 @@ public interface VersionStore {
 
     /**
      * Permits the removal, at any later time, of the tombstones that {@code policy} accepts. Replaces the previous
-     * policy. A removal never affects a newer row of the same key.
+     * policy. A removal never affects a newer row of the same key, and is durable before a read reflects it.
      */
     void setPurgePolicy(PurgePolicy policy);
 

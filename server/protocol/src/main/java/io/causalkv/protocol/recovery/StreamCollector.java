@@ -53,7 +53,10 @@ public final class StreamCollector {
                 continue;
             }
             // An open replica counts as recovered, which it is not while a restart would meet a damaged log again.
-            if (replica.isCollecting() && replica.getSelf().hasStream() && !repair.isCopying(replica) && !node.state().needsCheckpoint()) {
+            if (replica.isCollecting()
+                    && replica.getSelf().hasStream()
+                    && !repair.isCopying(replica)
+                    && !node.state().needsCheckpoint()) {
                 collectOwnStream(replica);
             }
             for (Member member : replica.getShard().members()) {

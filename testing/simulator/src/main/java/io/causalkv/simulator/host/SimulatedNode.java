@@ -1,6 +1,5 @@
 package io.causalkv.simulator.host;
 
-import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
@@ -11,6 +10,7 @@ import io.causalkv.protocol.NodeDiagnostics;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.host.HostRecord;
 import io.causalkv.protocol.host.NodeEvent;
+import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.MissingRows;
 import io.causalkv.protocol.message.PeerMessage;
@@ -115,7 +115,8 @@ public final class SimulatedNode {
 
     /** Returns all entries that the running node holds outside its store. */
     public List<HeldEntry> listHeldEntries() {
-        return Stream.concat(getProtocol().listUnsettled().stream(), getProtocol().listUnassignedWrites().stream()).toList();
+        return Stream.concat(getProtocol().listUnsettled().stream(), getProtocol().listUnassignedWrites().stream())
+                .toList();
     }
 
     public @Nullable Row findRow(Key key) {

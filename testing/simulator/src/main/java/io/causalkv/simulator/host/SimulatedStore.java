@@ -246,8 +246,11 @@ final class SimulatedStore implements VersionStore {
             return;
         }
         environment.counters().incrementSum("disk.rows_damaged");
+        // A removal that reads already reflect is durable, and still hides the older rows.
+        boolean isRemoved = stored != null && !rows.containsKey(key);
         var change = new Change(
-                key, random.nextBoolean() ? disk.damage().obsoleteRows.get(key) : null);
+                key,
+                random.nextBoolean() && !isRemoved ? disk.damage().obsoleteRows.get(key) : null);
         change.applyTo(disk.rows());
         if (unflushedChanges.stream().noneMatch(unflushed -> unflushed.key().equals(key))) {
             change.applyTo(rows);

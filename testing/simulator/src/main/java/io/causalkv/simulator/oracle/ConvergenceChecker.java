@@ -51,9 +51,8 @@ public final class ConvergenceChecker {
 
     /** Finds an unsettled entry, a range under repair, or a key whose replicas hold different values. */
     public Optional<String> findDivergence() {
-        return findInNodes(node -> node.listHeldEntries().stream()
-                        .findFirst()
-                        .map(held -> node + " has not settled " + held))
+        return findInNodes(node ->
+                        node.listHeldEntries().stream().findFirst().map(held -> node + " has not settled " + held))
                 .or(() -> findInNodes(node -> node.getProtocol().getDiagnostics().replicas().stream()
                         .filter(replica -> replica.countMissingRanges() > 0)
                         .findFirst()
