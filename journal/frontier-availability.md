@@ -72,16 +72,36 @@ refusal in 55,473 operations, and 25 takeovers.
 On 12 node processes, 200 sets of 2 to 20 failed links, half of them one-way, followed each other with no heal. From 3 s after each change,
 every site read and wrote each replica set that it could reach. None of the 114,996 requests was refused. There was no other load.
 
+## The last failures of rolling outages
+
+Ten of 500,000 default seeds failed an availability check in an outage. Their traces showed these causes, and each has a script in
+`WitnessTest` or `RestartAvailabilityTest`.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 20072401, 20149206, 20216569, 20376374 | A replica refused a shard's key although it had a list. Lists named partitions, so it could not tell a change that it held from one that it lacked. This was inferred from the watermarks. | [Lists name dots](wider-dots.md). |
+| 20032092, 20044579, 20458087 | A sole survivor's undecided write ended its list a second early. Its site's frontier passed the write at the abort, just as the site was cut off. | A list ends at `received`, and names the undecided writes. |
+| 20201633, probably | A cap was under a millisecond too low for a hidden write. | A returned replica asks for lists even if a peer is up. Merging lowers no cap below what hidden writes need. |
+| 20039748 | The source of a transfer restarted, and said so only to requests that had received no chunk. | It says so to all, also for ranges. |
+| 20024617 | All nodes restarted with wrong clocks, except one that could send but not receive. They waited for its echo. | After a timeout they take its time without one. |
+
+*Wrong guess.* Reporting the end of the longer lists raised caps past undecided writes, and 12 of 782 outage seeds failed. A list now raises
+a cap only on demand. That also keeps F away from most writes that the replica has missed.
+
+Afterwards 8,000 seeds of `ROLLING_OUTAGE` passed. The audit then found on node processes that the lists of successive survivors were not joined.
+
+## Judging every scenario
+
+The scenarios with random faults draw short timeouts and clients that never rebind, so judging their users would have needed an exemption for
+most seeds. Four further users are judged instead, whenever the active faults are within the promises. That is only about 38 operations a seed,
+against 1,260 in an outage.
+
+29 of the first 14,703 seeds failed. Most were errors of the check: two replicas in one group or one that is leaving, two live sides, and
+bounds on tokens and tables while a fault stalled the frontier. Two causes were faults:
+
+- A node whose replicas all lagged bounded nothing, so F passed its own stream by a few milliseconds. After a restart it took that for an old disk.
+- The client failed a write after 200 ms at a replica that was outside the live set, although that replica was answering.
+
 ## Open
 
-Rolling outages still fail rare seeds. A returned replica lacks the last milliseconds of a failed site's
-stream, and a write above that cap stays hidden; or a shard is refused although a list arrived. Letting lists continue across gaps
-fixed none of four such seeds.
-
-## Not built: wider dots
-
-In 1,485,460 judged operations of 1,200 outage seeds, 680 reads were refused because the token listed a stranded write of a key that was
-read. Another 182 were for a key with the same locator, which the workload provokes; 26 were scans of another range of the
-partition; and 117 were for a stranded write that the token did not list. With the final classification, 414 of 3,131,263
-operations in 2,500 outage seeds were refused in this way, or 13 in 100,000. More bits in a dot would have to be in every token from the
-write on, because only the writer knows the key. That changes the token, the log and the stored rows.
+A list still ends when its sender's replica gets a gap. Continuing it would be safe only if the gap proves that no disk was old.

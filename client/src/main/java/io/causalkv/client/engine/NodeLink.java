@@ -46,6 +46,7 @@ final class NodeLink {
     private @Nullable Connection connection;
     private int connectionNumber;
     private boolean ready;
+    private long lastReplyMicros = Long.MIN_VALUE / 2;
     private boolean bulkSocketUsed;
     private boolean available = true;
     private @Nullable Failure failure;
@@ -127,6 +128,10 @@ final class NodeLink {
 
     long getSilenceMicros() {
         return silence.getSilenceMicros();
+    }
+
+    long getLastReplyMicros() {
+        return lastReplyMicros;
     }
 
     boolean isSilent() {
@@ -397,6 +402,7 @@ final class NodeLink {
             }
             silence.recordActivity();
             long nowMicros = dispatcher.host.getMonotonicMicros();
+            lastReplyMicros = nowMicros;
             Attempt attempt = dispatcher.findAttempt(reply.id());
             if (attempt != null) {
                 handleAttemptReply(attempt, reply, nowMicros);

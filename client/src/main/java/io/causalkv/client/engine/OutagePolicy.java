@@ -80,7 +80,8 @@ final class OutagePolicy {
             boolean refused =
                     (operation.lastingRefusalMask >> index & 1) != 0 || isWriteFutile(operation, link, nowMicros);
             boolean failed = hasFailed(operation, link, nowMicros);
-            if (hasJustReturned(view, link, nowMicros) || (!refused && (!failed || mayAnswer(view, link)))) {
+            if (hasJustReturned(view, link, nowMicros)
+                    || (!refused && (!failed || mayAnswer(view, link) || awaitsReply(operation, link, nowMicros)))) {
                 return Verdict.MAY_SUCCEED;
             }
             hasFailedMember |= failed;
@@ -141,6 +142,13 @@ final class OutagePolicy {
 
     private static boolean mayAnswer(ClusterView view, NodeLink link) {
         return link.isUsable() && (!view.hasLiveNodes() || (link.isReady() && !link.isSilent()));
+    }
+
+    /** A node whose replicas all lag is not in the live set, but still answers, sometimes later than expected. */
+    private static boolean awaitsReply(Operation operation, NodeLink link, long nowMicros) {
+        return operation.hasAttemptAt(link)
+                && link.isUsable()
+                && nowMicros - link.getLastReplyMicros() < FAILOVER_MICROS;
     }
 
     private static boolean hasJustReturned(ClusterView view, NodeLink link, long nowMicros) {

@@ -4,7 +4,9 @@ import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.core.wire.Reply;
 import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Fault.Direction;
 import io.causalkv.simulator.scenario.Fault.LinkAction;
@@ -31,6 +33,27 @@ class RestartAvailabilityTest {
         assertThat(cluster.getNode(2).getRows()).hasSizeLessThan(20);
 
         cluster.runUntil(() -> cluster.getNode(2).getRows().size() == 20, 2500 * MILLISECOND);
+    }
+
+    @Test
+    void resumesStreamOfPassedReplicaWhileAPeerStaysDown() {
+        ScriptedCluster cluster = ScriptedCluster.startCluster();
+        cluster.injectFault(NodeAction.KILL, 3 * SECOND, 0);
+        cluster.injectFault(
+                LinkAction.dropMessages(Scope.EVERYTHING, Direction.INBOUND)
+                        .restrictToType(PeerMessage.TransferChunk.class),
+                8 * SECOND,
+                0);
+        cluster.runFor(6 * SECOND);
+        cluster.injectFault(NodeAction.KILL, 5 * SECOND, 1);
+        cluster.injectFault(NodeAction.KILL, 60 * SECOND, 2);
+        cluster.runFor(3 * SECOND);
+        cluster.injectFault(NodeAction.KILL, 2 * SECOND, 0);
+        cluster.runFor(5 * SECOND);
+
+        assertThat(cluster.sendRequest(
+                        0, cluster.createPut(ScriptedCluster.getKeys(0).getFirst())))
+                .isInstanceOf(Reply.Done.class);
     }
 
     @Test

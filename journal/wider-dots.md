@@ -1,0 +1,49 @@
+# Wider dots
+
+*Problem.* A dot had 6 bits of its sort key. A replica that lacked the write had to refuse every scan of the partition, even after the item
+was overwritten, because the dot might stand for an item that it had never seen. Witnesses' lists named whole partitions. Together these were
+18.7 avoidable refusals in 100,000 simulated operations; the target is 1.
+
+## What the dot carries
+
+| Option | Why not |
+| --- | --- |
+| the sort key | up to 1 KiB a dot |
+| a prefix of it, which would also exclude ranges | real sort keys share long prefixes, such as times |
+| the digest only once a write is stranded | only the writer knows the key, and it may be gone by then |
+| **48 bits of a hash** | chosen |
+
+A wrong match would be a stale read, so the hash is seeded with the write's position: an application's user cannot prepare a collision, as
+with the locator's CRC. A digest cannot say that a key is outside a range. The replica therefore looks for it among the partition's first 10,000 keys.
+
+## The encoding
+
+A flag in the dot would need a new version of tokens and of the wire, and a client of 0.1.0 could not import the token of a newer one during
+an application's rollout. That release drops a cap with no origin, so each digest is written as one: 8 bytes, or 2 for the empty sort key.
+Its decoder was run on the bytes of `SortKeyDigestTest`.
+
+A cap's position must not be negative, so under the timestamp 0 of a new session a digest took 11 bytes, and `TokenSizeTest` failed.
+Nodes now raise such a timestamp to 2^48 microseconds, in 1978.
+
+## One rule for tokens and witnesses
+
+Lists now carry dots, and `MissingWrites` treats those of tokens, requirements, gaps and lists alike. The separate test for a changed partition is gone.
+
+*A wrong answer on the way.* The first version took a listed write at or below `complete` for shown. After a restart, the origin's own
+undecided write is below `complete`, inside a gap, and hidden. One of 60,000 seeds read the older version; `WitnessTest` has the script.
+
+## Result
+
+| default mix | judged operations | `stranded_write_in_partition` | `frontier_covers_stranded_write` | avoidable in 100,000 |
+| --- | --- | --- | --- | --- |
+| before, the outages of 120,000 seeds | 39,575,257 | 6,829 | 572 | 18.7 |
+| after, 60,000 seeds | 19,694,455 | 33 | 96 | 0.66 |
+
+Digests and lists of dots were not measured separately. The classification changed in two ways:
+
+- A stranded write in the token no longer explains a refusal once a newer version has settled. Refusals explained by the token fell from 48 to 1.8 in 100,000.
+- A scan or multi-get can meet a result that depends on a stranded write of another of its keys. Its next round carries a token that covers
+  that write, so these 3.6 in 100,000 are now counted as unavoidable, under their own counter. They were part of the 18.7. Avoiding them would
+  mean keeping overwritten versions for the whole outage.
+
+What remains is mostly the rule that a replica never answers "not found" for a key that it knows to have been written.
