@@ -57,5 +57,15 @@ the nodes at random moments, found four faults. The first three have tests that 
 | save the founders, so that one with an empty log can vote | Not built: Ratis ignores the vote of a member with an empty log |
 | activate every restarted member with a repeated heartbeat | Ratis shuts down one that its configuration lacks at its first election timeout. Used only for the step from one voter to two, which the rule cannot cover |
 
+No random run repeated the original error, so that it came from the first fault is an inference. The runs were on
+oversubscribed cores, and not all on the same machine.
+
+| failed runs | before | after |
+| --- | --- | --- |
+| the original test | 0 of 185 | 0 of 124 |
+| two crashes of all nodes at random moments | 2 of 84, and 0 of 186 on another machine | 0 of 124 |
+| the nodes stop one after another | 7 of 43 | 0 of 120 |
+| `VoterChangeCrashTest` | each test, in its one run | 0 of 62 |
+
 One limit of Ratis remains. A voter refuses a candidate that its own log does not list. If it was down during a change, its vote
 is therefore available only to older voters until it has heard from a leader.
