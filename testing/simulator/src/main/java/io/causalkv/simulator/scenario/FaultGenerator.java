@@ -226,6 +226,10 @@ final class FaultGenerator {
                 Stream.of(drawRandomFaults(3), new SiteFaultGenerator(random, map).drawFaults(firstStartMicros))
                         .flatMap(List::stream)
                         .toList();
+            case HIDDEN_ROLLBACK ->
+                Stream.of(drawRandomFaults(2), new RollbackGenerator(random, map, firstStartMicros + 3 * SECOND).drawFaults())
+                        .flatMap(List::stream)
+                        .toList();
             case VOLUME_FAULTS -> drawRandomFaults(3);
             case REPLICA_FLAPPING -> drawReplicaFlapping();
             case SIMULTANEOUS_OUTAGE -> outages.drawTwoGroupOutage(0);

@@ -16,6 +16,8 @@ public enum ScenarioKind {
     REPEATED_DAMAGE(0),
     /** Most users have no token, while their site's registrars restart, lose their records, are cut off and are replaced. */
     SITE_SESSION(0),
+    /** A node returns with an old disk while all nodes that could prove that are down, with caps and restarts. */
+    HIDDEN_ROLLBACK(0),
     /** Two failure groups go down together. */
     SIMULTANEOUS_OUTAGE(4),
     /** The second group goes down up to 5 s after the first. */
@@ -66,6 +68,7 @@ public enum ScenarioKind {
         return switch (this) {
             case RANDOM_FAULTS,
                     SITE_SESSION,
+                    HIDDEN_ROLLBACK,
                     DISK_LOSSES,
                     VOLUME_FAULTS,
                     REPLICA_FLAPPING,
