@@ -39,7 +39,7 @@ record RefusalClassifier(SimulatedCluster cluster, WriteLedger ledger, FaultHist
         if (keys.stream().anyMatch(key -> dependsOnWriteInPartition(token, key))) {
             return "avoidable_refusals.stranded_write_in_partition";
         }
-        return keys.stream().anyMatch(this::hasUndecidedWriteAtSoleSurvivor)
+        return keys.stream().anyMatch(key -> coversUndecidedWriteAtSoleSurvivor(addOtherResults(token, keys, key), key))
                 ? "avoidable_refusals.undecided_write_at_sole_survivor"
                 : null;
     }
@@ -150,14 +150,14 @@ record RefusalClassifier(SimulatedCluster cluster, WriteLedger ledger, FaultHist
                         replicas.stream().noneMatch(replica -> ReplicaContents.holdsAtLeast(ledger, replica, write)));
     }
 
-    /** A replica that restarts alone neither shows a write that may have no second copy, nor hides it. */
-    private boolean hasUndecidedWriteAtSoleSurvivor(Key key) {
+    /** A replica that restarts alone can neither show a write that may have no second copy, nor hide it from a token that covers it. */
+    private boolean coversUndecidedWriteAtSoleSurvivor(Context token, Key key) {
         List<SimulatedNode> replicas = getHealthyReplicas(key);
         return replicas.size() == 1
                 && replicas.getFirst().getProtocol().listUnsettled().stream()
                         .anyMatch(held -> !held.committed()
                                 && held.entry() instanceof Entry.Write write
-                                && write.key().isInSamePartition(key)
+                                && write.key().getLocator() == key.getLocator() && write.position() <= token.getLimit(held.origin())
                                 && ReplicaContents.isInGap(replicas.getFirst(), held.origin(), write));
     }
 }
