@@ -43,6 +43,10 @@ final class StreamMerger {
             addEntry(stream, entry, false);
         }
         List<Long> aborted = append.abortedPositions();
+        if (!aborted.isEmpty() && !replica.hasAllRows()) {
+            // A collected stream also aborts an acknowledged write that a row has superseded, which may be missing here.
+            retainUndecidedWrites(stream, aborted.getLast());
+        }
         stream.enterGaps(append.to(), replica.getSelf().nodeId());
 
         stream.advanceWatermarks(
