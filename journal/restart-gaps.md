@@ -38,10 +38,57 @@ On 12 node processes, the writer's read of 100 lost keys is refused, and all thr
 check, 5 and 6 s after the heal (two runs). Removing the gap, the table's check in `coversDot`, or the rule on an unanswered
 member's appends each fails `RestartGapTest`.
 
+## Limits that cover a lost write
+
+A frontier can pass a write before the rollback, and replace its dot. Such a token was refused only because it was also past the
+watermark of the member that had acknowledged, or because a peer still knew that frontier. Neither holds if all nodes that knew it are
+down, and that member was capped or its stream reached the others. The default mix showed this once in about 600,000 seeds.
+
+| option | why not |
+| --- | --- |
+| replace no dot that only the origin and capped members hold | A compactor does not know who holds a write. `F|p` also lowers the holder's limit to before it received the write |
+| let F pass a position only with a quorum of witnesses that every restart intersects | With five groups and two down, two such quorums share only the origin. Either F stops or a restarted node cannot write |
+| refuse tokens that exceed any cap of F | Misses a frontier in which the origin was the only node with streams and no cap (seed 40000034) |
+| a second limit for each origin, which stays at an unanswered gap | Exact, but one more cap in every token for each restart beside a dead peer |
+| treat a limit inside the gap as a dependency on all of it | chosen |
+
+The first four were compared on paper. The last needs all other tokens to avoid those limits, or an ordinary restart would refuse a
+shard for the whole outage. They had two sources: F itself, which trails the end of the gap by its usual lag, and `F|p` for a row
+from the downtime. A restarted node therefore stays capped for that lag longer. Without an open gap each check is a search of an empty array.
+
+`HIDDEN_ROLLBACK` gave 11 stale reads in seeds 40,000,000 to 40,005,999 before the change. One remained, in which all nodes restarted with their clocks behind.
+
+A related fault needed no absent member. The origin lost a requirement that F had passed and no peer had received, and its first heartbeat
+passed it while the target was still undecided. A node whose limit is above its disk now waits until all members have the other streams up to there.
+
+## The 0.1.0 client
+
+It drops each dot that the limits cover, also when it decodes a reply. No encoding protects a dot: a higher position would raise the
+client's versions, and a cap on an alias of the origin ends at the first union. So on its connections a write returns the request's
+limits, and a read whose limits would pass a dot inside a gap is refused (`LegacyReplies`). A dot that a live replica holds is handed
+off within a round trip and the frontier's lag, so lasting refusals affect only sessions that depend on an unreachable write.
+
+## Undecided writes at a sole survivor
+
+Origin O restarts alone with an undecided write w. A token covers the position of w by its limits and does not list it. O has the same
+disk and receives the same messages in both of these executions:
+
+1. No peer received w. The token took its limits from a later frontier. If O shows w and then loses its disk, the session has read a
+   write that no replica ever holds, and later reads an older version.
+2. A peer acknowledged w, the peers resubmitted it and fenced O, their frontier replaced the dot, and they failed together with
+   all nodes that knew that frontier. If O hides w, its writer reads an older version.
+
+So O can neither show nor hide w. Hiding would be safe only if no frontier could pass w before O decides it, which forbids fences, and
+fails for a disk copied while w was in flight. Keeping F below w instead leaves O capped, and so without writes in all of its shards.
+Release 0.1.0 served the key because it logged each decision before the reply; the refusal is the cost of
+[one batch for a write](one-batch-write.md). The oracle counts it as avoidable, and accepts it only for the key of w and such a token.
+
 ## What remains
 
-A context can cover a lost write by its limits alone, if a frontier passed that write. It is refused because it is also past the
-replicas' watermark for the member that acknowledged the write, or because a peer still knows that frontier. Neither holds if
-every node that knew the frontier is down, and that member was capped in it, or its stream reached the others while the origin's did not.
-The simulator found the first variant once in about 600,000 seeds. Closing
-this needs one of the first two options. The 0.1.0 client still drops covered dots when it decodes a reply.
+A union takes the higher limit. If a client merges a token of the lost period into one that is past the gap, before a node that knows the
+gap has seen it, the result equals a token that never depended on the lost write. Overlapping requests of one session merge their replies
+in the same way. No node can refuse the one and serve the other, so closing this needs the second limit or a closed stream. The window ends
+when any node that knew the old frontier returns. The 0.1.0 client also loses explicit dots in such a merge.
+
+A gap ends at the present. If all reachable nodes restart with their clocks behind, they use the time of the lost period again
+([cluster time](cluster-time.md#time-that-only-lost-disks-had-logged)), and a lost write can lie above the gap (seed 40005746).

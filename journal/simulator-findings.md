@@ -182,7 +182,9 @@ named. Each script was seen to fail without its fix.
 
 Three more causes deleted a second copy while a third was damaged or down. Each dropped a retained or undecided write too early: at a
 member that was taken for dead (11001141), when a catch-up skipped its row (10544816, `ADVERSARIAL_FRONTIER`), and when the newer
-version that had replaced it was in a damaged range (12251855, default mix).
+version that had replaced it was in a damaged range (12251855, default mix). A fourth was a seal (11091268, `DISK_LOSSES`, at 3fa9016).
+It aborted a fenced write whose only acknowledgment came from a dead member. The sealing replica had the row of a retry, but two joining
+members had not copied it yet. A replica that lacks rows now retains aborted writes too.
 
 ### Lost availability
 
@@ -201,6 +203,9 @@ newer disk, and a row that a newer unsettled write had superseded.
 
 - The end of a pause runs many tasks in one event, so rows that a fault removed were blamed on a log batch (11103665). The batch is now
   judged before the blocks are dropped.
+- The simulated store kept a purge among its unflushed changes (11290990, `DISK_LOSSES`, at 3fa9016). A dropped block exposed the deleted
+  row on the disk, the purge hid it from the repair, and a crash then undid the purge. The engine purges only flushed tombstones, by
+  ingesting a table, so its purge is durable when it is visible. The simulated store now does the same.
 - The replicas were compared while one was repairing a damaged tombstone (10850698). Convergence now waits for repairs.
 - Lost writes were probed before a map had marked the removed members as dead, or before the replica had logged the loss (10262202 and
   10986990, `DISK_LOSSES`). Delaying the probe by one failure timeout was less strict, and was undone. The second
@@ -208,16 +213,12 @@ newer disk, and a row that a newer unsettled write had superseded.
 
 ### Not fixed
 
-- **An old disk that nothing reachable exposes** gives a stale read to a token that covers the lost write by its limits
-  ([restart gaps](restart-gaps.md#what-remains)). In 10064364 (`RANDOM_FAULTS`) the acknowledging member was capped. In 11285633 the
-  third member had restarted. Waiting for all members would close it, and would break P4 after any restart in an outage.
+- **An old disk that nothing reachable exposes** gives a stale read if a client merges a token of the lost period into a newer one
+  ([restart gaps](restart-gaps.md#what-remains)).
 - **A rolling outage** can cut a site off just after its frontier has passed an origin, while a returning replica caps that origin lower.
   Writes from that site's sessions stay hidden until the heal.
 - **A first transfer request to a peer that only sends** is repeated elsewhere after 1.5 s. If the last good peer fails meanwhile, the
   replica refuses reads that it could have served.
-- **Two failures of `DISK_LOSSES` seeds lose no write.** In 11290990 a crash seems to have undone a purge after the tombstone's block was
-  dropped, which exposed the deleted row. Only the simulated store can do that, since the engine's purge is durable at once. In 11091268
-  a seal aborted a fenced write at two joining members, and the sole survivor still held its key.
 
 Of the failures in [the last run](../docs/verification.md#the-simulators-result), 20024617, 20039748, 20104265 and 20139707 have none
 of these causes as far as their traces were read. The other refusals and hidden writes of rolling outages, and the other lost ranges,

@@ -91,7 +91,8 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
                 admission,
                 metrics,
                 this::dispatchRequest,
-                keys -> getProtocol().prefetchKeys(keys));
+                keys -> getProtocol().prefetchKeys(keys),
+                (request, reply) -> getProtocol().adaptLegacyReply(request, reply));
         long silenceTimeoutNanos =
                 2 * TimeUnit.MICROSECONDS.toNanos(config.protocol().failureTimeoutMicros());
         peers = new PeerTransport(

@@ -43,6 +43,7 @@ import io.causalkv.protocol.replication.SplitRouter;
 import io.causalkv.protocol.replication.Streams;
 import io.causalkv.protocol.request.ContextValidator;
 import io.causalkv.protocol.request.GetService;
+import io.causalkv.protocol.request.LegacyReplies;
 import io.causalkv.protocol.request.ParkedRequests;
 import io.causalkv.protocol.request.ReadAdmission;
 import io.causalkv.protocol.request.ScanService;
@@ -225,6 +226,11 @@ public final class ProtocolNode {
     /** Returns a part of the frontier that covers {@code context} and reaches {@code minTimestamp}, or null if none does. */
     public @Nullable Context findCoveringFrontier(Context context, long minTimestamp) {
         return compactor.findCoveringFrontier(context, minTimestamp);
+    }
+
+    /** Returns what a client of wire version 1 must receive instead of {@code reply}; see {@link LegacyReplies}. */
+    public Reply adaptLegacyReply(Request request, Reply reply) {
+        return LegacyReplies.keepGapDots(node.gaps().getTable(), request, reply);
     }
 
     /** Returns the session that the clients without a token share. */

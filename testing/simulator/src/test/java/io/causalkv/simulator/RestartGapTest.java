@@ -8,7 +8,10 @@ import io.causalkv.client.engine.TokenBudget;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
+import io.causalkv.core.context.Cap;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.context.Dot;
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.wire.Reply;
@@ -159,6 +162,104 @@ class RestartGapTest {
     }
 
     @Test
+    void refusesAndRestoresSettledWriteWhoseHolderWasCapped() {
+        Version lost = loseWriteAtCappedHolder();
+
+        assertRefusedAtSurvivors(writer);
+        assertRestoredAfterOutage(lost);
+    }
+
+    @Test
+    void keepsRefusingAfterLimitsHavePassedTheGap() {
+        loseWriteAtCappedHolder();
+        ScriptedCluster.Session reader = openSessionPastGap();
+
+        writer.getValue(OTHER_SHARD_KEY);
+        Version dependent = writer.putValue(OTHER_SHARD_KEY);
+        cluster.runFor(4 * SECOND);
+
+        assertRefusedAtSurvivors(writer);
+        assertThat(reader.getValue(OTHER_SHARD_KEY).version()).isEqualTo(dependent);
+        assertRefusedAtSurvivors(reader);
+    }
+
+    @Test
+    void refusesMergedTokenOnceANodeWithTheOldFrontierHasReturned() {
+        loseWriteAtCappedHolder();
+        cluster.getNode(5).startNode();
+        cluster.runFor(4 * SECOND);
+        ScriptedCluster.Session reader = openSessionPastGap();
+
+        reader.checked.importToken(writer.checked);
+
+        assertRefusedAtSurvivors(reader);
+    }
+
+    @Test
+    void refusesSettledWriteInsideFenceThatAnOldDiskContinues() {
+        writer.putValue(KEY);
+        cluster.runFor(SECOND);
+        cluster.injectFault(NodeAction.KILL, 7 * SECOND, 1);
+        cluster.runFor(6 * SECOND);
+        cluster.getNode(0).takeBackup();
+        cluster.injectFault(NodeAction.KILL, 12 * SECOND, 2, 3, 4);
+        stopStreams(0, 12 * SECOND);
+        cluster.runFor(7 * SECOND);
+
+        writer.moveToSite(1);
+        writer.putValue(KEY);
+        cluster.runFor(4 * SECOND);
+        writer.getValue(KEY);
+        assertThat(writer.checked.getState().getContext().getDots()).isEmpty();
+        cluster.injectFault(NodeAction.KILL, HOLDER_DOWN_MICROS, 1, 5);
+        cluster.injectFault(NodeAction.OLD_DISK, 2 * SECOND, 0);
+        cluster.runFor(12 * SECOND);
+
+        assertThat(cluster.getDiagnostics(0).frontier().hasCap(1)).isFalse();
+        assertRefusedAtSurvivors(writer);
+    }
+
+    @Test
+    void servesReaderOfRowFromTheDowntimeOfAnIntactDisk() {
+        Version expected = writer.putValue(KEY);
+        cluster.runFor(SECOND);
+        cluster.injectFault(NodeAction.KILL, HOLDER_DOWN_MICROS, 1);
+        cluster.injectFault(NodeAction.KILL, 2 * SECOND, 0);
+        cluster.openSession(3).putValue(OTHER_SHARD_KEY);
+        cluster.runFor(8 * SECOND);
+        ScriptedCluster.Session reader = cluster.openSession(3);
+
+        reader.getValue(OTHER_SHARD_KEY);
+
+        assertThat(cluster.getCount("event.gap_opened")).isOne();
+        assertThat(reader.getValue(KEY).version()).isEqualTo(expected);
+        assertThat(reader.checked.getState().getContext().getDots()).isEmpty();
+        assertThat(reader.checked.getState().getContext().hasCap(0)).isFalse();
+    }
+
+    @Test
+    void keepsLostDotForClientThatDropsCoveredDots() {
+        loseLastWrite();
+        openSessionPastGap();
+        Context context = writer.checked.getState().getContext();
+        Dot lostDot = context.getDots().getLast();
+        // A node raises the limits of a context with a cap up to its timestamp.
+        Context capped = Context.of(0, lostDot.position() + SECOND, List.of(new Cap(0, NodeSet.of(0, 1))))
+                .uniteWith(context);
+        Request.Write put = cluster.createPut(OTHER_SHARD_KEY);
+
+        Reply read = sendLegacyRequest(new Request.Get(0, OTHER_SHARD_KEY, context, Request.ReadMode.LATEST, true));
+        var written =
+                (Reply.Done) sendLegacyRequest(new Request.Write(0, put.key(), put.value(), put.version(), capped));
+
+        assertThat(read).isInstanceOf(Reply.Failure.class);
+        assertThat(written.context().getDots())
+                .hasSize(2)
+                .contains(lostDot)
+                .noneMatch(written.context()::coversByLimit);
+    }
+
+    @Test
     void showsNamedWriteAboveFrontierAfterGapCloses() {
         cluster.injectFault(
                 LinkAction.dropMessages(Scope.EVERYTHING, Direction.BOTH)
@@ -231,6 +332,44 @@ class RestartGapTest {
         openSessionPastGap();
         writer.getValue(OTHER_SHARD_KEY);
         return lost;
+    }
+
+    /** As {@link #loseSettledWrite}, but the token's limit for node 1 is below the survivors' watermarks. */
+    private Version loseWriteAtCappedHolder() {
+        writer.putValue(KEY);
+        cluster.runFor(SECOND);
+        stopStreams(1, 12 * SECOND);
+        cluster.injectFault(NodeAction.PAUSE, 2 * SECOND, 1);
+        cluster.runFor(2500 * MILLISECOND);
+        cluster.injectFault(LinkAction.dropMessages(Scope.ofNodes(2, 3, 4), Direction.BOTH), 9 * SECOND, 0, 1, 5);
+        cluster.runFor(4 * SECOND);
+
+        cluster.getNode(0).takeBackup();
+        Version lost = writer.putValue(KEY);
+        cluster.runFor(4 * SECOND);
+        writer.getValue(KEY);
+        assertThat(writer.checked.getState().getContext().getDots()).isEmpty();
+
+        cluster.injectFault(NodeAction.KILL, HOLDER_DOWN_MICROS, 1, 5);
+        cluster.injectFault(NodeAction.OLD_DISK, 2 * SECOND, 0);
+        cluster.runFor(7 * SECOND);
+        assertThat(cluster.getCount("event.gap_opened")).isPositive();
+        return lost;
+    }
+
+    /** Causes a cap on {@code nodeId}, which goes on acknowledging writes. */
+    private void stopStreams(int nodeId, long durationMicros) {
+        for (Class<?> type : List.of(PeerMessage.Append.class, PeerMessage.TransferChunk.class)) {
+            cluster.injectFault(
+                    LinkAction.dropMessages(Scope.EVERYTHING, Direction.OUTBOUND)
+                            .restrictToType(type),
+                    durationMicros,
+                    nodeId);
+        }
+    }
+
+    private Reply sendLegacyRequest(Request request) {
+        return cluster.getNode(3).getProtocol().adaptLegacyReply(request, cluster.sendRequest(3, request));
     }
 
     private ScriptedCluster.Session openSessionPastGap() {

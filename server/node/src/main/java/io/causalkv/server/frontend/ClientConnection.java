@@ -49,6 +49,7 @@ final class ClientConnection
     private final MemoryAccount.Charge charge;
     private final ByteStream stream;
     private final Principal principal;
+    private final WireVersion wireVersion;
     private final ServerMetrics metrics;
     private final RequestQueue requests = new RequestQueue();
     private final FrameOutput output;
@@ -73,6 +74,7 @@ final class ClientConnection
         this.frontend = frontend;
         this.stream = stream;
         this.principal = principal;
+        this.wireVersion = wireVersion;
         loop = frontend.loop();
         metrics = frontend.metrics();
         scheduler = frontend.admission().scheduler();
@@ -204,7 +206,15 @@ final class ClientConnection
             return;
         }
         requestsInFlight++;
-        frontend.handler().handleRequest(request, principal, scheduler.startRequest(request, getArrivalNanos(), this));
+        Consumer<Reply> onReply = scheduler.startRequest(request, getArrivalNanos(), this);
+        frontend.handler()
+                .handleRequest(
+                        request,
+                        principal,
+                        wireVersion == WireVersion.V1
+                                ? reply -> onReply.accept(
+                                        frontend.legacyReplyAdapter().apply(request, reply))
+                                : onReply);
     }
 
     private long getArrivalNanos() {

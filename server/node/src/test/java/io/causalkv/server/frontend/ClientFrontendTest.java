@@ -44,7 +44,7 @@ class ClientFrontendTest {
     private final ServerMetrics metrics = new ServerMetrics();
     private final AdmissionControl admission = AdmissionControl.createControl(ServerLimits.DEFAULT, loop, metrics);
     private final ClientFrontend frontend =
-            new ClientFrontend(loop, admission, metrics, this::handleSlowly, _ -> prefetchCount++);
+            new ClientFrontend(loop, admission, metrics, this::handleSlowly, _ -> prefetchCount++, (_, reply) -> reply);
 
     @AfterEach
     void stopLoop() {

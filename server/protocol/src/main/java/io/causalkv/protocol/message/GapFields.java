@@ -13,7 +13,10 @@ final class GapFields {
     private GapFields() {}
 
     static void writeGap(ByteBuf output, StreamGap gap) {
-        output.writeLong(gap.start()).writeLong(gap.held()).writeLong(gap.end());
+        output.writeLong(gap.start())
+                .writeLong(gap.held())
+                .writeLong(gap.maxLimit())
+                .writeLong(gap.end());
         writeNodeSet(output, gap.unansweredIds());
         writeNodeSet(output, gap.sourceIds());
         writeNodeSet(output, gap.witnessIds());
@@ -21,6 +24,7 @@ final class GapFields {
 
     static StreamGap readGap(ByteBuf input) {
         return new StreamGap(
+                input.readLong(),
                 input.readLong(),
                 input.readLong(),
                 input.readLong(),
@@ -42,13 +46,24 @@ final class GapFields {
         writeList(
                 output,
                 gaps.openRanges(),
-                (buffer, range) -> buffer.writeLong(range.start()).writeLong(range.end()));
+                (buffer, range) -> buffer.writeInt(range.shardId())
+                        .writeLong(range.start())
+                        .writeLong(range.maxLimit())
+                        .writeLong(range.end())
+                        .writeBoolean(range.rolledBack()));
     }
 
     private static GapTable.OriginGaps readOriginGaps(ByteBuf input) {
         return new GapTable.OriginGaps(
                 input.readUnsignedShort(),
                 input.readLong(),
-                readList(input, buffer -> new GapTable.Range(buffer.readLong(), buffer.readLong())));
+                readList(
+                        input,
+                        buffer -> new GapTable.Range(
+                                buffer.readInt(),
+                                buffer.readLong(),
+                                buffer.readLong(),
+                                buffer.readLong(),
+                                buffer.readBoolean())));
     }
 }

@@ -16,8 +16,28 @@ import java.util.stream.Stream;
 public final class GapTable {
     public static final GapTable EMPTY = new GapTable(new TreeMap<>());
 
-    /** The positions above {@code start} and below {@code end}. */
-    public record Range(long start, long end) {}
+    /**
+     * The positions above {@code start} and below {@code end} in the origin's stream of one shard.
+     *
+     * @param maxLimit see {@link StreamGap}
+     * @param rolledBack whether a node had a frontier with an unverified limit when it learned of the gap. That proves the
+     *     old disk, and the node's rows may depend on the lost writes
+     */
+    public record Range(int shardId, long start, long maxLimit, long end, boolean rolledBack) {
+        /** See {@link UnverifiedLimits}. */
+        public boolean isUnverified(long limit) {
+            return maxLimit < limit && limit < end;
+        }
+
+        public boolean mayCoverLostWrite(long limit) {
+            return rolledBack ? limit > maxLimit : isUnverified(limit);
+        }
+
+        /** Returns a dot that stands for all writes inside the range. */
+        public Dot toShardDot(int origin) {
+            return Dot.forShard(origin, end - 1, shardId);
+        }
+    }
 
     /**
      * The gaps in the streams of one origin.
@@ -26,16 +46,28 @@ public final class GapTable {
      * @param openRanges the other gaps, in ascending order
      */
     public record OriginGaps(int origin, long closedThrough, List<Range> openRanges) {
-        private OriginGaps uniteWith(OriginGaps other) {
-            long unitedClosedThrough = Math.max(closedThrough, other.closedThrough);
+        /** Returns these gaps as a node must record them whose frontier has {@code limit} for the origin. */
+        public OriginGaps markRollbacks(long limit) {
             return new OriginGaps(
                     origin,
-                    unitedClosedThrough,
-                    Stream.concat(openRanges.stream(), other.openRanges.stream())
-                            .filter(range -> range.end > unitedClosedThrough)
-                            .distinct()
-                            .sorted(Comparator.comparingLong(Range::end).thenComparingLong(Range::start))
+                    closedThrough,
+                    openRanges.stream()
+                            .map(range -> range.isUnverified(limit)
+                                    ? new Range(range.shardId, range.start, range.maxLimit, range.end, true)
+                                    : range)
                             .toList());
+        }
+
+        private OriginGaps uniteWith(OriginGaps other) {
+            long unitedClosedThrough = Math.max(closedThrough, other.closedThrough);
+            var united = new TreeMap<Range, Range>(Comparator.comparingLong(Range::end)
+                    .thenComparingLong(Range::start)
+                    .thenComparingInt(Range::shardId));
+            Stream.concat(openRanges.stream(), other.openRanges.stream())
+                    .filter(range -> range.end > unitedClosedThrough)
+                    .forEach(range -> united.merge(
+                            range, range, (known, added) -> added.rolledBack && !known.rolledBack ? added : known));
+            return new OriginGaps(origin, unitedClosedThrough, List.copyOf(united.values()));
         }
     }
 
@@ -43,12 +75,19 @@ public final class GapTable {
     /** The origins that have an open range, so that most lookups test one bit. */
     private final NodeSet openOrigins;
 
+    private final UnverifiedLimits unverifiedLimits;
+
     private GapTable(Map<Integer, OriginGaps> gapsByOrigin) {
         this.gapsByOrigin = gapsByOrigin;
         openOrigins = NodeSet.of(gapsByOrigin.values().stream()
                 .filter(gaps -> !gaps.openRanges.isEmpty())
                 .mapToInt(OriginGaps::origin)
                 .toArray());
+        unverifiedLimits = new UnverifiedLimits(List.copyOf(gapsByOrigin.values()));
+    }
+
+    public UnverifiedLimits getUnverifiedLimits() {
+        return unverifiedLimits;
     }
 
     public List<OriginGaps> listOriginGaps() {

@@ -10,16 +10,14 @@ import java.util.List;
  *
  * @param start the origin's {@code complete} watermark at its restart
  * @param held this replica has every committed entry up to this position, which is in {@code [start, end)}
+ * @param maxLimit the highest limit that a frontier can have had for the origin if its disk was intact; at least {@code end} if all members answered
  * @param end the first position after the restart, which identifies the gap
  * @param unansweredIds the members that had not answered the origin
  * @param sourceIds the members whose entries inside the gap this replica has merged
  * @param witnessIds those of {@code sourceIds} that knew decisions above {@code start}, which proves the old disk
  */
-public record StreamGap(long start, long held, long end, NodeSet unansweredIds, NodeSet sourceIds, NodeSet witnessIds) {
-    public StreamGap(long start, long held, long end, NodeSet unansweredIds, NodeSet sourceIds) {
-        this(start, held, end, unansweredIds, sourceIds, NodeSet.EMPTY);
-    }
-
+public record StreamGap(
+        long start, long held, long maxLimit, long end, NodeSet unansweredIds, NodeSet sourceIds, NodeSet witnessIds) {
     /** Returns the lowest of {@code position} and the starts of {@code gaps}. */
     public static long lowerToGapStart(long position, List<StreamGap> gaps) {
         long lowest = position;
@@ -27,6 +25,10 @@ public record StreamGap(long start, long held, long end, NodeSet unansweredIds, 
             lowest = Math.min(lowest, gaps.get(index).start);
         }
         return lowest;
+    }
+
+    public GapTable.Range toRange(int shardId) {
+        return new GapTable.Range(shardId, start, maxLimit, end, false);
     }
 
     public boolean containsPosition(long position) {
@@ -38,6 +40,7 @@ public record StreamGap(long start, long held, long end, NodeSet unansweredIds, 
         return new StreamGap(
                 start,
                 Math.max(held, other.held),
+                maxLimit,
                 end,
                 unansweredIds,
                 sourceIds.uniteWith(other.sourceIds),
@@ -51,9 +54,15 @@ public record StreamGap(long start, long held, long end, NodeSet unansweredIds, 
         }
         if (watermarks.complete() > start) {
             // A member that knows later decisions may have dropped a write that the others commit.
-            return new StreamGap(start, start, end, unansweredIds, NodeSet.of(nodeId), NodeSet.of(nodeId));
+            return new StreamGap(start, start, maxLimit, end, unansweredIds, NodeSet.of(nodeId), NodeSet.of(nodeId));
         }
-        return uniteWith(
-                new StreamGap(start, Math.min(watermarks.received(), end - 1), end, unansweredIds, NodeSet.of(nodeId)));
+        return uniteWith(new StreamGap(
+                start,
+                Math.min(watermarks.received(), end - 1),
+                maxLimit,
+                end,
+                unansweredIds,
+                NodeSet.of(nodeId),
+                NodeSet.EMPTY));
     }
 }

@@ -49,7 +49,10 @@ public final class GapExchange {
     public void addGaps(List<GapTable.OriginGaps> additions) {
         List<GapTable.OriginGaps> changes = additions.isEmpty()
                 ? additions
-                : additions.stream().filter(gaps -> !table.includesGaps(gaps)).toList();
+                : additions.stream()
+                        .filter(gaps -> !table.includesGaps(gaps))
+                        .map(gaps -> gaps.markRollbacks(state.getFrontier().getLimit(gaps.origin())))
+                        .toList();
         if (!changes.isEmpty()) {
             table = table.uniteWith(changes);
             version++;

@@ -5,6 +5,7 @@ import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.ShardDots;
 import io.causalkv.core.context.SortKeyDigest;
+import io.causalkv.protocol.message.UnverifiedLimits;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.state.DotCoverage;
 import java.util.ArrayList;
@@ -52,7 +53,8 @@ public final class ContextCompactor {
         return compactContext(context, 0, MAX_UNREACHABLE_WRITE_DOTS);
     }
 
-    private Context compactContext(Context context, long settledPosition, int maxUnreachableCount) {
+    private Context compactContext(Context original, long settledPosition, int maxUnreachableCount) {
+        Context context = node.state().addGapDots(original);
         Context frontier = node.state().getFrontier();
         // A session with caps takes those of the frontier, so that it sheds them after the outage.
         long position =
@@ -75,7 +77,7 @@ public final class ContextCompactor {
             }
         }
         Context compacted =
-                context.removeFirstDots(hasCappedDots ? 0 : passedCount).uniteWith(frontier.truncateAt(position));
+                context.removeFirstDots(hasCappedDots ? 0 : passedCount).uniteWith(truncateFrontier(position));
         return hasCappedDots ? replaceCappedDots(compacted, frontier, maxUnreachableCount) : compacted;
     }
 
@@ -83,6 +85,11 @@ public final class ContextCompactor {
     public Context removeRedundantDots(Context context) {
         return context.removeDotsIf(dot -> context.coversByLimit(dot)
                 && node.state().coversDot(node.state().getFrontier(), dot));
+    }
+
+    private Context truncateFrontier(long position) {
+        UnverifiedLimits unverified = node.state().getGaps().getUnverifiedLimits();
+        return unverified.addGapDots(unverified.truncateFrontier(node.state().getFrontier(), position));
     }
 
     private Context replaceCappedDots(Context context, Context frontier, int maxUnreachableCount) {
@@ -106,7 +113,7 @@ public final class ContextCompactor {
         } else {
             keptDots.addAll(unreachableDots);
         }
-        return context.removeDots().uniteWith(frontier.truncateAt(position)).addDots(keptDots.toArray(Dot[]::new));
+        return context.removeDots().uniteWith(truncateFrontier(position)).addDots(keptDots.toArray(Dot[]::new));
     }
 
     /** Merges the dots of shards with no live replica, and the others down to {@code maxUnreachableCount}. */

@@ -43,12 +43,7 @@ public final class StreamFencer {
     }
 
     public void start() {
-        for (Replica replica : node.state().getReplicas()) {
-            OriginStream own = replica.findStream(node.id());
-            if (own != null && own.getReceived() != Watermarks.SEALED) {
-                diskPosition = Math.max(diskPosition, own.getReceived());
-            }
-        }
+        diskPosition = node.state().getHighestOwnPosition();
     }
 
     /**
@@ -129,7 +124,7 @@ public final class StreamFencer {
                         "shard=" + replica.getShard().id() + " origin=" + origin);
             }
             if (promised > 0 && replica.getSelf().hasStream() && !wasHeardSinceStart(stream)) {
-                node.gaps().addRange(origin, new GapTable.Range(stream.getReceived(), computeEarlierProcessBound()));
+                publishGap(replica, stream);
             }
             stageChange(replica, Fence.createChange(origin, promised, promised, end));
         }
@@ -145,6 +140,16 @@ public final class StreamFencer {
                 || (!replica.isCollecting()
                         && (wasHeardSinceStart(stream)
                                 || stream.getFence().end() > Math.max(0, diskPosition - node.getTimeoutMicros() / 2)));
+    }
+
+    /** The table keeps the first range with these bounds, whose {@code maxLimit} is the disk's last promise. */
+    private void publishGap(Replica replica, OriginStream stream) {
+        long maxLimit = Math.max(
+                stream.getReceived(),
+                Math.max(stream.getFence().promised(), stream.getFence().end()));
+        var range = new GapTable.Range(
+                replica.getShard().id(), stream.getReceived(), maxLimit, computeEarlierProcessBound(), false);
+        node.gaps().addRange(stream.getOrigin(), range);
     }
 
     private boolean wasHeardSinceStart(OriginStream stream) {

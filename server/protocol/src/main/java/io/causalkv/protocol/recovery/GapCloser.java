@@ -61,7 +61,10 @@ public final class GapCloser {
             for (int index = 0; replica.hasGap() && index < replica.getStreams().size(); index++) {
                 OriginStream stream = replica.getStreams().get(index);
                 for (StreamGap gap : stream.getGaps()) {
-                    node.gaps().addRange(stream.getOrigin(), new GapTable.Range(gap.start(), gap.end()));
+                    node.gaps()
+                            .addRange(
+                                    stream.getOrigin(),
+                                    gap.toRange(replica.getShard().id()));
                 }
             }
         }

@@ -207,7 +207,7 @@ public final class StreamCollector {
                 theirs -> theirs.received() == stream.getReceived() && theirs.complete() == stream.getComplete());
     }
 
-    private static boolean haveAllPassed(Collection<ReplicaStatus> statuses, int origin, long position) {
+    static boolean haveAllPassed(Collection<ReplicaStatus> statuses, int origin, long position) {
         return testWatermarks(statuses, origin, watermarks -> watermarks.complete() >= position);
     }
 

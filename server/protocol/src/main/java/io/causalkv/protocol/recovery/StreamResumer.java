@@ -15,6 +15,7 @@ import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -28,6 +29,9 @@ public final class StreamResumer {
     private final LocalNode node;
     private final PeerMonitor peers;
 
+    /** The highest position of this node's own streams in the replayed log. A lost entry is above it. */
+    private long diskPosition;
+
     public StreamResumer(LocalNode node, PeerMonitor peers) {
         this.node = node;
         this.peers = peers;
@@ -35,7 +39,7 @@ public final class StreamResumer {
 
     /** Suspends the streams that the replayed log has left open. */
     public void start() {
-
+        diskPosition = node.state().getHighestOwnPosition();
         node.state().getReplicas().forEach(replica -> replica.setSuspended(!replica.isCollecting()));
     }
 
@@ -69,6 +73,12 @@ public final class StreamResumer {
                 return;
             }
         }
+        // An old disk may lack a requirement that no peer has received, and that a frontier has passed.
+        if (getHighestOwnLimit() > maxLimit
+                && !haveAllPassedOtherStreams(
+                        replica, Math.min(getHighestOwnLimit(), node.clock().getEstablishedTimeMicros()))) {
+            return;
+        }
         if ((unansweredIds.isEmpty() && stream.findNextWrite(stream.getComplete()) == null)
                 || stream.getComplete() == Watermarks.SEALED) {
             replica.setSuspended(false);
@@ -85,15 +95,52 @@ public final class StreamResumer {
                 && node.clock().getTimeMicros() - node.clock().getEstablishedTimeMicros()
                         > node.config().maxClockAheadMicros()
                 // A frontier above the disk's watermark is evidence of an old disk, and may have replaced lost dots.
-                && Math.max(
-                                peers.getHighestOwnLimit(),
-                                node.state().getFrontier().getLimit(node.id()))
-                        <= maxLimit;
+                && getHighestOwnLimit() <= maxLimit;
+    }
+
+    /** A fence ends at or below every member's promise, so the promises also bound the fences that are not known here. */
+    private long computeMaxLimit(Replica replica) {
+        return peers.collectKnownStatuses(replica).values().stream()
+                .map(status -> status.getFence(node.id()))
+                .mapToLong(fence -> Math.max(fence.promised(), fence.end()))
+                .reduce(diskPosition, Math::max);
+    }
+
+    private long getHighestOwnLimit() {
+        return Math.max(peers.getHighestOwnLimit(), node.state().getFrontier().getLimit(node.id()));
+    }
+
+    /**
+     * Returns whether every member has the other streams up to {@code limit}, and so holds the target of any requirement
+     * up to there. For a stream that is being collected or that stopped before this start, its end suffices, so that no two members wait for each other.
+     */
+    private boolean haveAllPassedOtherStreams(Replica replica, long limit) {
+        Map<Integer, ReplicaStatus> statuses = peers.collectKnownStatuses(replica);
+        for (Member peer : replica.listPeers()) {
+            ReplicaStatus status = statuses.get(peer.nodeId());
+            Watermarks end = status == null ? null : status.findStream(peer.nodeId());
+            if (status != null && end != null) {
+                boolean isStopped =
+                        status.collecting() || end.received() <= node.clock().getEstablishedTimeMicros();
+                long position = isStopped ? Math.min(limit, end.complete()) : limit;
+                if (!StreamCollector.haveAllPassed(statuses.values(), peer.nodeId(), position)) {
+                    return false;
+                }
+            }
+        }
+        return true;
     }
 
     private void openGap(Replica replica, OriginStream stream, NodeSet unansweredIds) {
         long end = node.clock().assignPosition(stream.getReceived());
-        var gap = new StreamGap(stream.getComplete(), stream.getReceived(), end, unansweredIds, NodeSet.of(node.id()));
+        var gap = new StreamGap(
+                stream.getComplete(),
+                stream.getReceived(),
+                unansweredIds.isEmpty() ? end : computeMaxLimit(replica),
+                end,
+                unansweredIds,
+                NodeSet.of(node.id()),
+                NodeSet.EMPTY);
         Shard shard = replica.getShard();
         var append = new PeerMessage.Append(
                 shard.id(),

@@ -155,7 +155,7 @@ public final class GetService {
         }
 
         private void finishRead(Replica replica, @Nullable Row row) {
-            var result = new ReadResult(context, request.stable());
+            var result = new ReadResult(node.state(), context, request.stable());
             result.observeKey(replica, selected, row);
             if (mayLackVersion(missingParts, result) || mayLackVersion(replica.getMissingParts(), result)) {
                 refuseRead(Guard.refuseMissingRows(node, replica));

@@ -4,7 +4,9 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.protocol.message.Entry;
+import io.causalkv.protocol.message.GapTable;
 import io.causalkv.protocol.message.HeldEntry;
+import io.causalkv.protocol.message.StreamGap;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.state.DurableState;
 import io.causalkv.protocol.state.OriginStream;
@@ -58,7 +60,13 @@ final class Guard {
      * It knows them from the context, from requirements, from gaps and from witnesses.
      */
     static @Nullable MissingWrites findMissingWrites(
-            DurableState state, Replica replica, Context context, long locator, long locatorMask, boolean lastResort) {
+            DurableState state,
+            Replica replica,
+            Context requested,
+            long locator,
+            long locatorMask,
+            boolean lastResort) {
+        Context context = state.addGapDots(replica.hasGap() ? addOwnGapDots(replica, requested) : requested);
         MissingWrites missing = null;
         for (int index = 0; index < context.getDotCount(); index++) {
             Dot dot = context.getDot(index);
@@ -103,6 +111,20 @@ final class Guard {
                 ErrorCode.RECOVERING,
                 "the key's range of shard " + replica.getShard().id() + " is damaged or not copied yet at node "
                         + node.id());
+    }
+
+    /** The replica's own gaps reach the gap table only after its watermarks have passed them. */
+    private static Context addOwnGapDots(Replica replica, Context context) {
+        Context extended = context;
+        for (OriginStream stream : replica.getStreams()) {
+            for (StreamGap gap : stream.getGaps()) {
+                GapTable.Range range = gap.toRange(replica.getShard().id());
+                if (range.isUnverified(context.getLimit(stream.getOrigin()))) {
+                    extended = extended.addDot(range.toShardDot(stream.getOrigin()));
+                }
+            }
+        }
+        return extended;
     }
 
     private static boolean matchesLocator(Dot dot, long locator, long locatorMask) {

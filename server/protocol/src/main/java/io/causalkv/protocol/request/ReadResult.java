@@ -5,12 +5,14 @@ import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.protocol.outage.ContextCompactor;
+import io.causalkv.protocol.state.DurableState;
 import io.causalkv.protocol.state.Replica;
 import io.causalkv.protocol.state.UnsettledWrite;
 import org.jspecify.annotations.Nullable;
 
 /** Accumulates what a session comes to depend on through the versions that one reply returns. */
 final class ReadResult {
+    private final DurableState state;
     private Context context;
     /** The part of {@code context} that the versions have added, or null unless the read is stable. */
     private @Nullable Context inherited;
@@ -20,17 +22,19 @@ final class ReadResult {
     private @Nullable Version version;
     private byte @Nullable [] value;
 
-    ReadResult(Context context, boolean stable) {
-        this.context = context;
+    ReadResult(DurableState state, Context context, boolean stable) {
+        this.state = state;
+        this.context = state.addGapDots(context);
         inherited = stable ? Context.EMPTY : null;
     }
 
     /** Takes the newer of a key's selected unsettled write and its stored row as the current version and value. */
     void observeKey(Replica replica, @Nullable UnsettledWrite write, @Nullable Row row) {
         if (write != null && (row == null || write.getEntry().version().isNewerThan(row.version()))) {
-            context = context.uniteWith(write.getEntry().dependencies()).addDot(write.toDot());
+            Context dependencies = state.addGapDots(write.getEntry().dependencies());
+            context = context.uniteWith(dependencies).addDot(write.toDot());
             if (inherited != null) {
-                inherited = inherited.uniteWith(write.getEntry().dependencies()).addDot(write.toDot());
+                inherited = inherited.uniteWith(dependencies).addDot(write.toDot());
             }
             version = write.getEntry().version();
             value = write.getEntry().value();
@@ -82,7 +86,8 @@ final class ReadResult {
     Context toRepeatedContext(Context previous, Context frontier) {
         Context united = context.uniteWith(frontier.truncateAt(settledPosition));
         // A newer epoch alone is no growth: the other results hold under it, but not under a later frontier.
-        return previous.containsLimits(united.withEpoch(previous.getEpoch())) ? united : united.uniteWith(frontier);
+        return state.addGapDots(
+                previous.containsLimits(united.withEpoch(previous.getEpoch())) ? united : united.uniteWith(frontier));
     }
 
     @Nullable

@@ -285,7 +285,7 @@ public final class ScanService {
         }
 
         private void finishRound(Replica replica, VersionStore.RowPage stored) {
-            var result = new ReadResult(context, request.stable());
+            var result = new ReadResult(node.state(), context, request.stable());
             result.observeAbsence(replica);
             var items = new ArrayList<Reply.Item>();
             var shownDots = new ArrayList<Dot>();

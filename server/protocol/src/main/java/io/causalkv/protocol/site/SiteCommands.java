@@ -186,7 +186,8 @@ final class SiteCommands {
         // If the past must grow, it takes the whole frontier, so that one round serves the following reads too.
         boolean grows = !current.getPast().uniteWith(result.context).equals(current.getPast())
                 || result.versionFloor > current.getPast().getMaxPosition();
-        long sequence = current.proposePast(grows ? result.context.uniteWith(frontier) : Context.EMPTY);
+        long sequence = current.proposePast(
+                grows ? node.state().addGapDots(result.context).uniteWith(frontier) : Context.EMPTY);
         proposals.add(new Proposal(result, sequence, current.getPast()));
     }
 

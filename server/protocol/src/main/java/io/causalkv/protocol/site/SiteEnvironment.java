@@ -44,7 +44,7 @@ record SiteEnvironment(
 
     /** Returns a compacted context that covers both arguments; {@code past} itself if it already does. */
     Context unitePasts(Context past, Context added) {
-        Context united = past.uniteWith(added);
+        Context united = node.state().addGapDots(past).uniteWith(node.state().addGapDots(added));
         return united.equals(past) ? past : compactor.compactContext(united, 0);
     }
 
@@ -61,7 +61,10 @@ record SiteEnvironment(
                         past.getDots().stream().filter(dot -> !previous.listsDot(dot) || current.listsDot(dot)),
                         current.getDots().stream().filter(dot -> !previous.listsDot(dot)))
                 .toArray(Dot[]::new);
-        Context changed = past.removeDots().uniteWith(current.removeDots()).addDots(dots);
+        Context changed = node.state()
+                .addGapDots(past.removeDots())
+                .uniteWith(node.state().addGapDots(current.removeDots()))
+                .addDots(dots);
         return changed.equals(past) ? past : compactor.compactContext(changed, 0);
     }
 

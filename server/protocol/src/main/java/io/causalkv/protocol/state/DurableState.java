@@ -22,6 +22,7 @@ import io.causalkv.protocol.message.ReplicaPhase;
 import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.protocol.message.SettledRows;
+import io.causalkv.protocol.message.UnverifiedLimits;
 import io.causalkv.protocol.message.Watermarks;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -110,6 +111,17 @@ public final class DurableState {
         return shard == null ? null : findReplica(shard.id());
     }
 
+    /** Returns the highest position in this node's own streams that are not sealed, or 0. */
+    public long getHighestOwnPosition() {
+        return replicas.stream()
+                .map(replica -> replica.findStream(nodeId))
+                .filter(Objects::nonNull)
+                .mapToLong(OriginStream::getReceived)
+                .filter(received -> received != Watermarks.SEALED)
+                .max()
+                .orElse(0);
+    }
+
     public LocatorSet getLocators(Replica replica) {
         int shardId = replica.getShard().id();
         return map.getLocators(id -> id == shardId);
@@ -141,6 +153,11 @@ public final class DurableState {
     /** Returns the positions below the frontier's limits that it does not cover. */
     public GapTable getGaps() {
         return gaps;
+    }
+
+    /** See {@link UnverifiedLimits#addGapDots}. */
+    public Context addGapDots(Context context) {
+        return gaps.getUnverifiedLimits().addGapDots(context);
     }
 
     /** Returns whether {@code limits}, which are part of this node's frontier, may replace {@code dot}. */
@@ -381,8 +398,9 @@ public final class DurableState {
     }
 
     void raiseFrontiers(Context newFrontier, Context newSettleFrontier) {
-        settleFrontier = settleFrontier.uniteWith(newSettleFrontier);
-        frontier = frontier.uniteWith(newFrontier).uniteWith(settleFrontier);
+        UnverifiedLimits unverified = gaps.getUnverifiedLimits();
+        settleFrontier = settleFrontier.uniteWith(unverified.lowerFrontier(newSettleFrontier));
+        frontier = frontier.uniteWith(unverified.lowerFrontier(newFrontier)).uniteWith(settleFrontier);
     }
 
     private void applyRows(LogRecord.RowsReceived received) {

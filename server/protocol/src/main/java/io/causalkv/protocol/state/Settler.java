@@ -93,7 +93,7 @@ public final class Settler {
 
     private boolean tryStore(UnsettledWrite write, Context frontier) {
         Entry.Write entry = write.getEntry();
-        Context dependencies = entry.dependencies();
+        Context dependencies = state.addGapDots(entry.dependencies());
         boolean covered = write.hasDependenciesWithin(frontier) || frontier.containsLimits(dependencies);
         long position = entry.position();
         List<Dot> residualDots = List.of();

@@ -44,7 +44,8 @@ final class StreamMerger {
         }
         List<Long> aborted = append.abortedPositions();
         if (!aborted.isEmpty() && !replica.hasAllRows()) {
-            // A collected stream also aborts an acknowledged write that a row has superseded, which may be missing here.
+            // A collected stream also aborts an acknowledged write that a row has superseded, which may be missing
+            // here.
             retainUndecidedWrites(stream, aborted.getLast());
         }
         stream.enterGaps(append.to(), replica.getSelf().nodeId());

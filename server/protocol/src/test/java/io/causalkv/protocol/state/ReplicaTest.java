@@ -4,8 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causalkv.core.Invariants;
+import io.causalkv.core.Key;
+import io.causalkv.core.Version;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.protocol.StalledHost;
+import io.causalkv.protocol.message.Entry;
+import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.ReplicaPhase;
@@ -37,6 +43,19 @@ class ReplicaTest {
         state.applyRecord(new LogRecord.PhaseChanged(0, ReplicaPhase.COLLECTED, ReplicaPhase.OPEN));
 
         assertThat(state.getReplicas().getFirst().getPhase()).isEqualTo(ReplicaPhase.EMPTY);
+    }
+
+    @Test
+    void retainsAnAbortedWriteWhileItsRowIsMissing() {
+        StalledHost.INITIAL_RECORDS.forEach(state::applyRecord);
+        state.applyRecord(new LogRecord.StoreDamaged(LocatorRanges.FULL, 0));
+        Replica replica = state.getReplicas().getFirst();
+        var write = new Entry.Write(500, Key.of("k", "p"), new Version(499, 0), null, Context.EMPTY);
+        var sealed = new Watermarks(1, Watermarks.SEALED, Watermarks.SEALED);
+
+        state.applyRecord(new PeerMessage.Append(0, 0, new Watermarks(1, 0, 0), sealed, List.of(write), List.of(500L)));
+
+        assertThat(replica.listRetainedWrites()).extracting(HeldEntry::entry).containsExactly(write);
     }
 
     @Test

@@ -157,7 +157,8 @@ record RefusalClassifier(SimulatedCluster cluster, WriteLedger ledger, FaultHist
                 && replicas.getFirst().getProtocol().listUnsettled().stream()
                         .anyMatch(held -> !held.committed()
                                 && held.entry() instanceof Entry.Write write
-                                && write.key().getLocator() == key.getLocator() && write.position() <= token.getLimit(held.origin())
+                                && write.key().getLocator() == key.getLocator()
+                                && write.position() <= token.getLimit(held.origin())
                                 && ReplicaContents.isInGap(replicas.getFirst(), held.origin(), write));
     }
 }

@@ -227,7 +227,9 @@ final class FaultGenerator {
                         .flatMap(List::stream)
                         .toList();
             case HIDDEN_ROLLBACK ->
-                Stream.of(drawRandomFaults(2), new RollbackGenerator(random, map, firstStartMicros + 3 * SECOND).drawFaults())
+                Stream.of(
+                                drawRandomFaults(2),
+                                new RollbackGenerator(random, map, firstStartMicros + 3 * SECOND).drawFaults())
                         .flatMap(List::stream)
                         .toList();
             case VOLUME_FAULTS -> drawRandomFaults(3);

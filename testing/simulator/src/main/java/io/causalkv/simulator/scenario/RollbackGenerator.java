@@ -49,8 +49,10 @@ final class RollbackGenerator {
         origin = Scope.ofNodes(originId);
         acknowledger = Scope.ofNodes(acknowledgerId);
         informedNodes = Scope.ofNodes(informedIds);
-        followers = Scope.ofNodes(informedIds.stream().filter(id -> id != originId).toList());
-        otherNodes = Scope.ofNodes(nodeIds.stream().filter(id -> !informedIds.contains(id)).toList());
+        followers =
+                Scope.ofNodes(informedIds.stream().filter(id -> id != originId).toList());
+        otherNodes = Scope.ofNodes(
+                nodeIds.stream().filter(id -> !informedIds.contains(id)).toList());
     }
 
     List<Fault> drawFaults() {
@@ -68,7 +70,8 @@ final class RollbackGenerator {
                 endMicros,
                 random.drawBetween(6 * SECOND, 12 * SECOND)));
         if (random.drawChance(0.3)) {
-            faults.add(new Fault(NodeAction.POWER_LOSS, otherNodes, endMicros - random.nextLong(SECOND), drawRestartMicros()));
+            faults.add(new Fault(
+                    NodeAction.POWER_LOSS, otherNodes, endMicros - random.nextLong(SECOND), drawRestartMicros()));
         }
         return faults;
     }
