@@ -45,12 +45,13 @@ class OutageTest extends EngineFixture {
     }
 
     @Test
-    void slowWriteWaitsForAReplicaThatHasAnsweredSinceItLeftTheLiveSet() {
-        failNodes(Mode.UP, 0, 1, 2);
-        runPut();
-        IntStream.range(0, 3).forEach(nodeId -> cluster.nodes.get(nodeId).extraDelayMicros = 200_000);
+    void waitsForASlowReplicaThatHasAnsweredSinceItLeftTheLiveSet() {
+        failNodes(Mode.STOPPED, 0, 1);
+        failNodes(Mode.UP, 2);
+        runGet();
+        cluster.nodes.get(2).extraDelayMicros = 200_000;
 
-        assertThat(runPut().getResult()).isNotNull();
+        assertThat(runGet().getResult()).isNotNull();
     }
 
     @Test

@@ -12,6 +12,7 @@ import io.causalkv.simulator.scenario.Fault.Direction;
 import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.Scope;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** No node waits for an answer that a restart or a one-way link has made impossible. */
@@ -36,20 +37,28 @@ class RestartAvailabilityTest {
     }
 
     @Test
-    void resumesStreamOfPassedReplicaWhileAPeerStaysDown() {
+    void frontierStaysWithinOwnStreamOfPassedReplica() {
         ScriptedCluster cluster = ScriptedCluster.startCluster();
         cluster.injectFault(NodeAction.KILL, 3 * SECOND, 0);
-        cluster.injectFault(
-                LinkAction.dropMessages(Scope.EVERYTHING, Direction.INBOUND)
-                        .restrictToType(PeerMessage.TransferChunk.class),
-                8 * SECOND,
-                0);
+        for (Class<?> type : List.of(PeerMessage.TransferChunk.class, PeerMessage.ChangeList.class)) {
+            cluster.injectFault(
+                    LinkAction.dropMessages(Scope.EVERYTHING, Direction.INBOUND).restrictToType(type), 9 * SECOND, 0);
+        }
         cluster.runFor(6 * SECOND);
         cluster.injectFault(NodeAction.KILL, 5 * SECOND, 1);
         cluster.injectFault(NodeAction.KILL, 60 * SECOND, 2);
         cluster.runFor(3 * SECOND);
+        long ownComplete = cluster.getDiagnostics(0)
+                .replicas()
+                .getFirst()
+                .status()
+                .streams()
+                .getFirst()
+                .complete();
         cluster.injectFault(NodeAction.KILL, 2 * SECOND, 0);
-        cluster.runFor(5 * SECOND);
+        cluster.runFor(2 * SECOND);
+        assertThat(cluster.getDiagnostics(5).frontier().getLimit(0)).isLessThanOrEqualTo(ownComplete);
+        cluster.runFor(3 * SECOND);
 
         assertThat(cluster.sendRequest(
                         0, cluster.createPut(ScriptedCluster.getKeys(0).getFirst())))
