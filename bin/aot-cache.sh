@@ -10,6 +10,13 @@ get_aot_cache_file() {
   echo "$2/node-${checksum%% *}.aot"
 }
 
+# Runs the JVM that sizes a node, with the JDK $1, the installation $2, the library directory $3, the configuration file
+# $4 and further JVM options. It precedes every start, and has a small cache of its own because the node's loads slowly.
+run_node_sizing() {
+  "$1/bin/java" "@$2/bin/jvm.options" -XX:+UseSerialGC -Xmx128m -XX:TieredStopAtLevel=1 -XX:-UsePerfData "${@:5}" \
+    -cp "$3/*" io.causalkv.server.NodeJvmOptions "$4" </dev/null
+}
+
 # Creates the cache $3 with the JDK $1 and the options in the installation $2, unless it exists or its directory is
 # read-only. An interrupted training run returns 130: the JVM handles SIGINT and exits with that status, so the shell
 # does not stop by itself.
@@ -28,6 +35,9 @@ create_aot_cache() (
     "-XX:AOTCacheOutput=$cache.new" -cp "$jar_directory/*" io.causalkv.cli.AotTraining \
     "$training_directory" </dev/null >"$cache.log" 2>&1 && sync "$cache.new"; then
     mv "$cache.new" "$cache"
+    run_node_sizing "$jdk" "$installation" "$jar_directory" "$training_directory/0.yaml" -XX:-AOTAdapterCaching \
+      "-XX:AOTCacheOutput=$cache.new" >>"$cache.log" 2>&1 && sync "$cache.new" && mv "$cache.new" "$cache.sizing" ||
+      echo "causalkv: the training run of the sizing failed (log: $cache.log)" >&2
   elif (($? == 130)); then
     return 130
   else

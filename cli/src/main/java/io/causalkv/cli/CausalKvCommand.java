@@ -1,6 +1,7 @@
 package io.causalkv.cli;
 
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -19,8 +20,9 @@ import picocli.CommandLine.ScopeType;
         versionProvider = CausalKvCommand.VersionProvider.class,
         usageHelpAutoWidth = true,
         sortOptions = false,
-        scope = ScopeType.INHERIT,
-        subcommands = {
+        scope = ScopeType.INHERIT)
+public final class CausalKvCommand {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             ClusterCommand.class,
             StatusCommand.class,
@@ -44,9 +46,8 @@ import picocli.CommandLine.ScopeType;
             BenchOperationsCommand.class,
             SimulateCommand.class,
             CheckCommand.class,
-            HelpCommand.class,
-        })
-public final class CausalKvCommand {
+            HelpCommand.class);
+
     private final boolean ownsProcess;
     private final long createdNanos = System.nanoTime();
 
@@ -55,18 +56,34 @@ public final class CausalKvCommand {
     }
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine(new CausalKvCommand(true)).execute(arguments));
+        System.exit(createRootCommandLine(true, arguments).execute(arguments));
     }
 
-    /** Returns the parser and executor of all commands. Tests redirect its output. */
-    public static CommandLine createCommandLine() {
-        return createCommandLine(new CausalKvCommand(false));
+    /** Returns the parser and executor for {@code arguments}; with none, that of all commands. Tests redirect its output. */
+    public static CommandLine createCommandLine(String... arguments) {
+        return createRootCommandLine(false, arguments);
     }
 
     /** Returns a parser and executor of {@code command} that reports errors as the root command does. */
     public static CommandLine createCommandLine(Object command) {
+        return configureParser(new CommandLine(command));
+    }
+
+    /** Builds only the subcommand that {@code arguments} name, if any, because building all takes a second of CPU time. */
+    private static CommandLine createRootCommandLine(boolean ownsProcess, String[] arguments) {
+        List<Class<?>> namedCommands = SUBCOMMANDS.stream()
+                .filter(type -> arguments.length > 0
+                        && type != HelpCommand.class
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        var root = new CommandLine(new CausalKvCommand(ownsProcess));
+        (namedCommands.isEmpty() ? SUBCOMMANDS : namedCommands).forEach(root::addSubcommand);
+        return configureParser(root);
+    }
+
+    private static CommandLine configureParser(CommandLine commandLine) {
         var errorReporter = new ErrorReporter();
-        return new CommandLine(command)
+        return commandLine
                 // A key or value that starts with @ is text, not the name of an argument file.
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)

@@ -66,11 +66,13 @@ class AotCacheTest {
         assertThat(exitStatus).as(Files.readString(logFile)).isZero();
         cacheFile = Path.of(Files.readAllLines(logFile).getLast());
         cacheCopy = Files.copy(cacheFile, installation.resolve("cache-copy"));
+        Files.copy(Path.of(cacheFile + ".sizing"), Path.of(cacheCopy + ".sizing"));
     }
 
     @BeforeEach
     void restoreCache() throws IOException {
         Files.copy(cacheCopy, cacheFile, StandardCopyOption.REPLACE_EXISTING);
+        Files.copy(Path.of(cacheCopy + ".sizing"), Path.of(cacheFile + ".sizing"), StandardCopyOption.REPLACE_EXISTING);
     }
 
     @Test
@@ -123,6 +125,17 @@ class AotCacheTest {
         }
 
         assertThat(readMappingsOfStartedNode()).doesNotContain(".aot");
+    }
+
+    @Test
+    void sizesTheNodeWithoutACorruptSizingCache() throws Exception {
+        try (FileChannel channel = FileChannel.open(Path.of(cacheFile + ".sizing"), StandardOpenOption.WRITE)) {
+            channel.write(ByteBuffer.allocate(1 << 20), channel.size() / 4);
+        }
+
+        readMappingsOfStartedNode(12);
+
+        assertThat(Files.readString(nodeDirectory.resolve("node.log"))).contains("collector=Parallel");
     }
 
     /** The JVM caches no class from a directory, so each directory of the class path becomes a jar. */

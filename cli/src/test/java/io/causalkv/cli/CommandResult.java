@@ -10,7 +10,7 @@ record CommandResult(int exitStatus, String output, String errors) {
     static CommandResult runCommand(String... arguments) {
         var output = new StringWriter();
         var errors = new StringWriter();
-        int exitStatus = CausalKvCommand.createCommandLine()
+        int exitStatus = CausalKvCommand.createCommandLine(arguments)
                 .setOut(new PrintWriter(output))
                 .setErr(new PrintWriter(errors))
                 .execute(arguments);
