@@ -100,9 +100,13 @@ public final class TopologyChanger {
         if (nodes.isEmpty() || (nodes.size() <= 2 && random.drawChance(0.4))) {
             String siteName =
                     cluster.getMap().getSites().get(Scenario.SESSION_SITE_ID).name();
-            for (int remainingCount = random.drawOne(1, 2, 5); remainingCount > 0; remainingCount--) {
-                submitChange(planner -> planner.addNode(siteName, SimulatedClient.ADDRESSES));
-            }
+            int addedCount = random.drawOne(1, 2, 5);
+            trySubmitChange(planner -> {
+                for (int index = 0; index < addedCount; index++) {
+                    planner.addNode(siteName, SimulatedClient.ADDRESSES);
+                }
+                return planner;
+            });
         } else {
             requestChange(nodes);
         }
@@ -115,10 +119,8 @@ public final class TopologyChanger {
         if (killsNode && !faults.canLoseDisk(cluster.getNode(node.id()))) {
             return;
         }
-        try {
-            submitChange(planner -> planEdit(planner, edit, node).setMaxCopiesPerNode(random.drawOne(1, 2, 2, 8)));
-        } catch (TopologyException refusal) {
-            environment.counters().incrementSum("topology.refused");
+        if (!trySubmitChange(
+                planner -> planEdit(planner, edit, node).setMaxCopiesPerNode(random.drawOne(1, 2, 2, 8)))) {
             return;
         }
         environment.traceOperation(() -> String.format(Locale.ROOT, "CHANGE %s at n%d", edit, node.id()));
@@ -132,6 +134,16 @@ public final class TopologyChanger {
             } else {
                 environment.events().scheduleAfter(random.nextLong(MAX_ABSENCE_MICROS), deadNode::startNode);
             }
+        }
+    }
+
+    private boolean trySubmitChange(UnaryOperator<ChangePlanner> edits) {
+        try {
+            submitChange(edits);
+            return true;
+        } catch (TopologyException refusal) {
+            environment.counters().incrementSum("topology.refused");
+            return false;
         }
     }
 
