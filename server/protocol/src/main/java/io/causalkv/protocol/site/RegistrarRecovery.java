@@ -6,6 +6,7 @@ import io.causalkv.protocol.message.SiteSessionMessage;
 import io.causalkv.protocol.node.LocalNode;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,10 @@ final class RegistrarRecovery {
     /** No earlier term answers a command after this time, which is unknown while a majority of one is silent. */
     private long earlierTermsEndMicros = Long.MAX_VALUE;
 
+    /** The members of {@code terms} that have left the map, or null before the first check. */
+    private @Nullable NodeSet removedIds;
+
+    private long removedLeasesEndMicros;
     private long nextRequestMicros;
     /** The origins that have had a cap ever since the frontier's timestamp passed the lost past; null before that. */
     private @Nullable NodeSet cappedOrigins;
@@ -66,9 +71,7 @@ final class RegistrarRecovery {
     void sendDueRequests(boolean hasHolders) {
         if (node.getMonotonicMicros() >= nextRequestMicros && (hasHolders || needsEarlierTerms())) {
             nextRequestMicros = node.getMonotonicMicros() + environment.getResendIntervalMicros();
-            terms.stream()
-                    .flatMapToInt(term -> term.nodeIds().stream())
-                    .distinct()
+            listMemberIds()
                     .filter(id -> id != node.id())
                     .forEach(id ->
                             environment.sendMessage(id, registrars, new SiteSessionMessage.PastRequest(requestId)));
@@ -98,6 +101,10 @@ final class RegistrarRecovery {
                 .toList();
     }
 
+    private IntStream listMemberIds() {
+        return terms.stream().flatMapToInt(term -> term.nodeIds().stream()).distinct();
+    }
+
     private boolean needsEarlierTerms() {
         return recoveredTermEpoch < registrars.termEpoch();
     }
@@ -105,10 +112,16 @@ final class RegistrarRecovery {
     /** A node that has replied has no valid lease left. One that has left the map grants no further one. */
     private boolean haveEarlierTermsEnded() {
         long nowMicros = node.getMonotonicMicros();
+        NodeSet missingIds = NodeSet.of(
+                listMemberIds().filter(id -> node.getMap().findNode(id) == null).toArray());
+        if (removedIds == null || !removedIds.containsAll(missingIds)) {
+            removedIds = missingIds;
+            removedLeasesEndMicros = nowMicros + environment.getGrantedLeaseMicros();
+        }
         if (!hasSilentMajorityInMap()) {
             boolean expired = hasAllTerms() && !hasEarlierMajority(id -> !repliedIds.contains(id));
             earlierTermsEndMicros =
-                    Math.min(earlierTermsEndMicros, nowMicros + (expired ? 0 : environment.getGrantedLeaseMicros()));
+                    Math.min(earlierTermsEndMicros, expired ? nowMicros : Math.max(nowMicros, removedLeasesEndMicros));
         }
         return nowMicros >= earlierTermsEndMicros;
     }
