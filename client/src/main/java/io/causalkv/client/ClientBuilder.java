@@ -1,5 +1,6 @@
 package io.causalkv.client;
 
+import io.causalkv.client.engine.CacheMode;
 import io.causalkv.client.engine.EngineConfig;
 import io.causalkv.client.model.Address;
 import io.causalkv.client.model.CausalKvException;
@@ -94,6 +95,12 @@ public final class ClientBuilder {
     /** Sets the time limit of {@link #connect} and of each operation, retries included. The default is 5 seconds. */
     public ClientBuilder setTimeout(Duration timeout) {
         config = config.withTimeoutMicros(TimeUnit.MICROSECONDS.convert(timeout));
+        return this;
+    }
+
+    /** Sets whether the client answers reads of hot keys itself, as it does by default. Either way they are causal. */
+    public ClientBuilder setCacheEnabled(boolean enabled) {
+        config = config.withCacheMode(enabled ? CacheMode.HOT_KEYS : CacheMode.OFF);
         return this;
     }
 

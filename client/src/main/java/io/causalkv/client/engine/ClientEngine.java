@@ -87,13 +87,18 @@ public final class ClientEngine {
         return dispatcher.servingSite;
     }
 
+    /** Within a success callback, returns whether the cache answered the operation without a node. */
+    public boolean wasServedFromCache() {
+        return dispatcher.servedFromCache;
+    }
+
     public EngineCounters getCounters() {
         return dispatcher.counters;
     }
 
     public void getValue(SessionState session, Key key, Callback<ReadResult> callback) {
         if (checkSession(session, key, callback)) {
-            new GetOperation(dispatcher, session, key, callback).startOperation();
+            new GetOperation(dispatcher, session, key, callback).startRead();
         }
     }
 

@@ -32,11 +32,14 @@ final class Dispatcher {
     final AttemptBudget retryBudget = new AttemptBudget(0.2);
     final AttemptBudget hedgeBudget = new AttemptBudget(0.05);
     final TokenKeyFetcher tokenKeys = new TokenKeyFetcher();
+    final ReadCache cache = new ReadCache(this);
     final SeedDiscovery discovery;
 
     /** The site of the attempt that succeeded last. */
     @Nullable
     Site servingSite;
+    /** Whether the operation that succeeded last needed no node. */
+    boolean servedFromCache;
 
     private final TimerTable<Attempt> attempts = new TimerTable<>();
 
@@ -96,6 +99,16 @@ final class Dispatcher {
         return Key.of("token", partition);
     }
 
+    long getTickMicros() {
+        return lastTickMicros;
+    }
+
+    /** Call it before the callback of an operation that the cache has answered. */
+    void recordCacheHit() {
+        servingSite = Objects.requireNonNull(selector).getCurrent().getSite();
+        servedFromCache = true;
+    }
+
     /** Returns why the engine has stopped, or null if it is running. */
     @Nullable
     Failure getTerminalFailure() {
@@ -113,6 +126,7 @@ final class Dispatcher {
         if (selector != null) {
             selector.handleMapChange();
             links.handleMapChange();
+            cache.handleMapChange();
             return;
         }
         Site site = config.site().isEmpty() ? newMap.getSites().get(defaultSiteId) : newMap.findSite(config.site());
@@ -179,6 +193,7 @@ final class Dispatcher {
             view.handleTick(nowMicros, pings.isIdle() || selector.getCurrent().getHealth() == Binding.Health.AVAILABLE);
         }
         discovery.handleTick(nowMicros);
+        cache.handleTick(nowMicros);
         operations.visitDue(nowMicros, operation -> operation.handleTimer(nowMicros));
         attempts.visitDue(nowMicros, attempt -> attempt.link.expireAttempt(attempt, nowMicros));
     }

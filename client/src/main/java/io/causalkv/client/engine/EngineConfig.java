@@ -27,9 +27,10 @@ public record EngineConfig(
         int maxOperations,
         boolean rebindEnabled,
         long returnPeriodMicros,
-        int clusterId) {
+        int clusterId,
+        CacheMode cacheMode) {
     public static final EngineConfig DEFAULT =
-            new EngineConfig(List.of(), "", "", "", 5_000_000, 65_536, true, 5_000_000, 0);
+            new EngineConfig(List.of(), "", "", "", 5_000_000, 65_536, true, 5_000_000, 0, CacheMode.HOT_KEYS);
 
     public EngineConfig {
         seeds = List.copyOf(seeds);
@@ -55,7 +56,8 @@ public record EngineConfig(
                 maxOperations,
                 rebindEnabled,
                 returnPeriodMicros,
-                clusterId);
+                clusterId,
+                cacheMode);
     }
 
     public EngineConfig withSite(String value) {
@@ -68,7 +70,8 @@ public record EngineConfig(
                 maxOperations,
                 rebindEnabled,
                 returnPeriodMicros,
-                clusterId);
+                clusterId,
+                cacheMode);
     }
 
     public EngineConfig withCredentials(String newUser, String newPassword) {
@@ -81,35 +84,86 @@ public record EngineConfig(
                 maxOperations,
                 rebindEnabled,
                 returnPeriodMicros,
-                clusterId);
+                clusterId,
+                cacheMode);
     }
 
     public EngineConfig withTimeoutMicros(long value) {
         return new EngineConfig(
-                seeds, site, user, password, value, maxOperations, rebindEnabled, returnPeriodMicros, clusterId);
+                seeds,
+                site,
+                user,
+                password,
+                value,
+                maxOperations,
+                rebindEnabled,
+                returnPeriodMicros,
+                clusterId,
+                cacheMode);
     }
 
     public EngineConfig withMaxOperations(int value) {
         return new EngineConfig(
-                seeds, site, user, password, timeoutMicros, value, rebindEnabled, returnPeriodMicros, clusterId);
+                seeds,
+                site,
+                user,
+                password,
+                timeoutMicros,
+                value,
+                rebindEnabled,
+                returnPeriodMicros,
+                clusterId,
+                cacheMode);
     }
 
     public EngineConfig withRebindEnabled(boolean value) {
         return new EngineConfig(
-                seeds, site, user, password, timeoutMicros, maxOperations, value, returnPeriodMicros, clusterId);
+                seeds,
+                site,
+                user,
+                password,
+                timeoutMicros,
+                maxOperations,
+                value,
+                returnPeriodMicros,
+                clusterId,
+                cacheMode);
     }
 
     public EngineConfig withReturnPeriodMicros(long value) {
         return new EngineConfig(
-                seeds, site, user, password, timeoutMicros, maxOperations, rebindEnabled, value, clusterId);
+                seeds, site, user, password, timeoutMicros, maxOperations, rebindEnabled, value, clusterId, cacheMode);
+    }
+
+    public EngineConfig withClusterId(int value) {
+        return new EngineConfig(
+                seeds,
+                site,
+                user,
+                password,
+                timeoutMicros,
+                maxOperations,
+                rebindEnabled,
+                returnPeriodMicros,
+                value,
+                cacheMode);
+    }
+
+    public EngineConfig withCacheMode(CacheMode value) {
+        return new EngineConfig(
+                seeds,
+                site,
+                user,
+                password,
+                timeoutMicros,
+                maxOperations,
+                rebindEnabled,
+                returnPeriodMicros,
+                clusterId,
+                value);
     }
 
     /** Omits the password. */
-    public EngineConfig withClusterId(int value) {
-        return new EngineConfig(
-                seeds, site, user, password, timeoutMicros, maxOperations, rebindEnabled, returnPeriodMicros, value);
-    }
-
     @Override
     public String toString() {
         return "EngineConfig[seeds=%s, site=%s, user=%s]".formatted(seeds, site, user);

@@ -21,6 +21,16 @@ final class GetOperation extends Operation {
         this.callback = callback;
     }
 
+    void startRead() {
+        Reply.Value cached = dispatcher.cache.findReply(key, context, session.isStable());
+        if (cached == null) {
+            startOperation();
+        } else {
+            dispatcher.recordCacheHit();
+            reportResult(cached);
+        }
+    }
+
     @Override
     Request createRequest(long id, boolean lastResort, long nowMicros) {
         return new Request.Get(id, key, context, Request.ReadMode.LATEST, lastResort, session.isStable());
@@ -34,8 +44,13 @@ final class GetOperation extends Operation {
     @Override
     void completeOperation(Reply reply) {
         var value = (Reply.Value) reply;
+        dispatcher.recordValueSize(key.getLocator(), value.getValueSize());
+        dispatcher.cache.recordRead(this, value);
+        reportResult(value);
+    }
+
+    private void reportResult(Reply.Value value) {
         session.applyRead(context, value.context(), value.inherited());
-        dispatcher.recordValueSize(key.getLocator(), value.value() == null ? 0 : value.value().length);
         callback.handleSuccess(new ReadResult(key, value.version(), value.value()));
     }
 

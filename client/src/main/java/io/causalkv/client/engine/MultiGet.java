@@ -48,6 +48,7 @@ final class MultiGet {
     private int roundCount;
     private int pendingCount;
     private boolean failed;
+    private boolean usedNode;
 
     MultiGet(Dispatcher dispatcher, SessionState session, List<Key> keys, Callback<List<ReadResult>> callback) {
         this.dispatcher = dispatcher;
@@ -74,7 +75,7 @@ final class MultiGet {
         for (int index = 0; index < replies.length && !failed; index++) {
             if (replies[index] == null) {
                 pendingCount++;
-                new KeyRead(index, context, mode).startOperation(nowMicros, deadlineMicros);
+                new KeyRead(index, context, mode).startRead(nowMicros);
             }
         }
         finishPending();
@@ -92,13 +93,16 @@ final class MultiGet {
                     .holdsUnder(united, locator -> locator == keyLocator)) {
                 results.add(new ReadResult(keys.get(index), reply.version(), reply.value()));
             } else {
-                resultBytes -= getValueSize(reply);
+                resultBytes -= reply.getValueSize();
                 invalidReplies[index] = reply;
                 replies[index] = null;
             }
         }
         if (results.size() == replies.length) {
             session.applyRead(initialContext, united, session.isStable() ? uniteInherited() : null);
+            if (!usedNode) {
+                dispatcher.recordCacheHit();
+            }
             callback.handleSuccess(results);
         } else if (roundCount < MAX_ROUND_COUNT && united.getDotCount() <= Limits.MAX_CONTEXT_DOTS) {
             startRound(united, Request.ReadMode.SNAPSHOT_REPEAT);
@@ -122,10 +126,6 @@ final class MultiGet {
         return inherited;
     }
 
-    private static int getValueSize(Reply.Value reply) {
-        return reply.value() == null ? 0 : reply.value().length;
-    }
-
     private final class KeyRead extends Operation {
         private final int index;
         private final Context context;
@@ -138,10 +138,23 @@ final class MultiGet {
             this.mode = mode;
         }
 
+        void startRead(long nowMicros) {
+            Reply.Value cached = roundCount == 1 ? dispatcher.cache.findReply(key, context, isStable()) : null;
+            if (cached == null) {
+                usedNode = true;
+                startOperation(nowMicros, MultiGet.this.deadlineMicros);
+            } else {
+                addResult(cached);
+            }
+        }
+
+        private boolean isStable() {
+            return session.isStable() || index >= MAX_OPTIONAL_VERSIONS;
+        }
+
         @Override
         Request createRequest(long id, boolean lastResort, long nowMicros) {
-            boolean stable = session.isStable() || index >= MAX_OPTIONAL_VERSIONS;
-            return new Request.Get(id, key, context, mode, lastResort, stable);
+            return new Request.Get(id, key, context, mode, lastResort, isStable());
         }
 
         @Override
@@ -151,8 +164,12 @@ final class MultiGet {
 
         @Override
         void completeOperation(Reply reply) {
-            var value = (Reply.Value) reply;
-            resultBytes += getValueSize(value);
+            dispatcher.cache.recordRead(this, (Reply.Value) reply);
+            addResult((Reply.Value) reply);
+        }
+
+        private void addResult(Reply.Value value) {
+            resultBytes += value.getValueSize();
             if (resultBytes > ClientEngine.MAX_MULTI_GET_BYTES) {
                 reportFailure(
                         ErrorCode.FRAME_TOO_LARGE,

@@ -62,6 +62,9 @@ abstract class Operation {
     /** The replica to try first. After a success, it is the one that answered. */
     int preferredNodeId = NO_NODE;
 
+    /** After a success, whether the node that answered is at the bound site. */
+    boolean servedLocally;
+
     // The state of QueuePolicy.
     @Nullable
     NodeLink queueLink;
@@ -180,7 +183,9 @@ abstract class Operation {
         if (slot != INACTIVE) {
             deactivateOperation();
             dispatcher.servingSite = Objects.requireNonNull(binding).getSite();
+            dispatcher.servedFromCache = false;
             preferredNodeId = attempt.link.node.id();
+            servedLocally = attempt.link.node.siteId() == binding.getSite().id();
             completeOperation(reply);
         }
     }

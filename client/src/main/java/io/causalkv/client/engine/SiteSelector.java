@@ -50,6 +50,10 @@ final class SiteSelector {
         return current;
     }
 
+    int getPreferredSiteId() {
+        return preferredSiteId;
+    }
+
     /** Returns the binding for a new operation. During a return, a growing share goes to the preferred site. It starts slowly, because a restarted node has neither compiled code nor cached rows. */
     Binding selectBinding(long nowMicros) {
         if (nowMicros < returnStartMicros) {

@@ -11,7 +11,8 @@ import java.util.stream.IntStream;
 abstract class EngineFixture {
     static final Key KEY = Key.of("carts", "alice");
     static final byte[] VALUE = {1, 2, 3};
-    static final EngineConfig CONFIG = EngineConfig.DEFAULT.withSite("s0");
+    /** Without the cache, every read of the one key reaches a node. */
+    static final EngineConfig CONFIG = EngineConfig.DEFAULT.withSite("s0").withCacheMode(CacheMode.OFF);
 
     final FakeCluster cluster = new FakeCluster();
     final SessionState session = new SessionState();

@@ -174,6 +174,16 @@ public final class ClusterMap {
         return writableKeyspaceNames == null || writableKeyspaceNames.contains(key.getKeyspace());
     }
 
+    /** Returns whether the regions of the keyspace of {@code key} include that of the site. */
+    public boolean allowsCopyAt(Key key, int siteId) {
+        return keyspaces.stream()
+                .filter(policy -> policy.name().isEmpty() || policy.name().equals(key.getKeyspace()))
+                .max(Comparator.comparing(Keyspace::name))
+                .map(policy -> policy.regions().isEmpty()
+                        || policy.regions().contains(sites.get(siteId).region()))
+                .orElse(true);
+    }
+
     /** Returns the shard that holds {@code locator}, or null if its home is not a site. */
     public @Nullable Shard findShard(long locator) {
         Ring ring = findRing(locator);

@@ -67,6 +67,10 @@ public sealed interface Reply {
         public Value(long id, Context context, @Nullable Version version, byte @Nullable [] value, long validUntil) {
             this(id, context, version, value, validUntil, null, null);
         }
+
+        public int getValueSize() {
+            return value == null ? 0 : value.length;
+        }
     }
 
     /**

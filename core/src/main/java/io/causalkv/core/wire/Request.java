@@ -104,6 +104,8 @@ public sealed interface Request {
         /** As LATEST, in the first round of a multi-get. The reply has a {@code validUntil}. */
         SNAPSHOT_FIRST,
         /** The oldest version that is correct under the context, so that later rounds of a multi-get terminate. */
-        SNAPSHOT_REPEAT
+        SNAPSHOT_REPEAT,
+        /** As SNAPSHOT_FIRST, but no round follows, so the node keeps no older versions for one. Since wire version 2. */
+        CACHE_REFRESH
     }
 }

@@ -3,6 +3,7 @@ package io.causalkv.simulator;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 
+import io.causalkv.client.engine.CacheMode;
 import io.causalkv.client.engine.EngineConfig;
 import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.simulator.host.MessageFilter;
@@ -42,6 +43,7 @@ public final class Simulation {
     private static final long TINY_CHUNK_CONVERGENCE_MICROS = 180 * SECOND;
 
     private static final int SEEDS_PER_IMPORT = 2;
+    private static final int SEEDS_PER_FULL_CACHE = 5;
     /** Every third block of this many seeds also has users without a token. */
     private static final int SEED_BLOCK_SIZE = 300;
 
@@ -77,7 +79,10 @@ public final class Simulation {
         RuntimeException error = null;
         try {
             new Simulation(scenario, environment, filter)
-                    .runPhases(seed % SEEDS_PER_IMPORT == 0, seed / SEED_BLOCK_SIZE % 3 == 1);
+                    .runPhases(
+                            seed % SEEDS_PER_IMPORT == 0,
+                            seed / SEED_BLOCK_SIZE % 3 == 1,
+                            seed % SEEDS_PER_FULL_CACHE == 0 ? CacheMode.ALL_KEYS : CacheMode.HOT_KEYS);
         } catch (RuntimeException exception) {
             error = exception;
             environment.traceOperation(() -> "FAILED: " + exception);
@@ -87,7 +92,7 @@ public final class Simulation {
         return new SeedResult(seed, scenario.kind(), environment.events().getDigest(), environment.counters(), error);
     }
 
-    private void runPhases(boolean hasImports, boolean hasSiteUsers) {
+    private void runPhases(boolean hasImports, boolean hasSiteUsers, CacheMode cacheMode) {
         if (!scenario.startsCold()) {
             testbed.awaitRecovery();
             events.scheduleAfter(
@@ -96,7 +101,7 @@ public final class Simulation {
         OperationListener listener = scenario.kind().isOutage()
                 ? new LivenessChecker(cluster, testbed.ledger(), testbed.faults()).addSizeChecks()
                 : OperationListener.NONE;
-        var workload = new Workload(cluster, testbed.ledger(), listener, scenario.workload());
+        var workload = new Workload(cluster, testbed.ledger(), listener, scenario.workload(), cacheMode);
         if (scenario.kind() == ScenarioKind.SITE_SESSION) {
             workload.addSiteUsers(
                     testbed.faults(),

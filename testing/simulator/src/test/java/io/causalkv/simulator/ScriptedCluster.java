@@ -4,6 +4,7 @@ import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.client.engine.CacheMode;
 import io.causalkv.client.engine.Callback;
 import io.causalkv.client.engine.EngineConfig;
 import io.causalkv.client.model.Failure;
@@ -217,13 +218,18 @@ final class ScriptedCluster {
                 getCluster(),
                 testbed.ledger(),
                 OperationListener.NONE,
-                new WorkloadProfile(keys, userCount, 100, 50 * MILLISECOND, 0.5, 0.1, 0.1, 2 * SECOND, true));
+                new WorkloadProfile(keys, userCount, 100, 50 * MILLISECOND, 0.5, 0.1, 0.1, 2 * SECOND, true),
+                CacheMode.HOT_KEYS);
     }
 
     /** Opens a session whose client stays at one site. */
     Session openSession(int siteId) {
+        return openSession(startClient(siteId));
+    }
+
+    Session openSession(SimulatedClient client) {
         return new Session(new CheckedSession(
-                "s" + sessionCount++, getCluster(), testbed.ledger(), OperationListener.NONE, startClient(siteId)));
+                "s" + sessionCount++, getCluster(), testbed.ledger(), OperationListener.NONE, client));
     }
 
     /** Sends a request straight to a node, and returns its reply. */

@@ -36,6 +36,7 @@ class SeedTest {
                         "protocol.requirements_logged",
                         "protocol.rows_transferred",
                         "protocol.tombstones_purged",
+                        "read.cached",
                         "topology.maps",
                         "write.indeterminate",
                         "write.rejected");

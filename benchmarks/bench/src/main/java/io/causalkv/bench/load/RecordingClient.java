@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.causalkv.bench.data.KeyspaceData;
 import io.causalkv.bench.data.ValueCodec;
 import io.causalkv.bench.measure.Counter;
+import io.causalkv.bench.measure.Sample;
 import io.causalkv.bench.measure.Series;
 import io.causalkv.bench.plan.LatencyBudget;
 import io.causalkv.checker.history.Outcome;
@@ -229,8 +230,9 @@ final class RecordingClient {
 
         final void measureRead(boolean local, int budgetMicros, long byteCount) {
             Series series = local ? Series.LOCAL_READ : Series.REMOTE_READ;
-            meter.recordSuccess(session, currentSite, series, budgetMicros, startMicros, endMicros)
-                    .addCount(Counter.READ_BYTES, byteCount);
+            Sample sample = meter.recordSuccess(session, currentSite, series, budgetMicros, startMicros, endMicros);
+            sample.addCount(Counter.READ_BYTES, byteCount);
+            sample.addCount(Counter.CACHED_READS, engine.wasServedFromCache() ? 1 : 0);
         }
 
         final void failRead(Failure failure, Key key, int... keyIds) {

@@ -23,6 +23,8 @@ public enum Counter {
     WRITTEN_BYTES,
     /** The value bytes of successful reads. */
     READ_BYTES,
+    /** The successful reads that the client's cache answered. */
+    CACHED_READS,
     /** The user and system time of the generator processes. */
     GENERATOR_CPU_NANOS
 }

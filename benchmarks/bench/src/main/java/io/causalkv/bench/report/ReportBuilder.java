@@ -50,6 +50,8 @@ public final class ReportBuilder {
 
     public BenchReport buildReport(Instant startTime, @Nullable Convergence convergence, List<String> problems) {
         double opsPerSecond = (double) timed.getCount(Counter.OK) / durationSeconds;
+        long readCount = total.getHistogram(Series.LOCAL_READ).getTotalCount()
+                + total.getHistogram(Series.REMOTE_READ).getTotalCount();
         Resources resources = summarizeResources();
         return new BenchReport(
                 describeRun(startTime),
@@ -63,11 +65,13 @@ public final class ReportBuilder {
                         total.getErrorCounts()),
                 countAvoidable(second -> true),
                 opsPerSecond,
-                divideOrZero(opsPerSecond, resources.serverCores()),
+                divideOrZero(
+                        opsPerSecond - (double) timed.getCount(Counter.CACHED_READS) / durationSeconds,
+                        resources.serverCores()),
                 summarizeLatencies(total),
                 total.computeWithinBudgetFraction(),
                 divideOrZero((double) total.countWithinBudget(), (double) countServable()),
-                0, // The client has no cache, so every read reaches a node.
+                divideOrZero((double) total.getCount(Counter.CACHED_READS), (double) readCount),
                 new BenchReport.BudgetMisses(
                         total.getCount(Counter.SLOW_LOCAL_READS),
                         total.getCount(Counter.SLOW_REMOTE_READS),

@@ -131,7 +131,9 @@ public final class GetService {
                             && !request.stable()
                             && context.getDotCount() < node.config().shortContextDots());
             if (request.mode() != Request.ReadMode.LATEST) {
-                admission.recordSnapshotRead();
+                if (request.mode() != Request.ReadMode.CACHE_REFRESH) {
+                    admission.recordSnapshotRead();
+                }
                 bounds = ValidityBounds.computeBounds(
                         node.state(), replica, gate.findNewestUntil(request.key(), selected));
             }

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 final class SessionWorkload {
     private static final int HOT_PARTITION_COUNT = 6;
     private static final int CHAIN_LENGTH = 3;
+    private static final int POLL_COUNT = 14;
     private static final int TOKEN_AGE_COUNT = 13;
 
     private final Cohort cohort;
@@ -41,6 +42,8 @@ final class SessionWorkload {
         boolean succeeded = true;
         if (percentile < 30 && isWriter) {
             succeeded = writeKeys(percentile < 25 ? List.of(chooseKey()) : chooseKeys());
+        } else if (percentile < 1) {
+            succeeded = pollKey(chooseKey());
         } else if (percentile < 50) {
             succeeded = followChain();
         } else if (percentile < 70) {
@@ -79,6 +82,12 @@ final class SessionWorkload {
     private boolean readKeys(List<Integer> keys) {
         rememberKey(keys.getFirst());
         return session.readItems(createReads(keys));
+    }
+
+    /** Reads {@code key} often enough for a client's cache to admit it, and then between reads of other keys. */
+    private boolean pollKey(int key) {
+        return IntStream.range(0, 2 * POLL_COUNT)
+                .allMatch(count -> (count < POLL_COUNT || followChain()) && readKeys(List.of(key)));
     }
 
     /** Reads a writer's latest key and then those that it depends on, or all of them as one snapshot. */

@@ -213,6 +213,9 @@ public final class CheckedSession {
                                             .toList(),
                                     state.getContext()));
                     environment.counters().incrementSum("read.served");
+                    if (client.getEngine().wasServedFromCache()) {
+                        environment.counters().incrementSum("read.cached");
+                    }
                     readChecker.checkSnapshot(readPast, observations);
                     past.uniteWith(readPast);
                     listener.handleTokenChanged(state);

@@ -1,5 +1,6 @@
 package io.causalkv.simulator.scenario;
 
+import io.causalkv.client.engine.CacheMode;
 import io.causalkv.client.engine.Callback;
 import io.causalkv.client.engine.EngineConfig;
 import io.causalkv.core.Key;
@@ -47,6 +48,7 @@ public final class Workload {
     private final WriteLedger ledger;
     private final OperationListener listener;
     private final WorkloadProfile profile;
+    private final EngineConfig config;
     private final List<SimulatedClient> clients;
     private final List<CheckedSession> sessionsByUser = new ArrayList<>();
 
@@ -59,14 +61,20 @@ public final class Workload {
     private boolean stopping;
 
     /** Starts one client at each site, and the users. */
-    public Workload(SimulatedCluster cluster, WriteLedger ledger, OperationListener listener, WorkloadProfile profile) {
+    public Workload(
+            SimulatedCluster cluster,
+            WriteLedger ledger,
+            OperationListener listener,
+            WorkloadProfile profile,
+            CacheMode cacheMode) {
         this.cluster = cluster;
         this.ledger = ledger;
         this.listener = listener;
         this.profile = profile;
         environment = cluster.getEnvironment();
         random = environment.random().splitSource();
-        EngineConfig config = EngineConfig.DEFAULT
+        config = EngineConfig.DEFAULT
+                .withCacheMode(cacheMode)
                 .withTimeoutMicros(profile.timeoutMicros())
                 .withRebindEnabled(profile.rebindEnabled());
         clients = startClients(config);
@@ -84,10 +92,8 @@ public final class Workload {
     }
 
     public void addSiteUsers(FaultHistory faults, int siteId, int userCount) {
-        var client = new SimulatedClient(
-                cluster,
-                cluster.getMap().getSites().get(siteId),
-                EngineConfig.DEFAULT.withTimeoutMicros(profile.timeoutMicros()).withRebindEnabled(false));
+        var client =
+                new SimulatedClient(cluster, cluster.getMap().getSites().get(siteId), config.withRebindEnabled(false));
         var users = new SiteUsers(siteId, new CheckedSiteSession(cluster, ledger, listener, faults), client);
         siteUsers.add(users);
         for (int user = 0; user < userCount; user++) {
@@ -111,7 +117,8 @@ public final class Workload {
                         profile.deleteFraction(),
                         profile.roamingFraction(),
                         2500 * EventQueue.MILLISECOND,
-                        true));
+                        true),
+                config.cacheMode());
     }
 
     /** Lets each user finish its operation and start no other. */
@@ -167,9 +174,9 @@ public final class Workload {
         });
     }
 
-    private List<SimulatedClient> startClients(EngineConfig config) {
+    private List<SimulatedClient> startClients(EngineConfig clientConfig) {
         return cluster.getMap().getSites().stream()
-                .map(site -> new SimulatedClient(cluster, site, config))
+                .map(site -> new SimulatedClient(cluster, site, clientConfig))
                 .toList();
     }
 

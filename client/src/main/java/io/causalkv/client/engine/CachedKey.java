@@ -1,0 +1,144 @@
+package io.causalkv.client.engine;
+
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.context.ReadValidity;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A hot key's newest reply, and the reads that refresh it. They belong to no session, so the reply's context is the causal
+ * past of its version alone.
+ */
+final class CachedKey {
+    /** A reply is served for this long after its request was sent. It spans a refresh interval and any round trip. */
+    private static final long MAX_AGE_MICROS = 600_000;
+
+    private static final long IDLE_REFRESH_MICROS = 250_000;
+    private static final long ACTIVE_REFRESH_MICROS = 100_000;
+    private static final long BUSY_REFRESH_MICROS = 20_000;
+    private static final int BUSY_HIT_COUNT = 100;
+    private static final long REVIEW_INTERVAL_MICROS = 3_000_000;
+    private static final long MIN_HITS_PER_CHANGE = 4;
+
+    /** Only a node compacts a context, so a hit does not extend one beyond this many dots. */
+    private static final int MAX_DOT_COUNT = 8;
+
+    final Key key;
+    /** The largest value that the cache has reserved memory for. */
+    final int maxValueBytes;
+
+    private final Dispatcher dispatcher;
+    private final HotKeyDetector.Threshold threshold;
+    private Reply.@Nullable Value reply;
+    private long replyRequestedMicros = Long.MIN_VALUE;
+    /** Whether a stable session has asked for the key, which takes no version above the frontier. */
+    private boolean stable;
+    /** False once a node has refused the key permanently, or its value has outgrown {@code maxValueBytes}. */
+    private boolean cacheable = true;
+
+    private long refreshMicros;
+    private long refreshHitCount;
+
+    // Since the last review.
+    private long reviewMicros;
+    private long hitCount;
+    private int replyCount;
+    private int changeCount;
+
+    CachedKey(Dispatcher dispatcher, Key key, int maxValueBytes, HotKeyDetector.Threshold threshold, long nowMicros) {
+        this.dispatcher = dispatcher;
+        this.key = key;
+        this.maxValueBytes = maxValueBytes;
+        this.threshold = threshold;
+        reviewMicros = nowMicros;
+        refreshMicros = nowMicros - IDLE_REFRESH_MICROS;
+    }
+
+    /** Returns a reply to a snapshot read under {@code context}, or null if the cached one may be wrong for it. */
+    Reply.@Nullable Value findReply(Context context, boolean stableSession, long nowMicros) {
+        stable |= stableSession;
+        Reply.Value cached = reply;
+        if (cached == null || !cacheable || nowMicros - replyRequestedMicros > MAX_AGE_MICROS) {
+            return null;
+        }
+        Context united = context.uniteWith(cached.context());
+        if (united.getDotCount() > Math.max(context.getDotCount(), stableSession ? 0 : MAX_DOT_COUNT)
+                || !new ReadValidity(cached.context(), cached.validUntil(), 0, cached.cappedValidity())
+                        .holdsUnder(united, locator -> locator == key.getLocator())) {
+            return null;
+        }
+        hitCount++;
+        refreshHitCount++;
+        byte[] value = cached.value();
+        return new Reply.Value(
+                0,
+                united,
+                cached.version(),
+                value == null ? null : value.clone(),
+                cached.validUntil(),
+                cached.context(),
+                cached.cappedValidity());
+    }
+
+    /** Returns whether the key still has hits at half the rate that admits it. */
+    boolean reviewUsage(long nowMicros) {
+        long elapsedMicros = nowMicros - reviewMicros;
+        if (!cacheable || elapsedMicros < REVIEW_INTERVAL_MICROS) {
+            return cacheable;
+        }
+        // If every refresh finds a new version, only the detector can count the reads for each write.
+        boolean readMostly = changeCount < replyCount && hitCount >= MIN_HITS_PER_CHANGE * changeCount;
+        long admissionRate = readMostly ? threshold.minReadsPerSecond : HotKeyDetector.FLOOD_READS_PER_SECOND;
+        boolean hot = HotKeyDetector.reachesRate(2 * hitCount, elapsedMicros, admissionRate);
+        reviewMicros = nowMicros;
+        hitCount = 0;
+        replyCount = 0;
+        changeCount = 0;
+        return hot;
+    }
+
+    void refreshIfDue(long nowMicros) {
+        long intervalMicros = refreshHitCount >= BUSY_HIT_COUNT
+                ? BUSY_REFRESH_MICROS
+                : refreshHitCount > 0 ? ACTIVE_REFRESH_MICROS : IDLE_REFRESH_MICROS;
+        if (nowMicros - refreshMicros >= intervalMicros) {
+            refreshMicros = nowMicros;
+            refreshHitCount = 0;
+            new Refresh().startOperation(nowMicros, nowMicros + MAX_AGE_MICROS);
+        }
+    }
+
+    private final class Refresh extends Operation {
+        private final long requestedMicros = refreshMicros;
+
+        Refresh() {
+            super(CachedKey.this.dispatcher, CachedKey.this.key);
+        }
+
+        @Override
+        Request createRequest(long id, boolean lastResort, long nowMicros) {
+            return new Request.Get(id, key, Context.EMPTY, Request.ReadMode.CACHE_REFRESH, lastResort, stable);
+        }
+
+        @Override
+        void completeOperation(Reply received) {
+            var value = (Reply.Value) received;
+            cacheable &= value.getValueSize() <= maxValueBytes;
+            if (cacheable && requestedMicros > replyRequestedMicros) {
+                replyCount++;
+changeCount += reply == null || Objects.equals(reply.version(), value.version()) ? 0 : 1;
+                reply = value;
+                replyRequestedMicros = requestedMicros;
+            }
+        }
+
+        @Override
+        void reportFailure(ErrorCode code, String message) {
+            cacheable &= code.isRetryable();
+        }
+    }
+}
