@@ -42,6 +42,8 @@ final class RegistrarRecovery {
     private long nextRequestMicros;
     /** The origins that have had a cap ever since the frontier's timestamp passed the lost past; null before that. */
     private @Nullable NodeSet cappedOrigins;
+    /** By when the gaps of the last of those origins will normally have closed. */
+    private long gapsDueMicros = Long.MIN_VALUE;
 
     /** Creates the recovery of a node that started, or adopted {@code registrars}, at {@code startMicros}. */
     RegistrarRecovery(SiteEnvironment environment, Registrars registrars, long startMicros) {
@@ -89,9 +91,10 @@ final class RegistrarRecovery {
 
     /** Returns whether the waits that a recovery has even in a healthy cluster are still running. */
     boolean isWithinNormalDuration() {
-        return node.clock().isEstablished()
+        boolean awaitsTime = node.clock().isEstablished()
                 && !hasSilentMajorityInMap()
                 && node.clock().getTimeMicros() - environment.getLeaseMicros() < getMaxLostPosition();
+        return awaitsTime || node.getMonotonicMicros() < gapsDueMicros;
     }
 
     private void dropTermsBefore(int termEpoch) {
@@ -160,6 +163,9 @@ final class RegistrarRecovery {
             return false;
         }
         NodeSet capped = frontier.getCappedOrigins();
+        if (cappedOrigins != null && !cappedOrigins.isEmpty() && !cappedOrigins.intersects(capped)) {
+            gapsDueMicros = node.getMonotonicMicros() + environment.getLeaseMicros();
+        }
         cappedOrigins = cappedOrigins == null ? capped : cappedOrigins.intersectWith(capped);
         return cappedOrigins.isEmpty()
                 && frontier.containsLimits(Context.of(0, maxLostPosition))

@@ -30,7 +30,7 @@ final class SiteCommands {
     /** How many lease durations a command waits. A failure delays both leases and the frontier by less. */
     private static final int WAIT_LEASE_COUNT = 5;
 
-    private record LeaseWaiter(long deadlineMicros, Listener listener) {}
+    private record LeaseWaiter(long startMicros, Listener listener) {}
 
     private record Result(Context context, long versionFloor, long deadlineMicros, Listener listener) {}
 
@@ -80,11 +80,8 @@ final class SiteCommands {
     }
 
     void awaitLease(Listener listener) {
-        // Once a lease has been missing for the whole wait, a command fails after one more attempt to get it.
-        long deadlineMicros = Math.max(
-                useHolder().getLeaseMissingSinceMicros() + getWaitMicros(),
-                node.getMonotonicMicros() + environment.getResendIntervalMicros());
-        leaseWaiters.add(new LeaseWaiter(deadlineMicros, listener));
+        useHolder();
+        leaseWaiters.add(new LeaseWaiter(node.getMonotonicMicros(), listener));
         finishCommands();
     }
 
@@ -206,7 +203,7 @@ final class SiteCommands {
         long nowMicros = node.getMonotonicMicros();
         while (current != null && !leaseWaiters.isEmpty()) {
             boolean leased = current.hasLease();
-            if (!leased && nowMicros < leaseWaiters.element().deadlineMicros) {
+            if (!leased && nowMicros < computeDeadline(leaseWaiters.element(), current)) {
                 break;
             }
             leaseWaiters.remove().listener.handleOutcome(leased ? null : refuseWithoutMajority());
@@ -221,6 +218,13 @@ final class SiteCommands {
             }
             proposals.remove().result.listener.handleOutcome(confirmed ? null : refuseWithoutMajority());
         }
+    }
+
+    /** Once a lease has been missing for the whole wait, a command fails after one more attempt to get it. */
+    private long computeDeadline(LeaseWaiter waiter, LeaseHolder current) {
+        return Math.max(
+                Math.min(current.getLeaseMissingSinceMicros(), waiter.startMicros) + getWaitMicros(),
+                waiter.startMicros + environment.getResendIntervalMicros());
     }
 
     private Refusal refuseWithoutMajority() {
