@@ -19,9 +19,10 @@ final class CachedKey {
 
     private static final long IDLE_REFRESH_MICROS = 250_000;
     private static final long ACTIVE_REFRESH_MICROS = 100_000;
-    private static final long BUSY_REFRESH_MICROS = 20_000;
+    private static final long BUSY_REFRESH_MICROS = 40_000;
     private static final int BUSY_HIT_COUNT = 100;
     private static final long REVIEW_INTERVAL_MICROS = 3_000_000;
+    private static final int MIN_LATE_MISS_COUNT = 4;
     private static final long MIN_HITS_PER_CHANGE = 4;
 
     /** Only a node compacts a context, so a hit does not extend one beyond this many dots. */
@@ -40,12 +41,16 @@ final class CachedKey {
     /** False once a node has refused the key permanently, or its value has outgrown {@code maxValueBytes}. */
     private boolean cacheable = true;
 
+    /** Whether so many sessions have been ahead of the reply that the key is refreshed as a busy one. */
+    private boolean refreshedEarly;
+
     private long refreshMicros;
     private long refreshHitCount;
 
     // Since the last review.
     private long reviewMicros;
     private long hitCount;
+    private long missCount;
     private int replyCount;
     private int changeCount;
 
@@ -69,6 +74,7 @@ final class CachedKey {
         if (united.getDotCount() > Math.max(context.getDotCount(), stableSession ? 0 : MAX_DOT_COUNT)
                 || !new ReadValidity(cached.context(), cached.validUntil(), 0, cached.cappedValidity())
                         .holdsUnder(united, locator -> locator == key.getLocator())) {
+            missCount++;
             return null;
         }
         hitCount++;
@@ -94,7 +100,9 @@ final class CachedKey {
         boolean readMostly = changeCount < replyCount && hitCount >= MIN_HITS_PER_CHANGE * changeCount;
         long admissionRate = readMostly ? threshold.minReadsPerSecond : HotKeyDetector.FLOOD_READS_PER_SECOND;
         boolean hot = HotKeyDetector.reachesRate(2 * hitCount, elapsedMicros, admissionRate);
+        refreshedEarly |= missCount >= Math.max(MIN_LATE_MISS_COUNT, hitCount / 3);
         reviewMicros = nowMicros;
+        missCount = 0;
         hitCount = 0;
         replyCount = 0;
         changeCount = 0;
@@ -102,7 +110,7 @@ final class CachedKey {
     }
 
     void refreshIfDue(long nowMicros) {
-        long intervalMicros = refreshHitCount >= BUSY_HIT_COUNT
+        long intervalMicros = refreshedEarly || refreshHitCount >= BUSY_HIT_COUNT
                 ? BUSY_REFRESH_MICROS
                 : refreshHitCount > 0 ? ACTIVE_REFRESH_MICROS : IDLE_REFRESH_MICROS;
         if (nowMicros - refreshMicros >= intervalMicros) {
@@ -130,7 +138,7 @@ final class CachedKey {
             cacheable &= value.getValueSize() <= maxValueBytes;
             if (cacheable && requestedMicros > replyRequestedMicros) {
                 replyCount++;
-changeCount += reply == null || Objects.equals(reply.version(), value.version()) ? 0 : 1;
+                changeCount += reply == null || Objects.equals(reply.version(), value.version()) ? 0 : 1;
                 reply = value;
                 replyRequestedMicros = requestedMicros;
             }

@@ -1,8 +1,8 @@
 package io.causalkv.client.engine;
 
-import io.causalkv.core.map.Member;
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.map.Member;
 import io.causalkv.core.wire.Reply;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -80,7 +80,8 @@ final class ReadCache {
 
     /** In an outage, ordinary keys look remote to a displaced client, and read-mostly if they cannot be written. */
     private HotKeyDetector.Threshold selectThreshold(Operation operation) {
-        if (operation.servedLocally || Objects.requireNonNull(operation.binding).getSite().id() != getOwnSiteId()) {
+        if (operation.servedLocally
+                || Objects.requireNonNull(operation.binding).getSite().id() != getOwnSiteId()) {
             return HotKeyDetector.Threshold.HIGH;
         }
         int liveCount = 0;

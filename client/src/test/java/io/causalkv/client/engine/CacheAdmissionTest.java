@@ -1,6 +1,5 @@
 package io.causalkv.client.engine;
 
-import io.causalkv.core.context.NodeSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.client.model.ReadResult;
@@ -9,6 +8,7 @@ import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
