@@ -22,8 +22,10 @@ final class CachedKey {
     private static final long BUSY_REFRESH_MICROS = 40_000;
     private static final int BUSY_HIT_COUNT = 100;
     private static final long REVIEW_INTERVAL_MICROS = 3_000_000;
+    /** If more of the refreshes find a new version, they miss too many to count the hits for each change. */
+    private static final double MAX_CHANGED_FRACTION = 0.8;
+
     private static final int MIN_LATE_MISS_COUNT = 4;
-    private static final long MIN_HITS_PER_CHANGE = 4;
 
     /** Only a node compacts a context, so a hit does not extend one beyond this many dots. */
     private static final int MAX_DOT_COUNT = 8;
@@ -70,9 +72,10 @@ final class CachedKey {
         if (cached == null || !cacheable || nowMicros - replyRequestedMicros > MAX_AGE_MICROS) {
             return null;
         }
-        Context united = context.uniteWith(cached.context());
+        Context inherited = cached.context();
+        Context united = context.uniteWith(inherited);
         if (united.getDotCount() > Math.max(context.getDotCount(), stableSession ? 0 : MAX_DOT_COUNT)
-                || !new ReadValidity(cached.context(), cached.validUntil(), 0, cached.cappedValidity())
+                || !new ReadValidity(inherited, cached.validUntil(), 0, cached.cappedValidity())
                         .holdsUnder(united, locator -> locator == key.getLocator())) {
             missCount++;
             return null;
@@ -86,7 +89,7 @@ final class CachedKey {
                 cached.version(),
                 value == null ? null : value.clone(),
                 cached.validUntil(),
-                cached.context(),
+                inherited,
                 cached.cappedValidity());
     }
 
@@ -96,8 +99,8 @@ final class CachedKey {
         if (!cacheable || elapsedMicros < REVIEW_INTERVAL_MICROS) {
             return cacheable;
         }
-        // If every refresh finds a new version, only the detector can count the reads for each write.
-        boolean readMostly = changeCount < replyCount && hitCount >= MIN_HITS_PER_CHANGE * changeCount;
+        boolean readMostly =
+                changeCount < MAX_CHANGED_FRACTION * replyCount && hitCount >= threshold.minHitsPerChange * changeCount;
         long admissionRate = readMostly ? threshold.minReadsPerSecond : HotKeyDetector.FLOOD_READS_PER_SECOND;
         boolean hot = HotKeyDetector.reachesRate(2 * hitCount, elapsedMicros, admissionRate);
         refreshedEarly |= missCount >= Math.max(MIN_LATE_MISS_COUNT, hitCount / 3);

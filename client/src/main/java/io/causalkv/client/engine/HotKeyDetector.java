@@ -17,21 +17,29 @@ final class HotKeyDetector {
     /** From this rate, the replicas need protection however often the key changes. */
     static final long FLOOD_READS_PER_SECOND = 5_000;
 
-    /** A key is hot if {@code readCount} consecutive reads at {@code minReadsPerSecond} see at most {@code maxChangeCount} changes. */
+    private static final int WINDOW_READ_COUNT = 256;
+    private static final int MAX_WINDOW_CHANGE_COUNT = 4;
+
+    /** The reads from which a rate is estimated. */
+    private static final int MIN_READ_COUNT = 12;
+    /** Before its window ends, a key is hot if its version has lasted for this many reads at that rate. */
+    private static final int MIN_READS_PER_VERSION = 24;
+    /** The age that a version can have when a distant client first sees it. */
+    private static final long TRANSIT_MICROS = 500_000;
+
     enum Threshold {
         /** A hit saves a round trip to another site. One of 250 ms limits a synchronous caller to 4 reads a second. */
-        LOW(12, 3, 1),
-        /** A hit saves only a node's work. */
-        HIGH(256, 500, 4);
+        LOW(3, 8),
+        /** A hit saves only a node's work, so a whole window must show that the key is hot. */
+        HIGH(500, 48);
 
-        private final int readCount;
         final int minReadsPerSecond;
-        private final int maxChangeCount;
+        /** Below this, a cached key is evicted. */
+        final long minHitsPerChange;
 
-        Threshold(int readCount, int minReadsPerSecond, int maxChangeCount) {
-            this.readCount = readCount;
+        Threshold(int minReadsPerSecond, long minHitsPerChange) {
             this.minReadsPerSecond = minReadsPerSecond;
-            this.maxChangeCount = maxChangeCount;
+            this.minHitsPerChange = minHitsPerChange;
         }
     }
 
@@ -46,8 +54,9 @@ final class HotKeyDetector {
 
     private final @Nullable Slot[] slots = new Slot[1 << SLOT_BITS];
 
-    /** Counts a read that returned {@code version}, and returns whether it completes a window in which the key was hot. */
-    boolean recordRead(long locator, @Nullable Version version, Threshold threshold, long nowMicros) {
+    /** Counts a read that returned {@code version}, and returns whether the key is hot. */
+    boolean recordRead(
+            long locator, @Nullable Version version, Threshold threshold, long nowMicros, long clusterTimeMicros) {
         Slot slot = getSlot(locator, nowMicros);
         boolean retained = slot.readCount > 0 && nowMicros - slot.lastReadMicros <= SLOT_RETENTION_MICROS;
         if (retained && slot.locator != locator) {
@@ -55,7 +64,10 @@ final class HotKeyDetector {
         }
         long versionId = version == null ? 0 : version.id();
         if (!retained
-                || !reachesRate(threshold.readCount, nowMicros - slot.firstReadMicros, threshold.minReadsPerSecond)) {
+                || !reachesRate(
+                        slot.readCount + MIN_READ_COUNT,
+                        nowMicros - slot.firstReadMicros,
+                        threshold.minReadsPerSecond)) {
             slot.locator = locator;
             slot.firstReadMicros = nowMicros;
             slot.readCount = 0;
@@ -65,12 +77,17 @@ final class HotKeyDetector {
         }
         slot.versionId = versionId;
         slot.lastReadMicros = nowMicros;
-        if (++slot.readCount < threshold.readCount) {
-            return false;
+        long elapsedMicros = nowMicros - slot.firstReadMicros;
+        if (++slot.readCount < WINDOW_READ_COUNT) {
+            long ageMicros = clusterTimeMicros - TRANSIT_MICROS - (version == null ? 0 : version.timestamp());
+            return threshold == Threshold.LOW
+                    && slot.readCount >= MIN_READ_COUNT
+                    && reachesRate(slot.readCount, elapsedMicros, threshold.minReadsPerSecond)
+                    && ageMicros >= MIN_READS_PER_VERSION * elapsedMicros / slot.readCount;
         }
         // A short window cannot show a flood, since replies arrive in batches.
-        boolean flooded = reachesRate(slot.readCount, nowMicros - slot.firstReadMicros, FLOOD_READS_PER_SECOND);
-        boolean hot = slot.changeCount <= threshold.maxChangeCount || slot.readCount >= FLOOD_READS_PER_SECOND;
+        boolean flooded = reachesRate(slot.readCount, elapsedMicros, FLOOD_READS_PER_SECOND);
+        boolean hot = slot.changeCount <= MAX_WINDOW_CHANGE_COUNT || slot.readCount >= FLOOD_READS_PER_SECOND;
         if (hot || !flooded) {
             slot.readCount = 0;
         }
@@ -83,7 +100,7 @@ final class HotKeyDetector {
 
     private Slot getSlot(long locator, long nowMicros) {
         long multiplier = 0x9E3779B97F4A7C15L * (2 * (nowMicros >> HASH_PERIOD_BITS) + 1);
-        int index = (int) (locator * multiplier >>> (Long.SIZE - SLOT_BITS));
+        int index = (int) ((locator * multiplier) >>> (Long.SIZE - SLOT_BITS));
         Slot slot = slots[index];
         if (slot == null) {
             slot = new Slot();

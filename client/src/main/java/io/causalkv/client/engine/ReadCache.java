@@ -48,7 +48,13 @@ final class ReadCache {
         long nowMicros = dispatcher.getTickMicros();
         HotKeyDetector.Threshold threshold = selectThreshold(operation);
         int maxValueBytes = Math.max(MIN_RESERVED_BYTES, 2 * reply.getValueSize());
-        if ((mode == CacheMode.ALL_KEYS || detector.recordRead(key.getLocator(), reply.version(), threshold, nowMicros))
+        if ((mode == CacheMode.ALL_KEYS
+                        || detector.recordRead(
+                                key.getLocator(),
+                                reply.version(),
+                                threshold,
+                                nowMicros,
+                                dispatcher.view.getClusterTime(nowMicros)))
                 && reservedBytes + maxValueBytes <= MAX_BYTES
                 && !entriesByKey.containsKey(key)
                 && isInAllowedRegion(key)) {

@@ -49,7 +49,7 @@ class CacheAdmissionTest extends EngineFixture {
         restartEngine(EngineConfig.DEFAULT.withSite(site));
         writeIntervalMicros = SECOND_MICROS * readsPerWrite / readsPerSecond;
 
-        readKeys(List.of(KEY), readsPerSecond, 4);
+        readKeys(List.of(KEY), readsPerSecond, 8);
 
         assertThat(listRefreshedKeys().contains(KEY)).isEqualTo(expected);
         assertThat(isCached()).isEqualTo(expected);
@@ -155,6 +155,7 @@ class CacheAdmissionTest extends EngineFixture {
 
     @Test
     void keepsTheContextOfASessionSmallIfAllItsReadsAreHits() {
+        cacheKey();
         writeIntervalMicros = SECOND_MICROS;
 
         for (int second = 0; second < 30; second++) {
@@ -162,7 +163,7 @@ class CacheAdmissionTest extends EngineFixture {
             assertThat(session.getContext().getDotCount()).isLessThanOrEqualTo(8);
         }
 
-        assertThat(listRefreshedKeys()).contains(KEY);
+        assertThat(isCached()).isTrue();
     }
 
     private Reply createReply(Request.Get get) {

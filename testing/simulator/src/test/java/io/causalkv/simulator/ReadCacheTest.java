@@ -31,7 +31,7 @@ class ReadCacheTest {
     @BeforeEach
     void cacheMessage() {
         writer.putValue(MESSAGE);
-        countHits(MESSAGE, 20);
+        countHits(MESSAGE, 32);
         assertThat(client.getEngine().wasServedFromCache()).isTrue();
     }
 
