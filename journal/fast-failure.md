@@ -39,3 +39,19 @@ opened its port looks dead. `StartupResponder` supplies the missing evidence.
   would add 7.5% to 4 million requests a second. The idle timeout stays at 120 s, because each reconnect costs a handshake.
 - **A running client does not adopt a restored cluster**, although a new client would. It cannot tell one from a foreign
   cluster at a seed's address.
+
+## What the audit's durations showed
+
+The audit counts each unavoidable refusal by its duration. These are single runs of 12 nodes on 8 cores, with different seeds before and after.
+
+| request | before | change | after |
+| --- | --- | --- | --- |
+| all replicas up, but behind failed links | 120 of 120 took 5 s | a timed-out connection to a live node counts as a failure | 11 of 7,086 over 250 ms |
+| write with one survivor, partly with stalled or full disks | 651 of 1,661 over 250 ms | after the survivor's refusal, skip replicas that report themselves unavailable | 91 of 681 |
+| read of a stranded write | each survivor asked twice, in turn | a current replica says that a last resort would fail too, and all survivors are asked at once | one round trip in the simulator; no real run met one |
+
+- Counting refused connections to a live node as a failure too broke the test of two nodes that exchange addresses. Only a timeout counts.
+- Of the 91 slow writes, 70 still ended with a stalled replica's refusal. Why they reached it is not known.
+- Refusals of 2 to 4 s remain in rolling outages. The probable cause is the wait of 3 s for a replica that has just returned.
+- Forwarding through another node would serve the first kind. It needs a peer message, a bounded table of requests, and a rule for
+  keyspaces that exclude regions, and was not built.

@@ -26,3 +26,13 @@ the runs, among them [keys before values](keys-before-values.md) before the last
   Neither was measured alone.
 
 The fault and the heal together still cost about 1.2 s of traffic, or 0.7% of the run.
+
+## A power loss at all sites
+
+With 24 simulated nodes, which spend no CPU time, reads resume 0.9 s after the start and writes after 1.7 to 1.9 s. Real nodes need
+3 to 5.5 s from `event=started`, probably because five seconds of waiting requests reach code that is not compiled yet.
+
+We expected the ahead-of-time cache to halve the time before that. Alone it gained nothing over 305a098: 5 s without service, and 5 s of
+refusals. `bin/causalkv node` took 2.2 to 2.7 s to reach the node's first log line. About 1.3 s of CPU time built the parsers of all
+24 subcommands, and 1.1 s ran the JVM that sizes the node. Giving that JVM the node's cache gained nothing, so it has a small one of its
+own, and only the named subcommand is built. The two changes were measured together, in one run: the first line came after 1.3 to 2.1 s, but [the refusals](../docs/fault-performance.md#power-loss-at-all-sites) ended no sooner.
