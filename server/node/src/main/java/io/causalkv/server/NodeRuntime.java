@@ -126,7 +126,6 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
             emulator.pollRulesFile();
         }
         admission.scheduler().serveRequests();
-        log.collectBatch(0);
         log.setPolled(batching.getPollIntervalNanos() > 0);
         long deadlineNanos = nextTickNanos;
         if (loop.getNanos() >= batching.getNextBatchNanos()) {
@@ -150,13 +149,10 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
         return admission.scheduler().hasWaitingRequests() ? 0 : deadlineNanos;
     }
 
+    /** Waking up for each log batch instead would take a fifth of the loop's time. See journal/cost-at-low-rates.md. */
     @Override
-    public void sleepFor(long timeoutNanos) {
-        if (log.hasSubmittedBatch()) {
-            log.collectBatch(timeoutNanos);
-        } else {
-            NodeLoop.Stage.super.sleepFor(timeoutNanos);
-        }
+    public void collectCompletions() {
+        log.collectBatch();
     }
 
     void handleRequest(Request request, Consumer<Reply> onReply) {

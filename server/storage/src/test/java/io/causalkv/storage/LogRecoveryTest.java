@@ -90,7 +90,7 @@ final class LogRecoveryTest {
                 log.appendBatch(List.of(record), () -> expected.add(record));
                 submittedCount += log.hasSubmittedBatch() ? 1 : 0;
                 node.waitUntil(() -> {
-                    log.collectBatch(1_000_000);
+                    log.collectBatch();
                     return expected.contains(record);
                 });
             }

@@ -23,5 +23,5 @@ public record ServerLimits(
         long groupCommitMicros,
         long pollIntervalMicros) {
     public static final ServerLimits DEFAULT =
-            new ServerLimits(65_536, 65_536, 128L << 20, 32L << 20, 10_000, 100, 4_000, 2_000);
+            new ServerLimits(65_536, 65_536, 128L << 20, 32L << 20, 10_000, 100, 3_400, 1_700);
 }

@@ -35,7 +35,7 @@ final class ClientConnection
     private static final int MAX_OUTPUT_BYTES = 32 << 20;
 
     /** While the node batches, the values for a distant client share packets for this long. */
-    private static final long DISTANT_DEFERRAL_MICROS = 3_500;
+    private static final long DISTANT_DEFERRAL_MICROS = 3_000;
 
     /** The round trip from which a client is distant, so that the deferral adds little to its latency. */
     private static final long DISTANT_ROUND_TRIP_MICROS = 20_000;

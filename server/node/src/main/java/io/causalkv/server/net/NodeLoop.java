@@ -32,10 +32,8 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
         /** Runs the work, and returns the time by which it must run again. */
         long runStage(long iterationStartNanos);
 
-        /** Sleeps between two polls, for up to {@code timeoutNanos}. It may return early and may submit tasks. */
-        default void sleepFor(long timeoutNanos) {
-            LockSupport.parkNanos(timeoutNanos);
-        }
+        /** Submits tasks for the I/O that has completed without a notification. Runs at each poll, before the tasks. */
+        default void collectCompletions() {}
     }
 
     private final ArrayDeque<FrameOutput> pendingOutputs = new ArrayDeque<>();
@@ -44,6 +42,7 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final long originNanos = System.nanoTime();
     private final Runnable finishIteration = this::finishIteration;
+    private final Runnable collectCompletions = this::collectCompletions;
     private volatile @Nullable Thread sleepingThread;
     private @Nullable Stage stage;
     private long nowNanos;
@@ -167,18 +166,24 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
 
         ioHandler().initialize();
         do {
+runIteration(waitContext);
+        } while (!confirmShutdown());
+        ioHandler().prepareToDestroy();
+    }
+
+    /** A method of its own, because the JVM interprets the endless loop of {@link #run} for minutes. */
+    private void runIteration(WaitContext waitContext) {
             iterationStartNanos = -1;
             ioHandler().run(waitContext);
             if (isShuttingDown()) {
                 ioHandler().prepareToDestroy();
             }
 
+runGuarded(collectCompletions);
             // Tasks get as much time as the sockets took, or a loop that is short of CPU time would starve them.
             runAllTasks(Math.max(TASK_BUDGET_NANOS, iterationStartNanos < 0 ? 0 : nowNanos - iterationStartNanos));
             runStage();
             sleepUntilNextPoll();
-        } while (!confirmShutdown());
-        ioHandler().prepareToDestroy();
     }
 
     /**
@@ -190,7 +195,7 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
         while (pollNanos - nowNanos > MIN_SLEEP_NANOS && wakeUpNanos > 0 && !hasFailed() && !isShuttingDown()) {
             sleepingThread = Thread.currentThread();
             if (!hasTasks()) {
-                Objects.requireNonNull(stage).sleepFor(pollNanos - nowNanos);
+                LockSupport.parkNanos(pollNanos - nowNanos);
             }
             sleepingThread = null;
             iterationStartNanos = -1;
@@ -217,6 +222,12 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
         wakeUpNanos = nowNanos + IDLE_NANOS;
         runGuarded(finishIteration);
     }
+
+    private void collectCompletions() {
+ if (stage != null) {
+ stage.collectCompletions();
+ }
+ }
 
     private void finishIteration() {
         if (stage != null) {

@@ -87,8 +87,8 @@ final class AsyncFrameWriter implements AutoCloseable {
         return submitted;
     }
 
-    Outcome awaitOutcome(long timeoutNanos) throws IOException {
-        if (!context.awaitRequests(timeoutNanos)) {
+    Outcome pollOutcome() throws IOException {
+        if (!context.awaitRequests(0)) {
             return Outcome.PENDING;
         }
         long result = context.getResult(0);

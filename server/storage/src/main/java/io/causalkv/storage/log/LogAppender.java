@@ -85,9 +85,9 @@ final class LogAppender implements AutoCloseable {
                 && asyncWriter.trySubmitFrame(writer.finishFrame(salt, position.frameNumber()), position.offset());
     }
 
-    /** Waits up to {@code timeoutNanos} for the write that {@link #tryStartAppend} started. */
-    AsyncFrameWriter.Outcome awaitAppend(long timeoutNanos) throws IOException {
-        AsyncFrameWriter.Outcome outcome = Objects.requireNonNull(asyncWriter).awaitOutcome(timeoutNanos);
+    /** Returns the state of the write that {@link #tryStartAppend} started. */
+    AsyncFrameWriter.Outcome pollAppend() throws IOException {
+        AsyncFrameWriter.Outcome outcome = Objects.requireNonNull(asyncWriter).pollOutcome();
         if (outcome == AsyncFrameWriter.Outcome.DURABLE) {
             position = computeFrameEnd();
         }

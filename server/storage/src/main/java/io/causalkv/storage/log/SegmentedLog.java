@@ -115,8 +115,8 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
         return submittedBatch != null;
     }
 
-    /** Waits up to {@code timeoutNanos} for the submitted batch, if there is one, and posts its callback once it is durable. */
-    public void collectBatch(long timeoutNanos) {
+    /** Posts the callback of the submitted batch, if there is one and it is durable. */
+    public void collectBatch() {
         Batch batch = submittedBatch;
         if (batch == null) {
             return;
@@ -124,7 +124,7 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
         LogAppender target = Objects.requireNonNull(appender);
         submittedBatch = null;
         runtime.runTask(() -> {
-            switch (target.awaitAppend(timeoutNanos)) {
+            switch (target.pollAppend()) {
                 case PENDING -> submittedBatch = batch;
                 case DURABLE -> finishBatch(batch, target.getFrameSize());
                 case OUT_OF_SPACE -> appendOnThread(target, batch);
