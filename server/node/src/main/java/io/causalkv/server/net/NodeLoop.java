@@ -7,7 +7,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -43,7 +42,6 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
     private final long originNanos = System.nanoTime();
     private final Runnable finishIteration = this::finishIteration;
     private final Runnable collectCompletions = this::collectCompletions;
-    private volatile @Nullable Thread sleepingThread;
     private @Nullable Stage stage;
     private long nowNanos;
     private long wakeUpNanos = IDLE_NANOS;
@@ -110,7 +108,6 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
         return task -> {
             try {
                 execute(() -> runGuarded(task));
-                LockSupport.unpark(sleepingThread);
             } catch (RejectedExecutionException e) {
                 // The node has stopped, and the outcome of its I/O no longer matters.
             }
@@ -166,42 +163,39 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
 
         ioHandler().initialize();
         do {
-runIteration(waitContext);
+            runIteration(waitContext);
         } while (!confirmShutdown());
         ioHandler().prepareToDestroy();
     }
 
     /** A method of its own, because the JVM interprets the endless loop of {@link #run} for minutes. */
     private void runIteration(WaitContext waitContext) {
-            iterationStartNanos = -1;
-            ioHandler().run(waitContext);
-            if (isShuttingDown()) {
-                ioHandler().prepareToDestroy();
-            }
+        iterationStartNanos = -1;
+        ioHandler().run(waitContext);
+        if (isShuttingDown()) {
+            ioHandler().prepareToDestroy();
+        }
 
-runGuarded(collectCompletions);
-            // Tasks get as much time as the sockets took, or a loop that is short of CPU time would starve them.
-            runAllTasks(Math.max(TASK_BUDGET_NANOS, iterationStartNanos < 0 ? 0 : nowNanos - iterationStartNanos));
-            runStage();
-            sleepUntilNextPoll();
+        runGuarded(collectCompletions);
+        // Tasks get as much time as the sockets took, or a loop that is short of CPU time would starve them.
+        runAllTasks(Math.max(TASK_BUDGET_NANOS, iterationStartNanos < 0 ? 0 : nowNanos - iterationStartNanos));
+        runStage();
+        sleepUntilNextPoll();
     }
 
     /**
-     * Sleeps outside the selector, so that arriving data does not wake this thread. A guarded task does, because it is usually the
-     * result of a disk operation for which a request has waited already.
+     * Sleeps outside the selector, so that neither arriving data nor another thread's task wakes this thread. The tasks that are
+     * already queued run first, because the stage posts those that start disk reads.
      */
     private void sleepUntilNextPoll() {
         long pollNanos = iterationStartNanos + pollIntervalNanos;
         while (pollNanos - nowNanos > MIN_SLEEP_NANOS && wakeUpNanos > 0 && !hasFailed() && !isShuttingDown()) {
-            sleepingThread = Thread.currentThread();
-            if (!hasTasks()) {
-                LockSupport.parkNanos(pollNanos - nowNanos);
-            }
-            sleepingThread = null;
             iterationStartNanos = -1;
-            refreshTime();
             if (hasTasks()) {
                 runQueuedTasks();
+            } else {
+                LockSupport.parkNanos(pollNanos - nowNanos);
+                refreshTime();
             }
         }
     }
@@ -224,10 +218,10 @@ runGuarded(collectCompletions);
     }
 
     private void collectCompletions() {
- if (stage != null) {
- stage.collectCompletions();
- }
- }
+        if (stage != null) {
+            stage.collectCompletions();
+        }
+    }
 
     private void finishIteration() {
         if (stage != null) {

@@ -12,23 +12,23 @@ class NodeLoopTest {
     private static final long HOUR_NANOS = TimeUnit.HOURS.toNanos(1);
 
     @Test
-    void runsAGuardedTaskAndTheStageBeforeTheNextPoll() throws InterruptedException {
+    void runsATaskThatTheStagePostsBeforeItSleeps() throws InterruptedException {
         var loop = new NodeLoop("loop", LocalIoHandler.newFactory());
-        var stageRuns = new Semaphore(0);
+        var stageRunsAfterTask = new Semaphore(0);
         var taskHasRun = new AtomicBoolean();
         loop.execute(() -> {
             loop.setPollInterval(HOUR_NANOS);
             loop.setStage(startNanos -> {
-                stageRuns.release();
-                return taskHasRun.get() ? 0 : startNanos + HOUR_NANOS;
+                if (taskHasRun.get()) {
+                    stageRunsAfterTask.release();
+                    return 0;
+                }
+                loop.createGuardedExecutor().execute(() -> taskHasRun.set(true));
+                return startNanos + HOUR_NANOS;
             });
         });
-        stageRuns.acquire();
 
-        loop.createGuardedExecutor().execute(() -> taskHasRun.set(true));
-
-        assertThat(stageRuns.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
-        assertThat(taskHasRun).isTrue();
+        assertThat(stageRunsAfterTask.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
         loop.stopLoop();
     }
 }

@@ -115,9 +115,14 @@ public final class GetService {
             VersionStore.Lookup lookup = needsRow ? node.host().store().findCached(key) : VersionStore.Lookup.ABSENT;
             if (lookup != null) {
                 finishRead(replica, lookup.row());
-            } else if (!request.lastResort() && replica.getMissingRows().ranges().contains(key.getLocator())) {
-                // The row on the disk is almost certainly outdated, and a returning node would read one for each request.
-                refuseRead(Refusal.of(ErrorCode.REPLICA_BEHIND, "node " + node.id() + " has yet to copy the key's partition and answers only if no other replica can"));
+            } else if (!request.lastResort()
+                    && replica.getMissingRows().ranges().contains(key.getLocator())) {
+                // The row on the disk is almost certainly outdated, and a returning node would read one for each
+                // request.
+                refuseRead(Refusal.of(
+                        ErrorCode.REPLICA_BEHIND,
+                        "node " + node.id()
+                                + " has yet to copy the key's partition and answers only if no other replica can"));
             } else {
                 loadRow(replica);
             }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CachedChanges {
     /** Bounds the time of one read. */
-    private static final int MAX_VISITED_COUNT = 4096;
+    private static final int MAX_VISITED_COUNT = 8192;
 
     private final RecordRing ring;
     private final Records records;
