@@ -102,6 +102,9 @@ bounds on tokens and tables while a fault stalled the frontier. Two causes were 
 - A node whose replicas all lagged bounded nothing, so F passed its own stream by a few milliseconds. After a restart it took that for an old disk.
 - The client failed a write after 200 ms at a replica that was outside the live set, although that replica was answering.
 
+The new users also met a stale read (seed 44810079). Two remounted members continued a fence that its origin had passed half a second before
+their disks' last position. A fence now continues only if it is above the stream's watermark (`FenceTest`).
+
 ## Open
 
 A list still ends when its sender's replica gets a gap. Continuing it would be safe only if the gap proves that no disk was old.

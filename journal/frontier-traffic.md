@@ -21,5 +21,9 @@ Simulator, 12 sites with one node each, per node and second (`FrontierTrafficTes
 | before, one user | 772 | 275 | 206 | 361 ms |
 | fewer summaries to near sites, one user | 656 | 159 | 206 | 363 ms |
 
+On 12 idle node processes with emulated round trips, sharing a virtual machine of 8 cores, a node took 15.3 and 10.2% of a core with a round
+every tick, and 8.5 and 7.3% with this schedule (two alternating runs, from 45 to 65 s after the start). The target of 2% is not met. The rule for
+summaries was not measured alone on node processes.
+
 *Cost.* The first write after 5 idle seconds meets a frontier that is about 230 ms older. It is still visible on arrival, but a second write that
 depends on it can wait that much longer.

@@ -152,6 +152,27 @@ class FenceTest {
     }
 
     @Test
+    void continuesNoFenceThatItsOriginHadPassed() {
+        var cluster = ScriptedCluster.startCluster(
+                ScriptedCluster.createMap(List.of(List.of(0, 1, 2), List.of(3, 4, 5))), ProtocolConfig.DEFAULT);
+        cluster.injectFault(NodeAction.PAUSE, 5 * SECOND, 0);
+        cluster.runFor(5 * SECOND + 500 * MILLISECOND);
+        cluster.getNode(1).takeBackup();
+        cluster.getNode(2).takeBackup();
+        cluster.runFor(SECOND);
+        Context context = putValue(cluster, 0);
+        cluster.runFor(SECOND);
+        cluster.injectFault(NodeAction.POWER_LOSS, OUTAGE_MICROS, 0);
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND, 1, 2);
+        cluster.getNode(1).restoreBackup();
+        cluster.getNode(2).restoreBackup();
+        long fenceCount = cluster.getCount("event.stream_fenced");
+
+        assertReadIsCausal(cluster, context);
+        assertThat(cluster.getCount("event.stream_fenced")).isEqualTo(fenceCount);
+    }
+
+    @Test
     void keepsCapAfterRollbackOfAcknowledgingMember() {
         var cluster = ScriptedCluster.startCluster();
         cluster.cutLinks(OUTAGE_MICROS, 0, 2);

@@ -139,7 +139,8 @@ public final class StreamFencer {
         return !replica.getSelf().hasStream()
                 || (!replica.isCollecting()
                         && (wasHeardSinceStart(stream)
-                                || stream.getFence().end() > Math.max(0, diskPosition - node.getTimeoutMicros() / 2)));
+                                || stream.getFence().end()
+                                        > Math.max(stream.getComplete(), diskPosition - node.getTimeoutMicros() / 2)));
     }
 
     /** The table keeps the first range with these bounds, whose {@code maxLimit} is the disk's last promise. */

@@ -59,7 +59,7 @@ public final class PromiseScope implements FaultHistory {
                 && !node.isRecoveringDisk()
                 && injector.getActiveFaults().stream()
                         .noneMatch(fault -> !(fault.action() instanceof Fault.ClockSkew)
-                                && !isRoutingFault(fault)
+                                && !(fault.action() instanceof Fault.LinkAction link && !link.blocksAllMessages())
                                 && FaultInjector.takesDown(fault, node));
     }
 
