@@ -9,6 +9,7 @@ import io.causalkv.protocol.node.LocalNode;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
@@ -21,8 +22,15 @@ final class WitnessSelection {
     static List<Integer> listWitnessIds(LocalNode node, Shard shard, NodeSet memberIds, NodeSet reportingNodes) {
         ClusterMap map = node.getMap();
         List<Site> memberSites = memberIds.stream().mapToObj(map::getSiteOf).toList();
-        Comparator<Node> order =
-                Comparator.comparingInt(other -> HashCommon.murmurHash3(shard.id() << Short.SIZE | other.id()));
+        // A node's shards have members of the same index. Sharing their witnesses bounds its connections.
+        int index = shard.members().stream()
+                .map(member -> map.findNode(member.nodeId()))
+                .filter(Objects::nonNull)
+                .mapToInt(Node::index)
+                .min()
+                .orElse(0);
+        Comparator<Node> order = Comparator.comparing((Node other) -> other.index() != index)
+                .thenComparingInt(other -> HashCommon.murmurHash3(index << Short.SIZE | other.id()));
         return map.getNodes().stream()
                 .filter(other -> reportingNodes.contains(other.id()) && shard.findMember(other.id()) == null)
                 .collect(Collectors.toMap(Node::siteId, other -> other, BinaryOperator.minBy(order), TreeMap::new))
