@@ -25,14 +25,24 @@ final class BatchingPolicy {
     /** The node batches if that keeps this fraction of the rate of arrivals. */
     private static final double MIN_RATE_RATIO = 0.75;
 
+    private enum State {
+        IMMEDIATE(false),
+        PROBING_BATCHES(true),
+        /** A probe has started the batching, which the next measurement must confirm. */
+        UNCONFIRMED(true),
+        BATCHING(true),
+        PROBING_IMMEDIATE(false);
+
+        final boolean batches;
+
+        State(boolean batches) {
+            this.batches = batches;
+        }
+    }
+
     private final long pollIntervalNanos;
     private final long commitIntervalNanos;
-    private boolean batching;
-    private boolean probing;
-
-    /** Whether the last probe started the batching, which the next measurement must confirm. */
-    private boolean unconfirmed;
-
+    private State state = State.IMMEDIATE;
     private long lastBatchNanos;
     private long probeIntervalNanos = MEASUREMENT_NANOS;
     private long nextProbeNanos;
@@ -44,7 +54,7 @@ final class BatchingPolicy {
     private long periodArrivalCount;
     private long iterationArrivalCount;
 
-    /** Whether an iteration of this period had several arrivals. One synchronous client is never probed. */
+    /** Whether an iteration of this period had several arrivals. Requests that come one at a time are never probed. */
     private boolean concurrent;
 
     BatchingPolicy(ServerLimits limits) {
@@ -62,6 +72,7 @@ final class BatchingPolicy {
         concurrent |= iterationArrivalCount > 1;
         iterationArrivalCount = 0;
         long periodNanos = nowNanos - periodStartNanos;
+        boolean probing = state == State.PROBING_BATCHES || state == State.PROBING_IMMEDIATE;
         if (periodNanos < (probing ? PROBE_NANOS : MEASUREMENT_NANOS)) {
             return;
         }
@@ -76,11 +87,11 @@ final class BatchingPolicy {
     }
 
     long getPollIntervalNanos() {
-        return batching != probing ? pollIntervalNanos : 0;
+        return state.batches ? pollIntervalNanos : 0;
     }
 
     long getNextBatchNanos() {
-        return lastBatchNanos + (batching != probing ? commitIntervalNanos : 0);
+        return lastBatchNanos + (state.batches ? commitIntervalNanos : 0);
     }
 
     void recordBatch(long nowNanos) {
@@ -90,36 +101,40 @@ final class BatchingPolicy {
     private void finishMeasurement(long periodNanos, long nowNanos) {
         boolean rateHasFallen = periodArrivalCount < measuredRate * periodNanos * MIN_RATE_RATIO;
         measuredRate = (double) periodArrivalCount / periodNanos;
-        if (rateHasFallen && unconfirmed) {
+        if (rateHasFallen && state == State.UNCONFIRMED) {
             // A probe is too short to see that it throttles a client whose requests take milliseconds.
-            batching = false;
+            state = State.IMMEDIATE;
             probeIntervalNanos = MAX_PROBE_INTERVAL_NANOS;
             nextProbeNanos = nowNanos + RETRY_INTERVAL_NANOS;
-        } else if (rateHasFallen && batching) {
+        } else if (rateHasFallen && state.batches) {
             nextProbeNanos = nowNanos;
         }
-        unconfirmed = false;
-        boolean busy = concurrent && measuredRate * 1e9 >= MIN_ARRIVALS_PER_SECOND;
-        batching &= busy;
-        probing = busy && nowNanos >= nextProbeNanos;
-        if (!busy) {
+        if (!concurrent || measuredRate * 1e9 < MIN_ARRIVALS_PER_SECOND) {
+            state = State.IMMEDIATE;
             nextProbeNanos = nowNanos;
+        } else if (nowNanos >= nextProbeNanos) {
+            state = state.batches ? State.PROBING_IMMEDIATE : State.PROBING_BATCHES;
+        } else if (state == State.UNCONFIRMED) {
+            state = State.BATCHING;
         }
     }
 
     /** {@code expectedCount} is the number of arrivals if the mode has no effect on them. */
     private void finishProbe(double expectedCount, long nowNanos) {
+        boolean wasBatching = state == State.PROBING_IMMEDIATE;
         // A probe sees few arrivals, so ending the batching needs a margin of three standard deviations.
-        boolean shouldBatch = batching
+        boolean shouldBatch = wasBatching
                 ? periodArrivalCount <= expectedCount / MIN_RATE_RATIO + 3 * Math.sqrt(expectedCount)
                 : periodArrivalCount >= expectedCount * MIN_RATE_RATIO;
         // A change may be an error, so it is checked soon. Each confirmation doubles the interval.
-        probeIntervalNanos = shouldBatch == batching
+        probeIntervalNanos = shouldBatch == wasBatching
                 ? Math.min(2 * probeIntervalNanos, MAX_PROBE_INTERVAL_NANOS)
                 : MEASUREMENT_NANOS;
         nextProbeNanos = nowNanos + probeIntervalNanos;
-        unconfirmed = shouldBatch && !batching;
-        batching = shouldBatch;
-        probing = false;
+        if (shouldBatch) {
+            state = wasBatching ? State.BATCHING : State.UNCONFIRMED;
+        } else {
+            state = State.IMMEDIATE;
+        }
     }
 }
