@@ -58,6 +58,44 @@ methods still reach their thresholds minutes after the start.
 | the JVM's branch profiles; lower thresholds for the optimizing compiler | 278 and 297 on 8 cores |
 | only the first compiler | 351 on 8 cores |
 
+## Packets or wake-ups
+
+The profile charged half of the loop to sending and receiving, so the next attempts removed packets. They gained almost nothing. Removing
+the one wake-up that does not come from the loop's own timer gained a fifth. Rows of one group ran one after the other on one 32-core
+machine, once each, with no fault; groups do not compare.
+
+| attempt | loop | wake-ups a second | writes outside the budget |
+| --- | --- | --- | --- |
+| as it was | 156 | 859 | 0.21% |
+| acknowledgments deferred unless the origin asks, a deferral of 40 ms, and summaries in the heartbeats' packet | 150 | 855 | 0.20% |
+| second group: as it was | 160 | 847 | 0.17% |
+| **collect the log's write at the next poll** | 125 | 586 | 3.6% |
+| the same, with a poll and a log batch every 3 ms | 127 | 444 | 12% |
+| wake for the log's write; poll 2.7 ms, log 5.3 ms | 152 | 665 | 5.1% |
+
+- **The three changes to packets were dropped.** Their 4% is within the noise, they needed a new message and a special case in the
+  transport, and visibility p99 rose from 322 to 371 ms.
+- **A wake-up for the disk cost 130 µs,** and one for the timer about 40. The likely cause is that the scheduler moves the thread
+  toward the CPU of the interrupt, but that was not measured.
+- Waiting for the next poll adds 3 ms to a write, so the intervals became 1.7 and 3.4 ms, which gives part of the gain back. With
+  them, 99.5 to 99.8% of a healthy cluster's operations were inside the budget.
+- **Other threads no longer wake the loop either,** so a cold read also completes at the next poll. In a run with an outage of 25 s, the five
+  restarted nodes' loops and reader threads took 32 CPU seconds, against 46 without that change. The host was noisier in the second
+  run, and other runs without it took 41 to 47.
+- Values for a client in another site share a packet for two polls. It matters only above a few hundred requests a second on one connection,
+  and was not measured alone.
+- After a slow submission the loop left log writes to the log's thread for 200 times as long, up to a minute, so a preload could cost 58 for that long.
+  The ratio is now 50, and the limit 10 s.
+
+## At 400,000 operations a second
+
+Three of four runs collapsed for tens of seconds, at different times: once in the outage, once after the heal, and once before any fault. In the
+last the generator stalled too, the nodes' CPU time nearly doubled, and the heal itself came 9 s late. On these machines the first touch of
+2 MiB takes up to 15 ms, and twelve nodes with 2 GiB of cache each keep touching new memory for minutes, although their live rows need 300 MB. One run with
+768 MiB did not collapse. That is a suspicion, not a diagnosis: the ring should probably grow with its live rows.
+
+Without a collapse, the six seconds after the heal still miss the budget for most operations, and the survivors miss 3% during the outage.
+
 ## Left
 
 Socket calls are now 30 to 45% of the loop. Cold reads still cross to another thread. Unsettled values are still on the heap, and

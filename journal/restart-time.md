@@ -36,3 +36,30 @@ We expected the ahead-of-time cache to halve the time before that. Alone it gain
 refusals. `bin/causalkv node` took 2.2 to 2.7 s to reach the node's first log line. About 1.3 s of CPU time built the parsers of all
 24 subcommands, and 1.1 s ran the JVM that sizes the node. Giving that JVM the node's cache gained nothing, so it has a small one of its
 own, and only the named subcommand is built. The two changes were measured together, in one run: the first line came after 1.3 to 2.1 s, but [the refusals](../docs/fault-performance.md#power-loss-at-all-sites) ended no sooner.
+
+## Profiles in the ahead-of-time cache
+
+By thread, the five restarted nodes took 86 to 95 CPU seconds in their first 25 s: 35 in the loop, 26 and 10 in the two compilers, and 8 in
+cold reads. [An earlier attempt](jit-compilation.md#an-ahead-of-time-cache) judged method profiles by the start of an outage, where they do
+nothing. At a restart they make the JVM compile the request path, without profiling code, while the node still waits for its peers.
+
+The main job at 48,000 ops/s, shortened to 70 s with an outage of 25 s, so the heal weighs more than in the real one:
+
+| | runs | per CPU second | servable inside the budget | started, s after the heal | all rows, s |
+| --- | --- | --- | --- | --- | --- |
+| no cache | 3 | 12,673 to 13,741 | 97.5 to 97.9% | 1.4 to 1.8 | 3.4 to 4.1 |
+| profiles from a node of a loaded cluster | 1 | 14,227 | 98.4% | 1.0 to 1.2 | 2.9 to 3.1 |
+| the same, trained with 20 times the thresholds of the optimizing compiler; a noisy host | 1 | 13,421 | 96.4% | 1.3 to 1.6 | 4.0 to 4.2 |
+| **profiles from three nodes in one process** | 1 | 14,763 | 98.3% | 1.0 to 1.1 | 2.8 to 3.1 |
+
+The runs with a cache also had some of the [changes to packets](cost-at-low-rates.md#packets-or-wake-ups), which gain little. Higher thresholds
+were meant to shrink the compiled set, but the optimizing compiler took 22 s either way. One compiler thread fewer made that 30 s. The training in
+one process needs no test tooling and takes a third of the time. The cache is now a default. Its earlier cost of 3% at the peak was not measured again.
+
+## Changed rows from the row cache
+
+A source flushed its store and then scanned the shard for each returning peer, although it had every changed row in memory. It now walks
+its ring from the last freeze before the outage, and falls back to the store if a changed row was evicted. The survivors' cursor threads went from 4.9 to
+about 2 CPU seconds in the run above, most of which is anti-entropy. At 400,000 ops/s the disk still read 660 MB/s after the heal, so the guess that the
+sources caused those reads was at best half right: the returning nodes read a row for each request, and then refused it as outdated. They now refuse first.
+That last change was not measured alone.
