@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Application processes that are connected but send no operation. Each is a real {@link ClientEngine}, so it pings, follows
- * the map, reconnects and rebinds. They share one thread that carries no load.
+ * the map and reconnects. They share one thread that carries no load.
  */
 public final class IdleClients implements AutoCloseable {
     /** An engine gets every fifth tick, the fewest with which its timeouts keep their length. */
