@@ -22,7 +22,7 @@ final class ChangeListBuilder {
     private static final int MAX_DOT_COUNT = 1 << 17;
 
     private final Replica replica;
-    private final long listId;
+    private long listId;
     private final List<Dot> dots = new ArrayList<>();
     private final Map<Integer, Long> startByOrigin = new HashMap<>();
 
@@ -126,6 +126,8 @@ final class ChangeListBuilder {
         }
         dots.clear();
         dots.addAll(latestDots.values());
+        // A witness that misses the first part must not append the later ones to its old list.
+        listId++;
         resetSentCount();
     }
 
