@@ -36,3 +36,33 @@ Only the last run kept the node's log: its snapshot followed the end of the catc
 took 15 s is not known. All reads after the load, the final dump included, took 54 to 72 s, against 47 s at 305a098.
 
 The snapshot flushes the dirty rows. We expected pacing that flush to remove the slow second, and these runs do not show that.
+
+## Digests of the changes
+
+The snapshot's proof arrived a minute after the load, and its cost followed what is stored. The first option above fails only
+because it covers all keys. A table of the keys that changed since a chosen time needs no read: the version that a write replaces is
+either in the table or older than that time.
+
+| question | options | choice |
+| --- | --- | --- |
+| when a node tracks | always; on request | on request, so a node in production pays one null check for a row |
+| from when | the preload; just before the first fault | the fault. A restarted node reads the tracked rows again, which would otherwise be the whole run's |
+| a restarted node's table | a file; the change index | the index, whose trimming the table holds back |
+| a wiped or rolled-back disk | track all keys; the snapshot | the snapshot. Its old keys are the ones in doubt |
+
+This proof is narrower. It covers what was passed to the store, and trusts unchanged rows. The sample and the final read cover stored rows.
+
+The first version excused a missing tombstone, as the snapshot does, and so missed a replica that still held the deleted value.
+It is now excused only below the purge horizon.
+
+Three nodes on one 8-core machine each held 10 million keys of 100 bytes, at 12,000 uniform operations a second, half of them writes.
+One lost power for 60 s. One run each; the builds also differ in other commits.
+
+| | snapshot (92f9b17) | changes (25c83e25) |
+| --- | --- | --- |
+| `convergence_s` | 8.2 | 7.8 |
+| until the result was known | after the load | 0.17 s |
+| p99 in the second before, in that of the comparison, and in the next | 15, 35, 30 ms | 14, 21, 13 ms |
+| all reads after the load | 48 s | 31 s |
+
+The remaining slow second includes the sample, which was not measured apart.

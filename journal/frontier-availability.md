@@ -72,6 +72,10 @@ refusal in 55,473 operations, and 25 takeovers.
 On 12 node processes, 200 sets of 2 to 20 failed links, half of them one-way, followed each other with no heal. From 3 s after each change,
 every site read and wrote each replica set that it could reach. None of the 114,996 requests was refused. There was no other load.
 
+Under load, at 25c83e25, four clusters of 12 processes each ran 50 other such sets of 10 s, with the main job's traffic at 24,000
+operations a second on 200,000 keys. Each shared an 8-core machine with its generator, with `--heap 768m --storage-memory 256m`. Of
+50.6 million operations 16,418 failed, all with `UNREACHABLE`. `bench`, which judges the last 7 s of each set, found none avoidable, and no violation.
+
 ## The last failures of rolling outages
 
 Ten of 500,000 default seeds failed an availability check in an outage. Their traces showed these causes, and each has a script in
