@@ -220,6 +220,28 @@ class RestartGapTest {
     }
 
     @Test
+    void passesPositionOfLostRequirementOnlyOnceAllMembersHaveItsTarget() {
+        writer.putValue(KEY);
+        cluster.runFor(SECOND);
+        Cap cap = new Cap(cluster.getDiagnostics(2).frontier().getTimestamp(), NodeSet.of(1, 2));
+        cluster.cutLinks(10 * SECOND, 2, 1);
+        cluster.injectFault(
+                LinkAction.dropMessages(Scope.EVERYTHING, Direction.INBOUND).restrictToType(PeerMessage.TransferChunk.class), 10 * SECOND, 2);
+        assertThat(cluster.sendRequest(1, cluster.createPut(KEY))).isInstanceOf(Reply.Done.class);
+        cluster.injectFault(NodeAction.KILL, SECOND, 0);
+        cluster.runFor(500 * MILLISECOND);
+
+        // With an old disk, node 0 can have handed the write off below this limit.
+        Context frontier = Context.of(0, cluster.getCluster().getTrueTimeMicros(), List.of(cap));
+        cluster.getNode(1).runAction(protocol -> protocol.raiseFrontier(frontier));
+        cluster.runFor(3 * SECOND);
+
+        assertThat(cluster.sendGet(2, KEY, frontier, Request.ReadMode.LATEST)).isInstanceOf(Reply.Failure.class);
+        cluster.runFor(10 * SECOND);
+        cluster.awaitConvergence();
+    }
+
+    @Test
     void servesReaderOfRowFromTheDowntimeOfAnIntactDisk() {
         Version expected = writer.putValue(KEY);
         cluster.runFor(SECOND);
