@@ -56,7 +56,9 @@ The first four were compared on paper. The last needs all other tokens to avoid 
 shard for the whole outage. They had two sources: F itself, which trails the end of the gap by its usual lag, and `F|p` for a row
 from the downtime. A restarted node therefore stays capped for that lag longer. Without an open gap each check is a search of an empty array.
 
-`HIDDEN_ROLLBACK` gave 11 stale reads in seeds 40,000,000 to 40,005,999 before the change. One remained, in which all nodes restarted with their clocks behind.
+`HIDDEN_ROLLBACK` gave 11 stale reads in seeds 40,000,000 to 40,005,999 before the change, and 1 after it. 20,000 seeds of the default
+mix and 6,000 of `INTERRUPTED_SURVIVORS` had no violation. A first version let a later copy of a range replace its `maxLimit`. F then entered
+the range, and 4% of the latter seeds refused a shard for the whole outage.
 
 A related fault needed no absent member. The origin lost a requirement that F had passed and no peer had received, and its first heartbeat
 passed it while the target was still undecided. A node whose limit is above its disk now waits until all members have the other streams up to there.
@@ -85,10 +87,23 @@ Release 0.1.0 served the key because it logged each decision before the reply; t
 
 ## What remains
 
-A union takes the higher limit. If a client merges a token of the lost period into one that is past the gap, before a node that knows the
-gap has seen it, the result equals a token that never depended on the lost write. Overlapping requests of one session merge their replies
-in the same way. No node can refuse the one and serve the other, so closing this needs the second limit or a closed stream. The window ends
-when any node that knew the old frontier returns. The 0.1.0 client also loses explicit dots in such a merge.
+Of 50,000 seeds of `HIDDEN_ROLLBACK` from 40,030,000, 16 failed. They ran before the availability oracle was added to this scenario, which changed its executions.
 
-A gap ends at the present. If all reachable nodes restart with their clocks behind, they use the time of the lost period again
-([cluster time](cluster-time.md#time-that-only-lost-disks-had-logged)), and a lost write can lie above the gap (seed 40005746).
+| cause | seeds | effect |
+| --- | --- | --- |
+| cluster time is used again | 8 | 5 stale reads, 1 lost write, 1 destroyed copy, and 1 difference that only anti-entropy repaired |
+| a client merges tokens | 2 | stale read |
+| a lost requirement | 1 | stale read |
+| a member with rows inside the gap also lacks a range | 5 | The gap stays open, and the range stays refused. Four reported it as lost |
+
+**Time.** A gap ends at the present. If all reachable nodes restart with their clocks behind, they use the time of the lost period again
+([cluster time](cluster-time.md#time-that-only-lost-disks-had-logged)), and a lost write can lie above the gap. Waiting for all members
+after a start from wall clocks would close this, and would break P4 after every full restart with a dead node. A margin only makes it rarer.
+
+**Merges.** A union takes the higher limit. If a client merges a token of the lost period into one that is past the gap, before a node that
+knows the gap has seen it, the result equals a token that never depended on the lost write. Overlapping requests of one session merge their
+replies in the same way. No node can refuse the one and serve the other, so closing this needs the second limit or a closed stream. The window
+ends when any node that knew the old frontier returns. The 0.1.0 client also loses explicit dots in such a merge.
+
+**Requirements.** If all members answer, the origin waits for the other streams only when a known frontier is above its disk. That frontier
+can be on nodes that are down. Waiting after every restart should close this; its cost in restart time and under failed links was not measured.

@@ -213,8 +213,7 @@ newer disk, and a row that a newer unsettled write had superseded.
 
 ### Not fixed
 
-- **An old disk that nothing reachable exposes** gives a stale read if a client merges a token of the lost period into a newer one
-  ([restart gaps](restart-gaps.md#what-remains)).
+- **An old disk that nothing reachable exposes** still gives wrong answers in [three cases](restart-gaps.md#what-remains).
 - **A rolling outage** can cut a site off just after its frontier has passed an origin, while a returning replica caps that origin lower.
   Writes from that site's sessions stay hidden until the heal.
 - **A first transfer request to a peer that only sends** is repeated elsewhere after 1.5 s. If the last good peer fails meanwhile, the

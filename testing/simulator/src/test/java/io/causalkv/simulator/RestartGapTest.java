@@ -226,7 +226,10 @@ class RestartGapTest {
         Cap cap = new Cap(cluster.getDiagnostics(2).frontier().getTimestamp(), NodeSet.of(1, 2));
         cluster.cutLinks(10 * SECOND, 2, 1);
         cluster.injectFault(
-                LinkAction.dropMessages(Scope.EVERYTHING, Direction.INBOUND).restrictToType(PeerMessage.TransferChunk.class), 10 * SECOND, 2);
+                LinkAction.dropMessages(Scope.EVERYTHING, Direction.INBOUND)
+                        .restrictToType(PeerMessage.TransferChunk.class),
+                10 * SECOND,
+                2);
         assertThat(cluster.sendRequest(1, cluster.createPut(KEY))).isInstanceOf(Reply.Done.class);
         cluster.injectFault(NodeAction.KILL, SECOND, 0);
         cluster.runFor(500 * MILLISECOND);
