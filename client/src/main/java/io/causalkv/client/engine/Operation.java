@@ -197,8 +197,10 @@ abstract class Operation {
         }
         boolean wasLatest = attempt == latestAttempt;
         unlinkAttempt(attempt);
-        // A node's refusal explains more than a lost connection does.
-        if (lastFailure == null || (code != ErrorCode.UNREACHABLE && !refusedPermanently)) {
+        // A node's refusal explains more than a lost connection does, and an overload more than one replica's recovery.
+        boolean explainsLess = code == ErrorCode.UNREACHABLE
+                || (code == ErrorCode.RECOVERING && lastFailure != null && lastFailure.code() == ErrorCode.OVERLOADED);
+        if (lastFailure == null || (!explainsLess && !refusedPermanently)) {
             lastFailure = new Failure(code, describeNode(attempt.link) + ": " + message);
         }
         // A replica that is behind may still answer as the last resort.

@@ -55,6 +55,17 @@ class OutageTest extends EngineFixture {
     }
 
     @Test
+    void reportsOverloadAlthoughARecoveringReplicaRefusesLast() {
+        cluster.refuseRequests(2, ErrorCode.OVERLOADED);
+        cluster.refuseRequests(1, ErrorCode.RECOVERING);
+        cluster.refuseRequests(0, ErrorCode.RECOVERING);
+
+        for (int count = 0; count < 20; count++) {
+            assertThat(runPut().getFailure().code()).isEqualTo(ErrorCode.OVERLOADED);
+        }
+    }
+
+    @Test
     void readOfAnUnreachableVersionFailsFast() {
         failNodes(Mode.SILENT, 1, 0);
         cluster.refuseRequests(2, ErrorCode.REPLICA_BEHIND);
