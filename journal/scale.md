@@ -226,3 +226,79 @@ Reporting less often would delay visibility, and a tree within the site would ne
 ## The simulator
 
 100,032 seeds from 0 at c3440c1, on 48 machines of 8 cores: no violation.
+
+## 1,008 nodes on 120 machines
+
+Eight or nine nodes share two cores. The tunnel takes 0.5 to 0.6 of them, and the hypervisor up to a fifth of a busy machine's
+time. On such machines the event loops together ran for 0.6 cores, and each waited for a core for 43 to 87% of the time. Round trips
+between machines stayed under 60 ms. These runs therefore test **nodes that are short of CPU time**, which the simulator does not model.
+[The published figures](../docs/fault-performance.md#1008-nodes) are the last row below.
+
+### The start
+
+One run each. The rows add up, except the second. Times are from the last node's listening until all were ready.
+
+| nodes | change | all serve after | route changes | takeovers |
+| --- | --- | --- | --- | --- |
+| 108 | none (4f07d97) | 41 of 108 after 36 s | 12,469 in 100 s | 525 in 105 s |
+| 108 | only without the optimizing compiler | 79 after 43 s | 3,501 in 50 s | 196 in 60 s |
+| 108 | only `PeerRouter` ignores its own and its peer's stalls; relays by index | 54 after 36 s | 199 in 50 s | 242 in 55 s |
+| 108 | both, and takeovers, resignations and connection timeouts ignore the node's own stalls | 41 s | 236 | 85 |
+| 1,008 | names resolve on threads of their own | 77 s | 834 | 260 |
+| 1,008 | nodes that have never reported keep their rank; 256 accepts and more task time in an iteration; fewer [periodic messages](frontier-traffic.md) | 51 s | 1,143 | 109 |
+
+The changes of the last three rows were not measured alone, and the last two rows ran on different machines.
+
+- **Every reaction to silence added work.** A search for a relay sends about four times the packets of a healthy link, and a new
+  aggregator opens over 100 connections. On a saturated machine all messages are late, so each reaction caused the next.
+  `TickClock` leaves a node's own late ticks out of a silence.
+- The first guess was a saturated tunnel. Connections opened in milliseconds; it was the loops that did not run.
+- **Takeovers skipped every node that did not report.** In a starting site that is nearly all, so nodes of rank 14 to 41 took over
+  at once. Afterwards the highest rank was 10. Longer delays for a starting site were written and dropped without a run: a site that
+  has lost its first six candidates would have waited 6 s.
+- By reading, not by measurement: a loop accepted 16 sockets and ran 64 tasks in a slow iteration, and a peer's name was
+  resolved behind whatever computed on the two carriers of the virtual threads. Handshakes timed out 3,000 times in the first large start.
+- One slow node of a new cluster stepped cluster time by 60 s. It took a queued status for a wall clock that was far behind.
+- **Witnesses were hashed by shard**, so a node that had just joined asked up to 84 nodes for lists. In the simulator with 72 nodes,
+  one node asked 53, and asks at most 24 now that its shards share witnesses. That change came after the last large run.
+  An aggregator still needs 83 connections for its site and one for each other aggregator that there has been, about 46 in a start.
+- The first counts of connections were too high, because the script numbered the nodes differently from the map. They are left out.
+
+### `large-cluster.yaml`
+
+The first large cluster ran it once, before the last row's changes: 1 avoidable refusal in 3.0 million, no violation, and a token
+p99 of 46 B with and without the 40 stalled nodes. The last catch-up ended 9 s after the heal, but convergence was proved only after
+18.5 s. `bench` rejected a round whenever the replies spanned more than a second, and made its first dump after the heal. Both
+were changed, with no measured gain: the three later runs were no faster.
+
+What those three showed, and what is still open:
+
+- **All avoidable refusals came while both groups were stalled**, when most machines of na4, and some of eu3 and eu4, were 95% busy or more. The examples
+  were keys with only one or two replicas left. Presumably a survivor was silent for long enough to count as down.
+- **A slow aggregator takes its role back.** Its successor yields to its next view, so one node of eu4 took over 9 to 15 times in each
+  outage. Letting an aggregator that has stalled resign was not tried.
+- **The proof waits for the slowest node.** Samples of the collector's stack show polls of the watermarks that took 6, 10 and 7 s, and
+  then 3 s for the comparison. In the third run no connection attempt was pending during that poll, so a node was slow to answer. Why is not known.
+
+## Idle clients
+
+The main job at 48,000 ops/s, with ap2's node dead and 5,000 idle Java clients for each node, against the same commit without both.
+
+| idle client | operations per CPU second | avoidable refusals | connections of a survivor at the end |
+| --- | --- | --- | --- |
+| as it was: probes a failed site every 100 ms, and pings as fast after a rebind | 12,419 against 13,954 | 371,159 against 10 | not read |
+| both intervals grow with its idle time | 12,656 against 13,271 | 144,063 against 2 | 5,100 to 10,001 |
+| probes twice a minute, and rebinds only at its next use | [published](../docs/fault-performance.md#a-dead-node-and-60000-idle-clients) | | |
+
+The first two rows are one pair each. The cost per operation hid the fault: the second row meets the target of 90%. The idle clients of six
+sites had filled the survivors' 10,000 connections, so busy clients that needed a new one were refused. An idle client has no use for another
+site. The price is that it follows neither the map nor a rotation of the token keys while its whole site is down.
+
+One run without the dead node was lost with a generator's machine, and was repeated. Two more series were abandoned before their load began,
+because the preload ended after the planned start.
+
+## A busy home
+
+The placement's balance holds on real processes for what it balances: the bytes that a node receives were 0.91 to 1.12 times the mean, where
+0.95 to 1.07 was computed. The log's bytes, with their padding, were 0.72 to 1.35 times the mean. CPU time was 0.30 to 1.58 times the mean, but the
+machines' speeds differ as much; the sites' means were 0.87 to 1.15.
