@@ -294,6 +294,10 @@ The first two rows are one pair each. The cost per operation hid the fault: the 
 sites had filled the survivors' 10,000 connections, so busy clients that needed a new one were refused. An idle client has no use for another
 site. The price is that it follows neither the map nor a rotation of the token keys while its whole site is down.
 
+The second published run with the dead node reported 52,135 lost writes and 159,764 divergent keys. The script had killed all twelve nodes for the
+next run in the second in which their dumps failed, with 2.99 of about 3.37 million items read. `bench` named the failed dumps, but
+also judged the partial contents. It should not; that is not changed.
+
 One run without the dead node was lost with a generator's machine, and was repeated. Two more series were abandoned before their load began,
 because the preload ended after the planned start.
 
