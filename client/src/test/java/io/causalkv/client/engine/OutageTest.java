@@ -66,6 +66,15 @@ class OutageTest extends EngineFixture {
     }
 
     @Test
+    void slowWriteWaitsForReplicasOutsideTheLiveSet() {
+        failNodes(Mode.UP, 0, 1, 2);
+        runPut();
+        IntStream.range(0, 3).forEach(nodeId -> cluster.nodes.get(nodeId).extraDelayMicros = 200_000);
+
+        assertThat(runPut().getResult()).isNotNull();
+    }
+
+    @Test
     void readOfAnUnreachableVersionFailsFast() {
         failNodes(Mode.SILENT, 1, 0);
         cluster.refuseRequests(2, ErrorCode.REPLICA_BEHIND);

@@ -27,8 +27,11 @@ record RefusalClassifier(SimulatedCluster cluster, WriteLedger ledger, FaultHist
         if (keys.stream().anyMatch(key -> coversStrandedWrite(token, key))) {
             return "unavoidable_refusals.token_covers_stranded_write";
         }
+        if (keys.stream().anyMatch(key -> dependsOnUnreadableKey(key, keys))) {
+            return "unavoidable_refusals.snapshot_needs_stranded_write";
+        }
         if (keys.stream().anyMatch(key -> coversStrandedWrite(addOtherResults(token, keys, key), key))) {
-            return "unavoidable_refusals.snapshot_covers_stranded_write";
+            return "avoidable_refusals.snapshot_covers_stranded_write";
         }
         if (keys.stream().anyMatch(key -> viewCoversMissedWrite(token, key))) {
             return "avoidable_refusals.frontier_covers_stranded_write";
@@ -96,6 +99,17 @@ record RefusalClassifier(SimulatedCluster cluster, WriteLedger ledger, FaultHist
                 .allMatch(replica -> cluster.getReplicas(key).stream()
                         .anyMatch(peer -> !faults.isHealthy(peer)
                                 && faults.computeLastOverlapMicros(replica, peer) < CATCH_UP_MICROS));
+    }
+
+    /** Returns whether each healthy replica's version of {@code key} has a causal past in which one of {@code keys} is unreadable. */
+    private boolean dependsOnUnreadableKey(Key key, List<Key> keys) {
+        return getHealthyReplicas(key).stream()
+                .map(replica -> ReplicaContents.findNewestVersion(replica, key))
+                .allMatch(version -> version != null
+                        && ledger.getWrites(key).stream()
+                                .filter(write -> version.equals(write.version))
+                                .anyMatch(write ->
+                                        !keys.stream().allMatch(other -> isReadable(other, write.dependencies))));
     }
 
     private boolean coversStrandedWrite(Context token, Key key) {

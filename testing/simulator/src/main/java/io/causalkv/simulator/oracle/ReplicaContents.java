@@ -61,6 +61,21 @@ final class ReplicaContents {
         return past;
     }
 
+    /** Returns the newest version of {@code key} that {@code node} knows to be committed. */
+    static @Nullable Version findNewestVersion(SimulatedNode node, Key key) {
+        Row row = node.findRow(key);
+        Version newest = row == null ? null : row.version();
+        for (HeldEntry held : node.getProtocol().listUnsettled()) {
+            if (held.committed()
+                    && held.entry() instanceof Entry.Write entry
+                    && entry.key().equals(key)
+                    && (newest == null || entry.version().isNewerThan(newest))) {
+                newest = entry.version();
+            }
+        }
+        return newest;
+    }
+
     static boolean isInGap(SimulatedNode node, int origin, Entry.Write write) {
         Watermarks watermarks = findWatermarks(node, origin, write.key());
         return watermarks != null && watermarks.gaps().stream().anyMatch(gap -> gap.containsPosition(write.position()));
