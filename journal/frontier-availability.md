@@ -67,6 +67,15 @@ nodes, a restart every 10 s and a pause every second.
 A second seed, with everything above, had tokens of 54 / 115 B and 54 / 409 B, visibility of at most 759 ms at p99, no avoidable
 refusal in 55,473 operations, and 25 takeovers.
 
+With [wider dots](wider-dots.md), two sets of five seeds had no violation and no avoidable refusal:
+
+| first seed | judged operations | token p50 / p99 before the large outages | in the whole run | visibility p99 |
+| --- | --- | --- | --- | --- |
+| 44000000 | 281,898 | 61 / 157 B | 65 / 423 B | at most 1,003 ms, probed every 250 ms |
+| 44000010 | 278,662 | 68 / 161 B | 72 / 483 B | 807 ms, probed every 25 ms |
+
+The second set misses the targets of 64 and 160 B. Most of this workload's keys have a sort key, which costs 8 B a dot.
+
 ## Random failed links
 
 On 12 node processes, 200 sets of 2 to 20 failed links, half of them one-way, followed each other with no heal. From 3 s after each change,
@@ -110,5 +119,8 @@ The new users also met a stale read (seed 44810079). Two remounted members conti
 their disks' last position. A fence now continues only if it is above the stream's watermark (`FenceTest`).
 
 ## Open
+
+A write can still stay hidden if a failed site's frontier had passed the end of every list (45057743). A catch-up that has begun waits for three to five
+timeouts if its source can still send but no longer receive (45055520).
 
 A list still ends when its sender's replica gets a gap. Continuing it would be safe only if the gap proves that no disk was old.

@@ -43,7 +43,8 @@ Digests and lists of dots were not measured separately. The classification chang
 
 - A stranded write in the token no longer explains a refusal once a newer version has settled. Refusals explained by the token fell from 48 to 1.8 in 100,000.
 - A scan or multi-get can meet a result that depends on a stranded write of another of its keys. Its next round carries a token that covers
-  that write, so these 3.6 in 100,000 are now counted as unavoidable, under their own counter. They were part of the 18.7. Avoiding them would
-  mean keeping overwritten versions for the whole outage.
+  that write, so the table leaves these 3.6 in 100,000 out. They were part of the 18.7. Avoiding them would
+  mean keeping overwritten versions for the whole outage. A review then noted that the other results' limits come from the frontier, so only a
+  true dependency now counts as unavoidable. [Verification](../docs/verification.md#the-simulators-result) has the rate under that rule.
 
 What remains is mostly the rule that a replica never answers "not found" for a key that it knows to have been written.

@@ -230,12 +230,22 @@ public final class LivenessChecker implements OperationListener {
             return false;
         }
         if (classifier.isWritable(write.getKey())) {
-            return survivors.stream().anyMatch(write.durableNodes::contains);
+            return survivors.stream().anyMatch(survivor -> hasCopy(survivor, write));
         }
         return replica.getProtocol().listUnsettled().stream()
                 .anyMatch(held -> held.committed()
                         && held.entry() instanceof Entry.Write entry
                         && entry.version().equals(write.getVersion()));
+    }
+
+    /** An attempt that its origin has aborted leaves no copy, although the node has logged it. */
+    private boolean hasCopy(SimulatedNode node, WriteRecord write) {
+        return write.durableNodes.contains(node)
+                && (ReplicaContents.holdsAtLeast(ledger, node, write)
+                        || write.acknowledgedEntryIds.stream()
+                                .anyMatch(id -> write.nodesByEntryPosition
+                                        .getOrDefault(id.position(), List.of())
+                                        .contains(node)));
     }
 
     private static boolean isDecided(SimulatedNode node, int origin, Entry.Write write) {
