@@ -30,6 +30,7 @@ import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.MapGenerator;
 import io.causalkv.simulator.scenario.ScenarioGenerator;
+import io.causalkv.simulator.scenario.ScenarioKind;
 import io.causalkv.simulator.scenario.Scope;
 import io.causalkv.topology.Topology;
 import java.util.ArrayList;
@@ -83,6 +84,23 @@ class SiteSessionTest {
 
         assertThat(report.violations()).isEmpty();
         assertThat(report.coverage()).containsKeys("site_session.answered", "site_session.failed");
+    }
+
+    @Test
+    void findsNoViolationInSeedsThatFailTheRegistrars() {
+        SimulationReport report = SeedRunner.runSeeds(
+                0,
+                12,
+                2,
+                seed -> Simulation.runScenario(
+                        seed,
+                        ScenarioGenerator.drawScenario(seed, ScenarioKind.SITE_SESSION),
+                        Trace.NONE,
+                        MessageFilter.NONE),
+                _ -> {});
+
+        assertThat(report.violations()).isEmpty();
+        assertThat(report.coverage()).containsKeys("site_session.answered", "fault.lost_site_pasts", "topology.maps");
     }
 
     @Test
