@@ -22,7 +22,7 @@ final class CachedKey {
     private static final long BUSY_REFRESH_MICROS = 40_000;
     private static final int BUSY_HIT_COUNT = 100;
     private static final long REVIEW_INTERVAL_MICROS = 3_000_000;
-    /** If more of the refreshes find a new version, they miss too many to count the hits for each change. */
+    /** If more of the refreshes find a new version, they miss too many to count the reads for each change. */
     private static final double MAX_CHANGED_FRACTION = 0.8;
 
     private static final int MIN_LATE_MISS_COUNT = 4;
@@ -99,10 +99,13 @@ final class CachedKey {
         if (!cacheable || elapsedMicros < REVIEW_INTERVAL_MICROS) {
             return cacheable;
         }
-        boolean readMostly =
-                changeCount < MAX_CHANGED_FRACTION * replyCount && hitCount >= threshold.minHitsPerChange * changeCount;
+        long readCount = hitCount + missCount;
+        boolean readMostly = changeCount < MAX_CHANGED_FRACTION * replyCount
+                && readCount >= threshold.minReadsPerChange * changeCount;
         long admissionRate = readMostly ? threshold.minReadsPerSecond : HotKeyDetector.FLOOD_READS_PER_SECOND;
-        boolean hot = HotKeyDetector.reachesRate(2 * hitCount, elapsedMicros, admissionRate);
+        // Until early refreshes have been tried, a miss counts as a hit that they may bring.
+        boolean hot =
+                HotKeyDetector.reachesRate(2 * (refreshedEarly ? hitCount : readCount), elapsedMicros, admissionRate);
         refreshedEarly |= missCount >= Math.max(MIN_LATE_MISS_COUNT, hitCount / 3);
         reviewMicros = nowMicros;
         missCount = 0;

@@ -35,11 +35,11 @@ final class HotKeyDetector {
 
         final int minReadsPerSecond;
         /** Below this, a cached key is evicted. */
-        final long minHitsPerChange;
+        final long minReadsPerChange;
 
-        Threshold(int minReadsPerSecond, long minHitsPerChange) {
+        Threshold(int minReadsPerSecond, long minReadsPerChange) {
             this.minReadsPerSecond = minReadsPerSecond;
-            this.minHitsPerChange = minHitsPerChange;
+            this.minReadsPerChange = minReadsPerChange;
         }
     }
 

@@ -12,6 +12,7 @@ import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -109,6 +110,27 @@ class CacheAdmissionTest extends EngineFixture {
         readKeys(List.of(KEY), 10, 7);
 
         assertThat(isCached()).isFalse();
+    }
+
+    @Test
+    void triesEarlyRefreshesBeforeItEvictsAKeyWhoseSessionsAreAhead() {
+        cacheKey();
+        var refreshCounts = new ArrayList<Long>();
+
+        for (int second = 0; second < 10; second++) {
+            cluster.received.clear();
+            for (int index = 0; index < 10; index++) {
+                var recent = new SessionState(Context.of(0, cluster.getClusterTime()), 0);
+                engine.getValue(recent, KEY, new Outcome<>());
+                cluster.runFor(SECOND_MICROS / 10);
+            }
+            writeIntervalMicros = SECOND_MICROS;
+            refreshCounts.add(cluster.listRequests(Request.Get.class).stream()
+                    .filter(get -> get.mode() == Request.ReadMode.CACHE_REFRESH)
+                    .count());
+        }
+
+        assertThat(refreshCounts).anyMatch(count -> count > 20).endsWith(0L);
     }
 
     @Test
