@@ -31,7 +31,7 @@ public final class AuditCommand implements Callable<Integer> {
 
     @CommandLine.Option(
             names = "--cohorts",
-            description = "Independent groups of 26 sessions, 4 connections without a token and 1,024 keys.")
+            description = "Independent groups of 29 sessions, 4 connections without a token and 1,024 keys.")
     private int cohortCount = 12;
 
     @CommandLine.Option(

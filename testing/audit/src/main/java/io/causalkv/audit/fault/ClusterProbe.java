@@ -157,13 +157,16 @@ final class ClusterProbe {
 
     private Map<Key, Optional<DumpEntry>> fetchEntries(ClusterMap map, int nodeId, List<Key> keys) throws IOException {
         try (AdminClient client = access.connectAdminClient(Address.of(map.getNode(nodeId)))) {
-            if (!client.fetchStatus().available()) {
+            var status = client.fetchStatus();
+            if (!status.available()) {
                 throw new IOException(String.format(
                         Locale.ROOT,
                         "node %d at %s is not available",
                         nodeId,
                         map.getSiteOf(nodeId).name()));
             }
+            boolean isBatching = status.metrics().getOrDefault("poll_interval_micros", 0L) > 0;
+            findings.incrementCount("polls of a node that was " + (isBatching ? "batching" : "not batching"));
             Map<Key, Optional<DumpEntry>> entries = new HashMap<>();
             keys.forEach(key -> entries.put(key, Optional.empty()));
             client.fetchEntries(keys).forEach(entry -> entries.put(entry.key(), Optional.of(entry)));

@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -28,6 +29,7 @@ public final class Traffic implements Closeable {
     private static final int KEYS_PER_SWEEP_READ = 256;
     private static final int SWEEP_SESSION = Cohort.SESSION_COUNT + Cohort.SITE_CONNECTION_COUNT;
     private static final int BACKUP_SESSION = SWEEP_SESSION + 1;
+    private static final int FIRST_POPULAR_KEY_SESSION = BACKUP_SESSION + 1;
 
     private final Map<String, CausalKvClient> clients = new LinkedHashMap<>();
     private final List<Cohort> cohorts = new ArrayList<>();
@@ -49,11 +51,12 @@ public final class Traffic implements Closeable {
                     dataset, new HistoryFile<>(HistoryFile.getCohortPath(historyDirectory, dataset.cohort())));
             cohorts.add(cohort);
             for (int index = 0; index < Cohort.SESSION_COUNT; index++) {
-                startSession(cohort, index, sites.get(index % sites.size()), random.split());
+                startRandomSession(cohort, index, sites.get(index % sites.size()), random.split());
             }
             for (int index = Cohort.SESSION_COUNT; index < SWEEP_SESSION; index++) {
                 startSiteConnection(cohort, index, sites.get(dataset.cohort() % sites.size()), random.split());
             }
+            startPopularKeySessions(cohort, sites.get(dataset.cohort() % sites.size()), random.split());
         }
     }
 
@@ -126,12 +129,43 @@ public final class Traffic implements Closeable {
         }
     }
 
-    private void startSession(Cohort cohort, int index, String site, RandomGenerator random) {
+    private void startRandomSession(Cohort cohort, int index, String site, RandomGenerator random) {
+        startSession(cohort, index, site, session -> {
+            var workload = new SessionWorkload(cohort, index, session, random, () -> map);
+            repeatUntilClosed(workload::runStep, MAX_THINK_MILLIS, random);
+        });
+    }
+
+    private void startPopularKeySessions(Cohort cohort, String site, SplittableRandom random) {
+        var workload = new PopularKeyWorkload(cohort, random);
+        int index = FIRST_POPULAR_KEY_SESSION;
+        for (boolean usesRedis : List.of(false, true)) {
+            PopularKeyWorkload.Reader reader = workload.new Reader(usesRedis);
+            RandomGenerator readerRandom = random.split();
+            startSession(
+                    cohort,
+                    index++,
+                    site,
+                    session -> repeatUntilClosed(
+                            () -> reader.runStep(session, map, readerRandom),
+                            PopularKeyWorkload.MAX_READER_THINK_MILLIS,
+                            readerRandom));
+        }
+        startSession(
+                cohort,
+                index,
+                site,
+                session -> repeatUntilClosed(
+                        () -> workload.runWriterStep(session, random),
+                        PopularKeyWorkload.MAX_WRITER_THINK_MILLIS,
+                        random));
+    }
+
+    private void startSession(Cohort cohort, int index, String site, Consumer<RecordedSession> body) {
         sessions.add(CompletableFuture.runAsync(
                 () -> {
                     try (var session = new RecordedSession(cohort, index, clients, access, site)) {
-                        var workload = new SessionWorkload(cohort, index, session, random, () -> map);
-                        repeatUntilClosed(workload::runStep, random);
+                        body.accept(session);
                     }
                 },
                 executor));
@@ -141,16 +175,16 @@ public final class Traffic implements Closeable {
         sessions.add(CompletableFuture.runAsync(
                 () -> {
                     try (var connection = new SiteConnection(cohort, index, access, site, random)) {
-                        repeatUntilClosed(() -> connection.runStep(map), random);
+                        repeatUntilClosed(() -> connection.runStep(map), MAX_THINK_MILLIS, random);
                     }
                 },
                 executor));
     }
 
-    private void repeatUntilClosed(Runnable step, RandomGenerator random) {
+    private void repeatUntilClosed(Runnable step, int maxThinkMillis, RandomGenerator random) {
         while (!closed) {
             step.run();
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(random.nextInt(MAX_THINK_MILLIS)));
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(random.nextInt(maxThinkMillis)));
         }
     }
 }
