@@ -33,7 +33,6 @@ final class CausalKvSystem implements MeasuredSystem {
             int sessionCount,
             int nodesPerSite,
             boolean secure,
-            boolean leveledCompaction,
             List<String> jvmOptions,
             List<String> benchOptions) {}
 
@@ -88,8 +87,6 @@ final class CausalKvSystem implements MeasuredSystem {
                 .setHeapBytes(Math.min(nodeBytes * 3 / 10, 1536L << 20))
                 .setStorageMemoryBytes(nodeBytes * 3 / 10)
                 .setSecure(options.secure())
-                .setConfigCustomizer(config ->
-                        config.withStorage(config.storage().withLeveledCompaction(options.leveledCompaction())))
                 .setJvmOptions(options.jvmOptions())
                 .setCpuLists(nodeId -> settings.siteCpuLists().get(nodeId / nodesPerSite));
     }

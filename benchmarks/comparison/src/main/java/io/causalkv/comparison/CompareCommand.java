@@ -96,8 +96,8 @@ public final class CompareCommand implements Callable<Integer> {
     @Option(names = "--secure", description = "TLS and authentication, for causalkv only.")
     private boolean secure;
 
-    @Option(names = "--leveled-compaction", description = "For causalkv, if its data exceeds a third of the disk.")
-    private boolean leveledCompaction;
+    @Option(names = "--leveled-compaction", hidden = true, description = "Accepted for 0.1.0; has no effect.")
+    boolean leveledCompaction;
 
     @Option(names = "--jvm-option", paramLabel = "OPTION", description = "For causalkv's nodes. Repeatable.")
     private List<String> jvmOptions = new ArrayList<>();
@@ -220,7 +220,6 @@ public final class CompareCommand implements Callable<Integer> {
                                                 : settings.workload().userCount()),
                                 nodesPerSite,
                                 secure,
-                                leveledCompaction,
                                 jvmOptions,
                                 benchOptions));
         };

@@ -142,11 +142,6 @@ public final class NodeServer implements NodeContext, AutoCloseable {
         return loop.getFailure();
     }
 
-    /** See {@link NodeStorage#getCompactionShortage}. */
-    CompletableFuture<Boolean> getCompactionShortage() {
-        return storage.getCompactionShortage();
-    }
-
     /** Makes the node unavailable to clients, and waits until it has finished the requests in flight. */
     public void drainRequests() throws IOException {
         LOGGER.info("event=draining");

@@ -8,10 +8,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Runs a node until it is asked to stop or it fails. A node that has outgrown
- * universal compaction restarts with leveled compaction.
- */
+/** Runs a node until it is asked to stop or it fails. */
 final class NodeSupervisor {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeSupervisor.class);
 
@@ -36,18 +33,8 @@ final class NodeSupervisor {
      */
     void runNode() throws IOException {
 
-        runOnce(config);
-        if (!stopRequest.isDone()) {
-            LOGGER.warn("event=restarting_with_leveled_compaction cause=\"no space for a second copy of the store\"");
-            runOnce(config.withStorage(config.storage().withLeveledCompaction(true)));
-        }
-    }
-
-    /** Returns after a stop request or a shortage of space for compaction. */
-    private void runOnce(NodeConfig serverConfig) throws IOException {
-        try (NodeServer server = NodeServer.start(serverConfig, serviceFactory.get())) {
-            CompletableFuture.anyOf(stopRequest, server.getFailure(), server.getCompactionShortage())
-                    .join();
+        try (NodeServer server = NodeServer.start(config, serviceFactory.get())) {
+            CompletableFuture.anyOf(stopRequest, server.getFailure()).join();
             if (!server.getFailure().isDone()) {
                 server.drainRequests();
                 return;

@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
@@ -123,31 +122,6 @@ class NodeLifecycleTest {
             cluster.waitUntilConverged(KEY_COUNT);
             supervisor.requestStop();
 
-            assertThat(node.get()).isTrue();
-        }
-    }
-
-    @Test
-    void restartsWithLeveledCompactionAfterAShortageOfSpace() throws Exception {
-        try (var cluster = TestCluster.startCluster(directory, UnaryOperator.identity())) {
-            writeKeys(cluster);
-            cluster.stopNode(2);
-            var servers = new LinkedBlockingQueue<NodeServer>();
-            NodeService recorder = context -> {
-                servers.add((NodeServer) context);
-                return () -> {};
-            };
-            var supervisor = new NodeSupervisor(cluster.createConfig(2), () -> List.of(recorder));
-            FutureTask<Boolean> node = startSupervisor(supervisor);
-
-            servers.take().getCompactionShortage().complete(true);
-
-            waitUntil("node 2 has restarted", () -> node.isDone() || !servers.isEmpty());
-            assertThat(servers.remove().getConfig().storage().leveledCompaction())
-                    .isTrue();
-            waitUntil("node 2 is available", () -> isAvailable(cluster, 2));
-            cluster.waitUntilConverged(KEY_COUNT);
-            supervisor.requestStop();
             assertThat(node.get()).isTrue();
         }
     }

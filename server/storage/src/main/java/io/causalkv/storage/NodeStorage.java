@@ -15,21 +15,16 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A node's log and store. docs/storage.md describes the files and the handling of faults. */
 public final class NodeStorage implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(NodeStorage.class);
     private static final Duration MONITOR_INTERVAL = Duration.ofMillis(500);
-    private static final Duration COMPACTION_SPACE_INTERVAL = Duration.ofSeconds(3);
 
     private final DataDirectory directory;
     private final StorageRuntime runtime;
@@ -38,7 +33,6 @@ public final class NodeStorage implements AutoCloseable {
     private final CachedStore store;
     private final SegmentedLog log;
     private final AtomicBoolean closed = new AtomicBoolean();
-    private final CompletableFuture<Boolean> compactionShortage = new CompletableFuture<>();
 
     private NodeStorage(
             DataDirectory directory,
@@ -49,20 +43,11 @@ public final class NodeStorage implements AutoCloseable {
         this.directory = directory;
         this.runtime = runtime;
         this.injectedFault = injectedFault;
-        var space = new CompactionSpace(
-                directory.getStorePath(), config.minFreeDiskBytes(), runtime.getDisk()::getFreeBytes);
-        boolean leveled = config.leveledCompaction() || !space.canCopyStore();
-        if (leveled && !config.leveledCompaction()) {
-            LOGGER.warn(
-                    "event=leveled_compaction_forced free_bytes={} cause=\"no space for a second copy of the store\"",
-                    runtime.getDisk().getFreeBytes());
-        }
-        runtime.getMetrics().setValue(StorageMetric.LEVELED_COMPACTION, leveled ? 1 : 0);
         this.engine = new Engine(
                 directory.getStorePath(),
                 new LogRecovery(directory.getLogPath(), config, runtime.getMetrics(), BlockReader.DEVICE)
                         .prepareCheckpoint(),
-                config.withLeveledCompaction(leveled),
+                config,
                 runtime.getDisk(),
                 runtime.getMetrics());
         this.store = new CachedStore(engine, config, runtime);
@@ -74,13 +59,6 @@ public final class NodeStorage implements AutoCloseable {
             engine.closeDeletedTables();
             engine.paceCompaction();
         });
-        if (!leveled) {
-            runtime.schedulePeriodicTask("compaction-space", COMPACTION_SPACE_INTERVAL, () -> {
-                if (space.confirmShortage(readLiveTableBytes())) {
-                    compactionShortage.complete(true);
-                }
-            });
-        }
     }
 
     /**
@@ -160,19 +138,6 @@ public final class NodeStorage implements AutoCloseable {
     /** See {@link CachedStore#openSnapshotCursor}. */
     public VersionStore.RowCursor openSnapshotCursor(LocatorSet locators) {
         return store.openSnapshotCursor(locators);
-    }
-
-    /**
-     * Completes when the store has outgrown the disk space that universal compaction needs. The storage still works,
-     * but the caller should reopen it with leveled compaction, since RocksDB cannot change the style while it is open.
-     */
-    public CompletableFuture<Boolean> getCompactionShortage() {
-        return compactionShortage;
-    }
-
-    /** Returns the most that a compaction copies. */
-    long readLiveTableBytes() throws IOException {
-        return engine.readLiveTableBytes();
     }
 
     /** Thread-safe, and never blocks. */

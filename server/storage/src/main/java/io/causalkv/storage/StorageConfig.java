@@ -14,9 +14,7 @@ import java.util.Locale;
  * @param changeIndexBytes the limit on the disk space of the change index
  * @param minFreeDiskBytes the store reports that it is full when the volume has less free space
  * @param readerCount the number of threads for reads that miss the row cache
- * @param leveledCompaction keeps the store near 1.3 times its live data instead of up to 3 times. It is off because it
- *     doubles the CPU time of compaction; a node turns it on by itself when the disk has no space for a second copy of
- *     the store. See journal/storage-engine.md
+ * @param leveledCompaction has no effect, since compaction is always leveled. Configuration files of 0.1.0 may set it
  */
 public record StorageConfig(
         long rowCacheBytes,
@@ -58,19 +56,6 @@ public record StorageConfig(
                 512L << 20,
                 8,
                 false);
-    }
-
-    public StorageConfig withLeveledCompaction(boolean value) {
-        return new StorageConfig(
-                rowCacheBytes,
-                indexCacheBytes,
-                segmentBytes,
-                checkpointBytes,
-                checkpointInterval,
-                changeIndexBytes,
-                minFreeDiskBytes,
-                readerCount,
-                value);
     }
 
     private static void checkRange(String name, long value, long minValue, long maxValue) {

@@ -20,7 +20,6 @@ public enum StorageMetric {
     PURGED_TOMBSTONES(true, "Tombstones removed"),
     COMPACTION_ERRORS(true, "Background errors of RocksDB, such as a compaction that ran out of space"),
     DAMAGED_FILES(true, "Damaged tables, manifests and log files that the node has found"),
-    LEVELED_COMPACTION(false, "1 if compaction is leveled, by configuration or for lack of disk space"),
     STORE_DISK_BYTES(false, "Disk space of the store"),
     FREE_DISK_BYTES(false, "Free space of the volume");
 

@@ -10,11 +10,8 @@ import org.rocksdb.RateLimiterMode;
 final class CompactionPacer implements AutoCloseable {
     private static final long MIN_BYTES_PER_SECOND = 16L << 20;
 
-    /** The rate follows the size of the store, so the data that awaits compaction is about this much of the writes. */
-    private static final int SECONDS_PER_STORE = 60;
-
-    /** Each further file in level 0 doubles the rate, so that the limit is gone before flushes wait for compaction. */
-    private static final int MAX_PACED_FILE_COUNT = DatabaseOptions.LEVEL_ZERO_FILE_COUNT + 2;
+    /** The time in which the rate reads and writes the backlog, which is then about this much of the node's writes. */
+    private static final int BACKLOG_SECONDS = 60;
 
     private static final int MAX_DOUBLING_COUNT = 10;
 
@@ -24,17 +21,21 @@ final class CompactionPacer implements AutoCloseable {
     private final RateLimiter limiter = new RateLimiter(
             MIN_BYTES_PER_SECOND, REFILL_PERIOD_MICROS, RateLimiter.DEFAULT_FAIRNESS, RateLimiterMode.ALL_IO);
 
-    static long computeBytesPerSecond(long storeBytes, long levelZeroFileCount) {
-        return Math.max(MIN_BYTES_PER_SECOND, storeBytes / SECONDS_PER_STORE)
-                << Math.clamp(levelZeroFileCount - MAX_PACED_FILE_COUNT, 0, MAX_DOUBLING_COUNT);
+    /** Each excess file in level 0 doubles the rate, so that the limit is gone before flushes wait for compaction. */
+    static long computeBytesPerSecond(long backlogBytes, long levelZeroFileCount, long freeBytes) {
+        long doublingCount = freeBytes < backlogBytes
+                ? MAX_DOUBLING_COUNT
+                : levelZeroFileCount - DatabaseOptions.LEVEL_ZERO_FILE_COUNT;
+        return Math.max(MIN_BYTES_PER_SECOND, 2 * backlogBytes / BACKLOG_SECONDS)
+                << Math.clamp(doublingCount, 0, MAX_DOUBLING_COUNT);
     }
 
     RateLimiter getLimiter() {
         return limiter;
     }
 
-    void updateRate(long storeBytes, long levelZeroFileCount) {
-        limiter.setBytesPerSecond(computeBytesPerSecond(storeBytes, levelZeroFileCount));
+    void updateRate(long backlogBytes, long levelZeroFileCount, long freeBytes) {
+        limiter.setBytesPerSecond(computeBytesPerSecond(backlogBytes, levelZeroFileCount, freeBytes));
     }
 
     @Override

@@ -4,18 +4,23 @@ import io.causalkv.core.Key;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.storage.CorruptStorageException;
 import io.causalkv.storage.StorageConfig;
+import io.causalkv.storage.io.DescriptorLimit;
 import io.causalkv.storage.io.Disk;
 import io.causalkv.storage.io.WritePacer;
 import io.causalkv.storage.table.BatchReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.FlushOptions;
@@ -37,6 +42,11 @@ final class Database implements AutoCloseable {
     /** A write waits for compaction while level 0 has this many files, because every read may visit each of them. */
     static final int MAX_LEVEL_ZERO_FILES = 24;
 
+    /** Listing the tables after compactions takes about a hundredth of one thread's time, however many there are. */
+    private static final int REFRESH_INTERVAL_RATIO = 100;
+
+    private static final long MAX_COUNTED_REFRESH_NANOS = 200_000_000;
+
     static {
         loadNativeLibrary();
     }
@@ -57,6 +67,27 @@ final class Database implements AutoCloseable {
     /** The keys from {@code start} to {@code end}, exclusive. */
     record KeyInterval(byte[] start, byte[] end) {}
 
+    private static final class RowRequest implements BatchReader.Request {
+        private final Key key;
+        private @Nullable Row row;
+        private boolean completed;
+
+        RowRequest(Key key) {
+            this.key = key;
+        }
+
+        @Override
+        public byte[] getEngineKey() {
+            return key.getEncoded();
+        }
+
+        @Override
+        public void acceptValue(@Nullable MemorySegment payload) {
+            row = payload == null ? null : RowCodec.readRow(key, payload, 0, (int) payload.byteSize());
+            completed = true;
+        }
+    }
+
     private final Path incomingFile;
     private final Disk disk;
     private final DatabaseOptions options;
@@ -65,6 +96,7 @@ final class Database implements AutoCloseable {
     private final Set<TableIterator> iterators = ConcurrentHashMap.newKeySet();
     private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
     private long superVersionNumber;
+    private long nextRefreshNanos = System.nanoTime();
 
     Database(Path directory, StorageConfig config, Disk disk, Mode mode) throws IOException {
         if (mode != Mode.CREATE && !Files.exists(directory.resolve("CURRENT"))) {
@@ -83,7 +115,10 @@ final class Database implements AutoCloseable {
             options.close();
             throw translateError(e);
         }
-        this.batchReader = new BatchReader(database::getLiveFilesMetaData, config.indexCacheBytes() / 2);
+        this.batchReader = new BatchReader(
+                database::getLiveFilesMetaData,
+                config.indexCacheBytes() / 2,
+                DescriptorLimit.getMaxOpenTables());
     }
 
     boolean canReadBatches() {
@@ -98,17 +133,23 @@ final class Database implements AutoCloseable {
 
     /** Adapts the speed of compaction to its backlog. One thread calls it periodically. */
     void paceCompaction() throws IOException {
-        options.getPacer().updateRate(readProperty("live-sst-files-size"), readProperty("num-files-at-level0"));
+        options.getPacer()
+                .updateRate(
+                        readProperty("estimate-pending-compaction-bytes"),
+                        readProperty("num-files-at-level0"),
+                        disk.getFreeBytes());
     }
 
     /** Lets the batch reader follow compaction. One thread calls it periodically. */
     void closeDeletedTables() throws IOException {
         long number = readProperty("current-super-version-number");
-        if (number != superVersionNumber) {
+        long startNanos = System.nanoTime();
+        if (number != superVersionNumber && startNanos - nextRefreshNanos >= 0) {
             superVersionNumber = number;
-            batchReader.invalidateTables();
+            batchReader.refreshTables();
+            nextRefreshNanos = startNanos
+                    + REFRESH_INTERVAL_RATIO * Math.min(System.nanoTime() - startNanos, MAX_COUNTED_REFRESH_NANOS);
         }
-        batchReader.closeDeletedTables();
     }
 
     /** Returns the value of {@code key}, or null. */
@@ -125,6 +166,25 @@ final class Database implements AutoCloseable {
     Row readRow(Key key) throws IOException {
         byte[] payload = readValue(key.getEncoded(), null);
         return payload == null ? null : RowCodec.readRow(key, payload);
+    }
+
+    /** Returns the rows of {@code keys} that pass {@code filter}. It submits many reads to the disk at a time. */
+    Map<Key, Row> readRows(List<Key> keys, Predicate<Row> filter) throws IOException {
+        var rowsByKey = new HashMap<Key, Row>();
+        for (int start = 0; start < keys.size(); start += BatchReader.MAX_BATCH_SIZE) {
+            List<RowRequest> requests =
+                    keys.subList(start, Math.min(keys.size(), start + BatchReader.MAX_BATCH_SIZE)).stream()
+                            .map(RowRequest::new)
+                            .toList();
+            readValues(requests);
+            for (RowRequest request : requests) {
+                Row row = request.completed ? request.row : readRow(request.key);
+                if (row != null && filter.test(row)) {
+                    rowsByKey.put(request.key, row);
+                }
+            }
+        }
+        return rowsByKey;
     }
 
     /** Applies {@code operation} to an iterator over the keys below {@code endKey} with the locator of its seek key. */
@@ -183,7 +243,7 @@ final class Database implements AutoCloseable {
             try (EnvOptions fileOptions = new EnvOptions()
                             .setUseDirectWrites(true)
                             .setWritableFileMaxBufferSize(WritePacer.CHUNK_BYTES);
-                    var writer = new SstFileWriter(fileOptions, options.getOptions());
+                    var writer = new SstFileWriter(fileOptions, options.getFlushOptions());
                     IngestExternalFileOptions ingestion = new IngestExternalFileOptions().setMoveFiles(true)) {
                 writer.open(incomingFile.toString());
                 result.set(source.applyTo(new TableWriter(writer)));
@@ -271,7 +331,7 @@ final class Database implements AutoCloseable {
             } catch (RocksDBException e) {
                 throw translateWriteError(e, incomingFile);
             } finally {
-                batchReader.invalidateTables();
+                batchReader.refreshTables();
             }
         });
     }

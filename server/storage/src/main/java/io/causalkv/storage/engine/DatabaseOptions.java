@@ -1,5 +1,6 @@
 package io.causalkv.storage.engine;
 
+import java.util.List;
 import io.causalkv.storage.StorageConfig;
 import io.causalkv.storage.io.DescriptorLimit;
 import io.causalkv.storage.io.WritePacer;
@@ -8,47 +9,51 @@ import java.util.Properties;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 
-/** The RocksDB settings, and the native objects that they refer to. journal/storage-engine.md and journal/cold-reads.md have the measurements. */
+/** The RocksDB settings, and the native objects that they refer to. journal/storage-engine.md, cold-reads.md and large-stores.md have the measurements. */
 final class DatabaseOptions implements AutoCloseable {
     static final int LEVEL_ZERO_FILE_COUNT = 8;
+    /** The other levels then add a fifth to the last, so live data of 75% of a disk takes 90%. */
+    private static final int LEVEL_SIZE_RATIO = 6;
+
+    private static final long MAX_TABLE_BYTES = 256L << 20;
 
     private final Cache blockCache;
     private final BloomFilter filter = new BloomFilter(10);
-    private final CompactionOptionsUniversal compaction = new CompactionOptionsUniversal();
     private final CompactionPacer pacer = new CompactionPacer();
     private final Options options = createOptions();
+    private final Options flushOptions;
 
     DatabaseOptions(StorageConfig config, boolean createIfMissing) {
         // The batch reader has the other half. Indexes and filters may take most of this one.
         blockCache = new LRUCache(config.indexCacheBytes() / 2, -1, false, 0.75);
         var tableConfig = TableFormat.createTableConfig()
                 .setBlockCache(blockCache)
-                .setBlockSize(8 << 10)
+                .setBlockSize(16 << 10)
                 .setFilterPolicy(filter)
                 .setCacheIndexAndFilterBlocks(true)
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
                 .setPinTopLevelIndexAndFilter(true);
-        compaction.setMaxSizeAmplificationPercent(100).setSizeRatio(20);
         options.setCreateIfMissing(createIfMissing)
                 .setTableFormatConfig(tableConfig)
                 .setMergeOperatorName("max")
                 .useFixedLengthPrefixExtractor(Long.BYTES)
-                .setCompressionType(CompressionType.NO_COMPRESSION)
-                .setCompactionStyle(config.leveledCompaction() ? CompactionStyle.LEVEL : CompactionStyle.UNIVERSAL)
+                // Level 0 and the next are rewritten every few minutes, and are a negligible part of a large store.
+                .setCompressionPerLevel(List.of(CompressionType.NO_COMPRESSION, CompressionType.NO_COMPRESSION, CompressionType.ZSTD_COMPRESSION))
+                .setCompactionStyle(CompactionStyle.LEVEL)
                 // As large as level 0, whose rows would otherwise be rewritten in one more level.
                 .setMaxBytesForLevelBase(LEVEL_ZERO_FILE_COUNT * config.checkpointBytes())
-                .setCompactionOptionsUniversal(compaction)
+                .setMaxBytesForLevelMultiplier(LEVEL_SIZE_RATIO)
+                .setRateLimiter(pacer.getLimiter())
                 .setLevel0FileNumCompactionTrigger(LEVEL_ZERO_FILE_COUNT)
                 .setLevel0SlowdownWritesTrigger(1000)
                 .setLevel0StopWritesTrigger(1000)
-                .setTargetFileSizeBase(256L << 20)
+                .setTargetFileSizeBase(Math.min(MAX_TABLE_BYTES / 4, config.checkpointBytes()) * 4)
                 .setUseDirectReads(true)
                 .setUseDirectIoForFlushAndCompaction(true)
                 .setWritableFileMaxBufferSize(WritePacer.CHUNK_BYTES)
@@ -61,10 +66,8 @@ final class DatabaseOptions implements AutoCloseable {
                 .setMaxLogFileSize(4L << 20)
                 .setKeepLogFileNum(3)
                 .setMaxManifestFileSize(64L << 20);
-        // Leveled compaction is for disks that are short of space, which a backlog would fill.
-        if (!config.leveledCompaction()) {
-            options.setRateLimiter(pacer.getLimiter());
-        }
+        // SstFileWriter would take the compression of the last level.
+        flushOptions = new Options(options).setCompressionPerLevel(List.of()).setCompressionType(CompressionType.NO_COMPRESSION);
     }
 
     /** A salvaged table has new properties, and so not the unique id that the manifest has for it. */
@@ -77,6 +80,10 @@ final class DatabaseOptions implements AutoCloseable {
         }
     }
 
+    Options getFlushOptions() {
+        return flushOptions;
+    }
+
     CompactionPacer getPacer() {
         return pacer;
     }
@@ -87,9 +94,9 @@ final class DatabaseOptions implements AutoCloseable {
 
     @Override
     public void close() {
+        flushOptions.close();
         options.close();
         pacer.close();
-        compaction.close();
         filter.close();
         blockCache.close();
     }

@@ -103,11 +103,6 @@ public final class Engine implements AutoCloseable {
         database.runAction(_ -> database.copyManifest());
     }
 
-    /** Unlike {@link StorageMetric#STORE_DISK_BYTES}, omits the replaced tables that an iterator keeps on disk. */
-    public long readLiveTableBytes() throws IOException {
-        return readProperty("live-sst-files-size");
-    }
-
     public @Nullable Row readRow(Key key) throws IOException {
         metrics.addValue(StorageMetric.UNBATCHED_READS, 1);
         return database.<@Nullable Row>computeResult(current -> current.readRow(key));
@@ -131,10 +126,7 @@ public final class Engine implements AutoCloseable {
     }
 
     public void closeDeletedTables() throws IOException {
-        database.runAction(current -> {
-            current.closeDeletedTables();
-            batchesReadable = current.canReadBatches();
-        });
+        database.runAction(Database::closeDeletedTables);
     }
 
     /** Reads a page of {@code range} in which the rows of {@code overlay} replace older ones. */

@@ -29,7 +29,7 @@ final class StoreRebuild {
         this.directory = directory;
         this.oldDirectory = directory.resolveSibling(directory.getFileName() + ".old");
         this.remainsDirectory = remainsDirectory;
-        this.config = config.withLeveledCompaction(true);
+        this.config = config;
         this.disk = disk;
     }
 

@@ -6,6 +6,7 @@ import io.causalkv.protocol.message.Row;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.rocksdb.RocksIterator;
 
 /**
@@ -33,9 +34,10 @@ final class TombstonePurger {
                 database.iterateKeys(COPIES.getEndKey(), iterator -> findCandidates(iterator, policy, budget));
         var rowKeys = new ArrayList<byte[]>();
         var copyKeys = new ArrayList<byte[]>();
+        Map<Key, Row> tombstonesByKey = database.readRows(candidates, Row::isTombstone);
         for (Key key : candidates) {
-            Row row = database.readRow(key);
-            if (row != null && row.isTombstone()) {
+            Row row = tombstonesByKey.get(key);
+            if (row != null) {
                 if (!policy.canPurge(row)) {
                     continue;
                 }

@@ -14,7 +14,7 @@ public final class AsyncReader implements AutoCloseable {
     public static final int NO_FILE = AioContext.NO_FILE;
     public static final int MAX_READ_COUNT = 64;
     /** The longest range that one read may request. */
-    public static final int MAX_READ_BYTES = 32 << 10;
+    public static final int MAX_READ_BYTES = 48 << 10;
     /** Every supported file system accepts this alignment. Many accept less. */
     public static final int MAX_ALIGNMENT = 4096;
 

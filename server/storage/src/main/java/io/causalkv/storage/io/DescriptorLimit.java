@@ -5,7 +5,8 @@ import java.lang.management.ManagementFactory;
 
 /** The number of files and sockets that this process may have open. */
 public final class DescriptorLimit {
-    private static final int MAX_OPEN_TABLES = 2048;
+    /** Enough for a store of 30 TB. */
+    private static final int MAX_OPEN_TABLES = 1 << 17;
 
     private DescriptorLimit() {}
 

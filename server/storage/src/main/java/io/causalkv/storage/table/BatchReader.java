@@ -1,7 +1,6 @@
 package io.causalkv.storage.table;
 
 import io.causalkv.storage.io.AsyncReader;
-import io.causalkv.storage.io.DescriptorLimit;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -15,9 +14,6 @@ import org.rocksdb.LiveFileMetaData;
 public final class BatchReader implements AutoCloseable {
     public static final int MAX_BATCH_SIZE = AsyncReader.MAX_READ_COUNT;
 
-    /** Each open table takes a file descriptor and about 10 KiB of heap. A larger store is left to RocksDB. */
-    private static final int MAX_TABLE_COUNT = DescriptorLimit.getMaxOpenTables();
-
     /** The read of one key. */
     public interface Request {
         byte[] getEngineKey();
@@ -28,16 +24,21 @@ public final class BatchReader implements AutoCloseable {
 
     private final Supplier<List<LiveFileMetaData>> liveFiles;
     private final long cacheBytes;
-    private final ReentrantLock lock = new ReentrantLock();
+    private final int maxOpenTables;
+    /** Fair, so that neither a refresh nor a purge waits behind more than one batch. */
+    private final ReentrantLock lock = new ReentrantLock(true);
+
     private final Arena arena = Arena.ofShared();
     private @Nullable AsyncReader reader;
     private @Nullable PartitionCache cache;
-    private TableSet tables = new TableSet();
-    private volatile boolean stale = true;
+    private @Nullable OpenTables openTables;
+    private TableSet tables;
     private volatile boolean available = true;
 
     /** The reader takes its resources at the first read. The database must have nothing in its memtable. */
-    public BatchReader(Supplier<List<LiveFileMetaData>> liveFiles, long cacheBytes) {
+    public BatchReader(Supplier<List<LiveFileMetaData>> liveFiles, long cacheBytes, int maxOpenTables) {
+        this.maxOpenTables = maxOpenTables;
+        this.tables = new TableSet(liveFiles.get());
         this.liveFiles = liveFiles;
         this.cacheBytes = Math.max(cacheBytes, AsyncReader.MAX_READ_BYTES);
     }
@@ -47,21 +48,21 @@ public final class BatchReader implements AutoCloseable {
         return available;
     }
 
-    /** Makes the reads that start later use the database's current files. It must follow every write. */
-    public void invalidateTables() {
-        stale = true;
-    }
-
-    /** Closes the files that compaction has deleted, so that an idle reader does not keep their disk space. */
-    public void closeDeletedTables() {
-        if (lock.tryLock()) {
-            try {
-                if (reader != null) {
-                    refreshTables(reader);
-                }
-            } finally {
-                lock.unlock();
+    /**
+     * Makes the reads that start later use the database's current files, and closes the others. It must follow every
+     * write. Reads continue while it lists the files.
+     */
+    public synchronized void refreshTables() {
+        var current = new TableSet(liveFiles.get());
+        List<String> deletedPaths = tables.listPathsMissingFrom(current);
+        lock.lock();
+        try {
+            tables = current;
+            if (openTables != null) {
+                deletedPaths.forEach(openTables::closeTable);
             }
+        } finally {
+            lock.unlock();
         }
     }
 
@@ -71,14 +72,16 @@ public final class BatchReader implements AutoCloseable {
         try {
             if (cache == null) {
                 cache = new PartitionCache(arena, cacheBytes);
-                reader = NativeHashes.areAvailable() ? AsyncReader.tryCreateReader() : null;
-                available = reader != null;
-            }
-            if (reader != null) {
-                refreshTables(reader);
-                if (available) {
-                    searchKeys(requests, reader, cache);
+                if (NativeHashes.areAvailable() && ZstdBlocks.isAvailable()) {
+                    reader = AsyncReader.tryCreateReader();
+                    AsyncReader metadataReader = AsyncReader.tryCreateReader();
+                    openTables = metadataReader == null ? null : new OpenTables(metadataReader, maxOpenTables);
                 }
+                available = reader != null && openTables != null;
+            }
+            if (reader != null && openTables != null) {
+                searchKeys(requests, reader, openTables, cache);
+                openTables.closeExcessTables();
             }
         } finally {
             lock.unlock();
@@ -88,17 +91,20 @@ public final class BatchReader implements AutoCloseable {
     /** No read may be in progress. */
     @Override
     public void close() {
+        if (openTables != null) {
+            openTables.close();
+        }
         if (reader != null) {
-            closeTables(reader, tables);
             reader.close();
         }
         arena.close();
     }
 
-    private void searchKeys(List<? extends Request> requests, AsyncReader source, PartitionCache partitions) {
+    private void searchKeys(
+            List<? extends Request> requests, AsyncReader source, OpenTables files, PartitionCache partitions) {
         var searches = new ArrayList<KeySearch>(requests.size());
         for (Request request : requests) {
-            searches.add(new KeySearch(request, tables, partitions));
+            searches.add(new KeySearch(request, tables, files, partitions));
         }
         searches.removeIf(search -> !search.needsBlock());
         while (!searches.isEmpty()) {
@@ -109,25 +115,5 @@ public final class BatchReader implements AutoCloseable {
             }
             searches.removeIf(search -> !search.needsBlock());
         }
-    }
-
-    private void refreshTables(AsyncReader source) {
-        if (!stale) {
-            return;
-        }
-        // Cleared before the listing, so that a write in between is not missed.
-        stale = false;
-        List<LiveFileMetaData> files = liveFiles.get();
-        available = files.size() <= MAX_TABLE_COUNT;
-        TableSet previous = tables;
-        tables = new TableSet(
-                available ? files : List.of(),
-                previous,
-                (file, fileBytes) -> TableFile.tryOpenTable(source, file, fileBytes));
-        closeTables(source, previous);
-    }
-
-    private static void closeTables(AsyncReader source, TableSet set) {
-        set.listOpenTables().forEach(table -> source.closeFile(table.descriptor()));
     }
 }

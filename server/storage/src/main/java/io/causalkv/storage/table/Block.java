@@ -31,13 +31,18 @@ final class Block {
         this.memory = memory;
     }
 
-    /** Returns the block that precedes the trailer, or null if it is compressed or damaged. */
+    /** Returns the contents of the block that precedes the trailer, or null if it is damaged or cannot be decompressed. */
     static @Nullable MemorySegment verifyBlock(MemorySegment withTrailer) {
         long size = withTrailer.byteSize() - TRAILER_BYTES;
-        int expected = NativeHashes.computeChecksum(withTrailer.asSlice(0, size + 1));
-        return withTrailer.get(JAVA_BYTE, size) == 0 && withTrailer.get(JAVA_INT_UNALIGNED, size + 1) == expected
-                ? withTrailer.asSlice(0, size)
-                : null;
+        if (withTrailer.get(JAVA_INT_UNALIGNED, size + 1)
+                != NativeHashes.computeChecksum(withTrailer.asSlice(0, size + 1))) {
+            return null;
+        }
+        return switch (withTrailer.get(JAVA_BYTE, size)) {
+            case 0 -> withTrailer.asSlice(0, size);
+            case ZstdBlocks.COMPRESSION_TYPE -> ZstdBlocks.decompressBlock(withTrailer.asSlice(0, size));
+            default -> null;
+        };
     }
 
     int getEntryCount() {
@@ -64,6 +69,16 @@ final class Block {
     boolean seekToDataEntry(byte[] key) {
         int index = findCeiling(key, KEY_SUFFIX_BYTES, true);
         if (index == getEntryCount()) {
+            return false;
+        }
+        seekToKey(index, true);
+        return compareKey(key, KEY_SUFFIX_BYTES) == 0;
+    }
+
+    /** Returns whether a data block has more than one entry of {@code key}. It moves the cursor. */
+    boolean hasOlderEntry(byte[] key) {
+        int index = findCeiling(key, KEY_SUFFIX_BYTES, true) + 1;
+        if (index >= getEntryCount()) {
             return false;
         }
         seekToKey(index, true);

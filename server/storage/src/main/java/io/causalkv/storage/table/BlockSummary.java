@@ -15,11 +15,15 @@ import org.jspecify.annotations.Nullable;
 record BlockSummary(BlockHandle handle, byte[] firstKey, byte[] lastKey, int entryCount, boolean hasSequenceNumbers) {
     /**
      * Returns the block that starts at {@code position}, or null if it is damaged. No index is needed: the entries end
-     * where the first restart offset, which is 0, reads as an empty key.
+     * where the first restart offset, which is 0, reads as an empty key, and a zstd frame shows its own length.
      */
     static @Nullable BlockSummary parseBlock(MemorySegment file, long position) {
         try {
-            var entries = new Block(file.asSlice(position));
+            BlockHandle compressed = ZstdBlocks.findHandle(file, position);
+            Block entries = compressed == null ? new Block(file.asSlice(position)) : compressed.findBlock(file);
+            if (entries == null) {
+                return null;
+            }
             MemorySegment firstKey = entries.readNextKey();
             MemorySegment lastKey = null;
             int entryCount = 0;
@@ -30,7 +34,9 @@ record BlockSummary(BlockHandle handle, byte[] firstKey, byte[] lastKey, int ent
                 hasSequenceNumbers |=
                         key.get(JAVA_LONG_UNALIGNED, key.byteSize() - Block.KEY_SUFFIX_BYTES) >>> Byte.SIZE != 0;
             }
-            var handle = new BlockHandle(position, entries.getOffset() + (entryCount + 1L) * Integer.BYTES);
+            BlockHandle handle = compressed != null
+                    ? compressed
+                    : new BlockHandle(position, entries.getOffset() + (entryCount + 1L) * Integer.BYTES);
             return firstKey == null || lastKey == null || handle.findBlock(file) == null
                     ? null
                     : new BlockSummary(

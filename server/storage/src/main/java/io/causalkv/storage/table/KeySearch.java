@@ -1,5 +1,7 @@
 package io.causalkv.storage.table;
 
+import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
 import io.causalkv.storage.io.AsyncReader;
 import java.lang.foreign.MemorySegment;
 import java.util.Objects;
@@ -9,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class KeySearch {
     private static final int DELETION_TYPE = 0;
     private static final int VALUE_TYPE = 1;
+    private static final int MERGE_TYPE = 2;
 
     /** The block of the current table that the search needs next. */
     private enum Step {
@@ -19,6 +22,7 @@ final class KeySearch {
 
     private final BatchReader.Request request;
     private final TableSet tables;
+    private final OpenTables openTables;
     private final PartitionCache cache;
     private final byte[] key;
     private final long hash;
@@ -27,8 +31,13 @@ final class KeySearch {
     private Step step = Step.FILTER;
     private int partition;
     private @Nullable BlockHandle neededBlock;
+    /** Whether the entries of the key in the current run may continue in the next block or table. */
+    private boolean maySpanBlocks;
+    /** The result of the merge operator {@code max} for the entries that have been found. */
+    private byte @Nullable [] mergedValue;
 
-    KeySearch(BatchReader.Request request, TableSet tables, PartitionCache cache) {
+    KeySearch(BatchReader.Request request, TableSet tables, OpenTables openTables, PartitionCache cache) {
+        this.openTables = openTables;
         this.request = request;
         this.tables = tables;
         this.cache = cache;
@@ -55,7 +64,9 @@ final class KeySearch {
     /** Continues with the result of the read. After an error RocksDB repeats the read, and reports it. */
     void handleRead(@Nullable MemorySegment result) {
         neededBlock = null;
-        MemorySegment block = result == null ? null : Block.verifyBlock(result);
+        MemorySegment block = result == null || ZstdBlocks.readContentBytes(result) > AsyncReader.MAX_READ_BYTES
+                ? null
+                : Block.verifyBlock(result);
         if (block == null) {
             return;
         }
@@ -72,14 +83,15 @@ final class KeySearch {
         while (++runIndex < tables.getRunCount()) {
             TableSet.Member member = tables.findMember(runIndex, key);
             if (member != null) {
-                TableFile next = member.table();
+                TableFile next = openTables.openTable(member);
                 table = next;
+                maySpanBlocks = next == null || next.keySuffixBytes() > 0 || Arrays.equals(member.lastKey(), key);
                 if (next == null || searchPartition(next, next.filter() == null ? Step.INDEX : Step.FILTER)) {
                     return;
                 }
             }
         }
-        request.acceptValue(null);
+        deliverMergedValue();
     }
 
     /** Returns false if the table lacks the key. */
@@ -114,17 +126,28 @@ final class KeySearch {
         return neededBlock != null;
     }
 
-    /** A merge operand is left to RocksDB. */
+    /** Returns false if older runs may add to the result. Several entries of the key in one run are left to RocksDB. */
     private boolean searchData(Block data) {
         if (!data.seekToDataEntry(key)) {
             return false;
         }
-        if (data.getValueType() == VALUE_TYPE) {
+        int type = data.getValueType();
+        if (type == VALUE_TYPE && mergedValue == null) {
             request.acceptValue(data.getValue());
-        } else if (data.getValueType() == DELETION_TYPE) {
-            request.acceptValue(null);
+            return true;
         }
-        return true;
+        if (type == VALUE_TYPE || type == MERGE_TYPE) {
+            byte[] value = data.getValue().toArray(ValueLayout.JAVA_BYTE);
+            mergedValue = mergedValue == null || Arrays.compareUnsigned(value, mergedValue) > 0 ? value : mergedValue;
+        }
+        if (type == VALUE_TYPE || type == DELETION_TYPE) {
+            deliverMergedValue();
+        }
+        return type != MERGE_TYPE || maySpanBlocks || data.hasOlderEntry(key);
+    }
+
+    private void deliverMergedValue() {
+        request.acceptValue(mergedValue == null ? null : MemorySegment.ofArray(mergedValue));
     }
 
     private PartitionIndex getPartitions(TableFile current) {

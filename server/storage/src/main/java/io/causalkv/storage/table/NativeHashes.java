@@ -46,7 +46,7 @@ final class NativeHashes {
         }
     }
 
-    private static @Nullable MethodHandle findFunction(String symbol, FunctionDescriptor descriptor) {
+    static @Nullable MethodHandle findFunction(String symbol, FunctionDescriptor descriptor) {
         return SymbolLookup.loaderLookup()
                 .find(symbol)
                 .map(address -> Linker.nativeLinker().downcallHandle(address, descriptor, Linker.Option.critical(true)))

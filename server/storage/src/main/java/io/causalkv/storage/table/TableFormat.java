@@ -26,6 +26,7 @@ public final class TableFormat {
                 .setBlockRestartInterval(1)
                 .setIndexBlockRestartInterval(1)
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setEnableIndexCompression(false)
                 .setPartitionFilters(true);
     }
 }

@@ -47,8 +47,9 @@ public final class TableSalvage {
      */
     public static List<LostKeys> salvageTable(Path source, Description description, Path target, Path remainsFile)
             throws IOException {
-        if (!NativeHashes.areAvailable()) {
-            throw new IOException(source + " is damaged, and this platform's RocksDB exports no checksum function");
+        if (!NativeHashes.areAvailable() || !ZstdBlocks.isAvailable()) {
+            throw new IOException(
+                    source + " is damaged, and this platform's RocksDB exports no checksum or zstd function");
         }
         var salvage = new TableSalvage(description, remainsFile);
         long fileBytes = Math.max(description.fileBytes(), TableFormat.FOOTER_BYTES);

@@ -1,11 +1,10 @@
 package io.causalkv.storage.table;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.LiveFileMetaData;
 
@@ -14,39 +13,23 @@ import org.rocksdb.LiveFileMetaData;
  * change the result of a read, so the set stays correct until the next write.
  */
 final class TableSet {
-    /** A file with the range of its keys, inclusive. {@code table} is null if RocksDB has to read it. */
-    record Member(byte[] firstKey, byte[] lastKey, @Nullable TableFile table) {}
-
-    /** Opens a table, or returns null. */
-    interface TableOpener {
-        @Nullable
-        TableFile tryOpenTable(Path file, long fileBytes);
-    }
+    /** A file with the range of its keys, inclusive. */
+    record Member(String path, long fileBytes, byte[] firstKey, byte[] lastKey) {}
 
     private final List<List<Member>> runs = new ArrayList<>();
-    private final Map<String, Member> membersByName = new HashMap<>();
+    private final Set<String> paths = new HashSet<>();
 
-    /** Creates an empty set. */
-    TableSet() {}
-
-    /**
-     * Takes over the files that {@code previous} has open, and leaves it those that are no longer live. {@code files}
-     * are in RocksDB's order: by level, newest first in level 0, and by key in the others.
-     */
-    TableSet(List<LiveFileMetaData> files, TableSet previous, TableOpener opener) {
+    /** {@code files} are in RocksDB's order: by level, newest first in level 0, and by key in the others. */
+    TableSet(List<LiveFileMetaData> files) {
         int level = 0;
         for (LiveFileMetaData file : files) {
             if (file.level() == 0 || file.level() != level) {
                 runs.add(new ArrayList<>());
                 level = file.level();
             }
-            Member member = previous.membersByName.remove(file.fileName());
-            if (member == null) {
-                TableFile table = opener.tryOpenTable(Path.of(file.path(), file.fileName()), file.size());
-                member = new Member(file.smallestKey(), file.largestKey(), table);
-            }
+            var member = new Member(file.path() + file.fileName(), file.size(), file.smallestKey(), file.largestKey());
             runs.getLast().add(member);
-            membersByName.put(file.fileName(), member);
+            paths.add(member.path);
         }
     }
 
@@ -70,13 +53,7 @@ final class TableSet {
         return low < run.size() && Arrays.compareUnsigned(run.get(low).firstKey, key) <= 0 ? run.get(low) : null;
     }
 
-    List<TableFile> listOpenTables() {
-        var tables = new ArrayList<TableFile>();
-        for (Member member : membersByName.values()) {
-            if (member.table != null) {
-                tables.add(member.table);
-            }
-        }
-        return tables;
+    List<String> listPathsMissingFrom(TableSet other) {
+        return paths.stream().filter(path -> !other.paths.contains(path)).toList();
     }
 }

@@ -78,7 +78,7 @@ final class TailWriter {
         properties.put(
                 "rocksdb.block.based.table.index.type",
                 Unpooled.buffer().writeIntLE(blocks.isEmpty() ? 0 : TWO_LEVEL_INDEX));
-        properties.put("rocksdb.compression", Unpooled.copiedBuffer("NoCompression", StandardCharsets.US_ASCII));
+        properties.put("rocksdb.compression", Unpooled.copiedBuffer("ZSTD", StandardCharsets.US_ASCII));
         properties.put("rocksdb.data.block.restart.interval", encodeNumber(1));
         properties.put("rocksdb.data.size", encodeNumber(startPosition));
         properties.put("rocksdb.format.version", encodeNumber(TableFormat.VERSION));

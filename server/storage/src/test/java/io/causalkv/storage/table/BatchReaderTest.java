@@ -31,6 +31,7 @@ import org.rocksdb.WriteOptions;
 /** Compares the batch reader with RocksDB's own reads. */
 final class BatchReaderTest {
     private static final int KEY_COUNT = 4000;
+    private static final int MAX_OPEN_TABLES = 4;
 
     static {
         RocksDB.loadLibrary();
@@ -101,17 +102,50 @@ final class BatchReaderTest {
         snapshots.forEach(database::releaseSnapshot);
     }
 
+    @ParameterizedTest(name = "snapshots={0}")
+    @CsvSource({"false", "true"})
+    void combinesMergeOperandsWithOlderValuesAndDeletions(boolean keepsSnapshots) throws RocksDBException {
+        openDatabase(TableFormat.createTableConfig(), CompactionStyle.LEVEL);
+        var snapshots = new ArrayList<Snapshot>();
+        for (int round = 0; round < 10; round++) {
+            for (int count = 0; count < 3000; count++) {
+                switch (random.nextInt(5)) {
+                    case 0 -> database.delete(unlogged, chooseKey());
+                    case 1 -> database.put(unlogged, chooseKey(), createBytes(1 + random.nextInt(300)));
+                    default -> database.merge(unlogged, chooseKey(), createBytes(1 + random.nextInt(300)));
+                }
+                if (keepsSnapshots && count % 200 == 0) {
+                    snapshots.add(database.getSnapshot());
+                }
+            }
+            flushTable();
+            assertThat(countCompletedReads()).isGreaterThan(keepsSnapshots ? KEY_COUNT / 4 : KEY_COUNT * 9 / 10);
+        }
+        snapshots.forEach(database::releaseSnapshot);
+    }
+
     @Test
-    void leavesMergesLargeValuesAndRangeDeletionsToRocksDb() throws RocksDBException {
+    void readsCompressedBlocksOfMoreTablesThanItKeepsOpen() throws RocksDBException {
+        openDatabase(TableFormat.createTableConfig(), CompactionStyle.LEVEL);
+        for (int index = 0; index < KEY_COUNT; index++) {
+            database.put(unlogged, keys.get(index), Arrays.copyOf(createBytes(8), 1000));
+            if (index % 400 == 399) {
+                flushTable();
+            }
+        }
+        List<LiveFileMetaData> tables = database.getLiveFilesMetaData();
+        assertThat(tables).hasSizeGreaterThan(2 * MAX_OPEN_TABLES);
+        assertThat(tables.stream().mapToLong(LiveFileMetaData::size).sum()).isLessThan(KEY_COUNT * 400L);
+        assertThat(countCompletedReads()).isEqualTo(KEY_COUNT);
+    }
+
+    @Test
+    void leavesLargeValuesAndRangeDeletionsToRocksDb() throws RocksDBException {
         openDatabase(TableFormat.createTableConfig(), CompactionStyle.LEVEL);
         putAllKeys();
-        database.merge(unlogged, keys.get(0), new byte[] {0});
-        flushTable();
-        assertThat(countCompletedReads()).isEqualTo(KEY_COUNT - 1);
-
         database.put(unlogged, keys.get(1), createBytes(100_000));
         flushTable();
-        assertThat(countCompletedReads()).isEqualTo(KEY_COUNT - 2);
+        assertThat(countCompletedReads()).isEqualTo(KEY_COUNT - 1);
 
         database.deleteRange(unlogged, new byte[] {0x10}, new byte[] {0x50});
         flushTable();
@@ -130,7 +164,7 @@ final class BatchReaderTest {
         assertThat(countCompletedReads()).isEqualTo(1);
 
         database.compactRange();
-        reader.invalidateTables();
+        reader.refreshTables();
         assertThat(countCompletedReads()).isEqualTo(KEY_COUNT);
     }
 
@@ -167,13 +201,13 @@ final class BatchReaderTest {
                         tableConfig.setBlockSize(512).setMetadataBlockSize(512).setFilterPolicy(new BloomFilter(10)))
                 .useFixedLengthPrefixExtractor(Long.BYTES)
                 .setMergeOperatorName("max")
-                .setCompressionType(CompressionType.NO_COMPRESSION)
+                .setCompressionType(CompressionType.ZSTD_COMPRESSION)
                 .setCompactionStyle(style)
                 .setDisableAutoCompactions(true)
                 .setTargetFileSizeBase(100 << 10)
                 .setMaxBytesForLevelBase(200 << 10);
         database = RocksDB.open(options, directory.toString());
-        reader = new BatchReader(database::getLiveFilesMetaData, 0);
+        reader = new BatchReader(database::getLiveFilesMetaData, 0, MAX_OPEN_TABLES);
         while (keys.size() < KEY_COUNT) {
             byte[] key = createBytes(9 + random.nextInt(random.nextInt(20) == 0 ? 1000 : 40));
             keys.add(key);
@@ -196,7 +230,7 @@ final class BatchReaderTest {
         try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
             database.flush(flushOptions);
         }
-        reader.invalidateTables();
+        reader.refreshTables();
     }
 
     /** Reads all keys, and checks the results. */
