@@ -28,6 +28,9 @@ record, applies nothing that trades a write for an earlier record, and deletes n
 - *The frontier's epoch shows that the map is current.* A logged frontier need not have an epoch, so a node with no shard in its initial
   map deleted all rows (2 of about 22,000 seeds of `REPEATED_DAMAGE`). `SalvageFinisher` now waits for a quorum and for all streams.
 - *The replay can trust the records after an earlier recovery.* That is the last row above (2 of the same seeds).
+- *A checkpoint ends the repetition soon enough.* After a slow flush, a node that had reopened its streams restarted and recovered again,
+  beside a newly wiped peer (2 of 51,000 seeds). Streams now reopen only after that checkpoint. Another 11 of those seeds failed because
+  writes with no replica were listed as unsettled.
 
 ## Result
 
