@@ -108,4 +108,4 @@ was correct. `multiGetAsList` is not used, because it has no way to report the e
 
 ## Later changes
 
-`cold-reads.md` replaces the reads of misses, and with that the choice of 16 KiB blocks.
+`cold-reads.md` replaces the reads of misses, and with that the choice of 16 KiB blocks. `large-stores.md` replaces the compaction style and adds compression.

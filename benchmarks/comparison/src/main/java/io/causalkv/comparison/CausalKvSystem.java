@@ -30,11 +30,7 @@ final class CausalKvSystem implements MeasuredSystem {
 
     /** The settings that the peers do not have. */
     record Options(
-            int sessionCount,
-            int nodesPerSite,
-            boolean secure,
-            List<String> jvmOptions,
-            List<String> benchOptions) {}
+            int sessionCount, int nodesPerSite, boolean secure, List<String> jvmOptions, List<String> benchOptions) {}
 
     CausalKvSystem(Settings settings, Options options) {
         this.settings = settings;

@@ -1,7 +1,5 @@
 package io.causalkv.storage;
 
-import java.util.List;
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.Key;
@@ -10,7 +8,9 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -65,13 +65,18 @@ final class StoreSpaceTest {
             overwriteRows(node, 1);
             node.waitUntil(() -> measureTableBytes() < COMPRESSED_BYTES * 3 / 2);
         }
-        List<File> tables = listTables().filter(table -> table.length() > 100_000).sorted(Comparator.comparingLong(File::length)).limit(3).toList();
+        List<File> tables = listTables()
+                .filter(table -> table.length() > 100_000)
+                .sorted(Comparator.comparingLong(File::length))
+                .limit(3)
+                .toList();
         for (File table : tables) {
             FileDamage.flipBit(table.toPath(), 20_000);
         }
         try (var node = new TestNode(directory, CONFIG, UnaryOperator.identity())) {
             // A block has up to 17 rows.
-            assertThat(node.readCursor(LocatorSet.ALL, -1).size()).isBetween(KEY_COUNT - 17 * tables.size(), KEY_COUNT - 1);
+            assertThat(node.readCursor(LocatorSet.ALL, -1).size())
+                    .isBetween(KEY_COUNT - 17 * tables.size(), KEY_COUNT - 1);
         }
     }
 
@@ -92,8 +97,6 @@ final class StoreSpaceTest {
     }
 
     private long measureTableBytes() {
-        return listTables()
-                .mapToLong(File::length)
-                .sum();
+        return listTables().mapToLong(File::length).sum();
     }
 }

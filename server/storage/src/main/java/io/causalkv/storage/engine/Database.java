@@ -116,9 +116,7 @@ final class Database implements AutoCloseable {
             throw translateError(e);
         }
         this.batchReader = new BatchReader(
-                database::getLiveFilesMetaData,
-                config.indexCacheBytes() / 2,
-                DescriptorLimit.getMaxOpenTables());
+                database::getLiveFilesMetaData, config.indexCacheBytes() / 2, DescriptorLimit.getMaxOpenTables());
     }
 
     boolean canReadBatches() {

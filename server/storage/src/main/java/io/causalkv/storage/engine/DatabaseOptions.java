@@ -1,10 +1,10 @@
 package io.causalkv.storage.engine;
 
-import java.util.List;
 import io.causalkv.storage.StorageConfig;
 import io.causalkv.storage.io.DescriptorLimit;
 import io.causalkv.storage.io.WritePacer;
 import io.causalkv.storage.table.TableFormat;
+import java.util.List;
 import java.util.Properties;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -44,7 +44,10 @@ final class DatabaseOptions implements AutoCloseable {
                 .setMergeOperatorName("max")
                 .useFixedLengthPrefixExtractor(Long.BYTES)
                 // Level 0 and the next are rewritten every few minutes, and are a negligible part of a large store.
-                .setCompressionPerLevel(List.of(CompressionType.NO_COMPRESSION, CompressionType.NO_COMPRESSION, CompressionType.ZSTD_COMPRESSION))
+                .setCompressionPerLevel(List.of(
+                        CompressionType.NO_COMPRESSION,
+                        CompressionType.NO_COMPRESSION,
+                        CompressionType.ZSTD_COMPRESSION))
                 .setCompactionStyle(CompactionStyle.LEVEL)
                 // As large as level 0, whose rows would otherwise be rewritten in one more level.
                 .setMaxBytesForLevelBase(LEVEL_ZERO_FILE_COUNT * config.checkpointBytes())
@@ -67,7 +70,9 @@ final class DatabaseOptions implements AutoCloseable {
                 .setKeepLogFileNum(3)
                 .setMaxManifestFileSize(64L << 20);
         // SstFileWriter would take the compression of the last level.
-        flushOptions = new Options(options).setCompressionPerLevel(List.of()).setCompressionType(CompressionType.NO_COMPRESSION);
+        flushOptions = new Options(options)
+                .setCompressionPerLevel(List.of())
+                .setCompressionType(CompressionType.NO_COMPRESSION);
     }
 
     /** A salvaged table has new properties, and so not the unique id that the manifest has for it. */

@@ -1,9 +1,9 @@
 package io.causalkv.storage.table;
 
-import java.lang.foreign.ValueLayout;
-import java.util.Arrays;
 import io.causalkv.storage.io.AsyncReader;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
