@@ -232,6 +232,47 @@ class ShardLossTest {
         assertRefusedEverywhere(ErrorCode.RECOVERING, 0, 1, 2);
     }
 
+    /** The volume of node 1 has a fence of node 2, which has since written with the temporary disk as its second copy. */
+    @Test
+    void continuesNoFenceOfAnOriginThatATemporaryDiskHasAcknowledged() {
+        writeWhileNode2IsDown();
+        cluster.runFor(3 * SECOND);
+        cluster.getNode(4).killNode();
+        restartNode1(SimulatedNode::unmountVolume);
+        cluster.getNode(0).killNode();
+        cluster.getNode(2).startNode();
+        cluster.runFor(5 * SECOND);
+        Session session = cluster.openSession(2);
+        session.putValue(MESSAGE);
+
+        cluster.getNode(2).killNode();
+        cluster.getNode(0).startNode();
+        restartNode1(SimulatedNode::remountVolume);
+        session.moveToSite(3);
+
+        assertThat(session.getRefusal(MESSAGE).code()).isEqualTo(ErrorCode.REPLICA_BEHIND);
+        assertThat(cluster.getDiagnostics(1).frontier().hasCap(2)).isTrue();
+    }
+
+    @Test
+    void acknowledgesNoWriteThatWasUndecidedWhenItsOriginProvedToBeRolledBack() {
+        List.of(0, 1).forEach(nodeId -> cluster.getNode(nodeId).killNode());
+        cluster.getNode(0).replaceHost();
+        cluster.getNode(0).startNode();
+        cluster.runFor(5 * SECOND);
+        cluster.getNode(1).wipeDisk();
+        cluster.getNode(1).startNode();
+        cluster.cutLinks(2 * SECOND, 0, 2);
+
+        Reply reply = cluster.sendRequest(0, cluster.createPut(MESSAGE));
+
+        assertThat(cluster.getCount("event.rollback_detected")).isOne();
+        assertThat(reply)
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.WRITE_ABORTED));
+    }
+
     @Test
     void needsNoOperatorIfAllVolumesMoveToNewHosts() {
         Version version = writeWhileNode2IsDown();

@@ -138,6 +138,7 @@ public final class StreamFencer {
     private boolean hasEveryAcknowledgedWrite(Replica replica, OriginStream stream) {
         return !replica.getSelf().hasStream()
                 || (!replica.isCollecting()
+                        && !replica.getLoss().remount().lackedOriginIds().contains(stream.getOrigin())
                         && (wasHeardSinceStart(stream)
                                 || stream.getFence().end()
                                         > Math.max(stream.getComplete(), diskPosition - node.getTimeoutMicros() / 2)));

@@ -70,6 +70,7 @@ public final class GarbageCollector {
         if (statuses.values().stream()
                 .anyMatch(status -> status.phase().mayLackAcknowledgedWrites()
                         || status.phase() == ReplicaPhase.COLLECTED
+                        || status.loss().remount().retainsWrites()
                         || status.loss().isOpen())) {
             return;
         }

@@ -109,6 +109,12 @@ public final class StreamWriter {
 
     /** Stages the new entries and decisions, or a heartbeat. No batch may be in flight. */
     void stageAppends() {
+        // A rollback that is detected late closes the stream. Collecting it commits the entries without an
+        // acknowledgment.
+        while (replica.isCollecting() && !waiters.isEmpty()) {
+            unloggedEntries.clear();
+            waiters.removeFirst().listener.handleDecision(false);
+        }
         if (!appendDue
                 || !replica.isInitialized()
                 || replica.isCollecting()
