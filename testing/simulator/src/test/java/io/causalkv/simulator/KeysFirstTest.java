@@ -177,6 +177,21 @@ final class KeysFirstTest {
         cluster.openSession(0).putValue(CREATED_KEY);
     }
 
+    @Test
+    void finishesTheAcceptanceOfARangeThatIsBothDeferredAndDamaged() {
+        IntStream.of(0, 2)
+                .forEach(nodeId ->
+                        damageKey(nodeId, CHANGED_KEY, cluster.getCluster().getTrueTimeMicros()));
+        wipeNode1AndReleaseRows();
+
+        cluster.getNode(0).runAction(protocol -> protocol.declareLoss(0, true));
+        cluster.openSession(0).putValue(CHANGED_KEY);
+        cluster.runFor(10 * SECOND);
+
+        assertThat(cluster.getDiagnostics(2).replicas().getFirst().missingParts())
+                .isEmpty();
+    }
+
     /** The simulator damages rows up to this position, on the assumption that every replica has them. */
     @Test
     void doesNotCountDeferredRowsAsReceivedOnceABlockIsDamagedToo() {

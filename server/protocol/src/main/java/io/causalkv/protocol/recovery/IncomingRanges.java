@@ -85,6 +85,9 @@ final class IncomingRanges extends IncomingTransfer {
                 || getReplica().getLoss().offeredAtMicros()
                         != request.status().loss().offeredAtMicros()
                 || !(isPartRestored
+                        // The merge after an acceptance asks for the union of the parts.
+                        || (request.includesLacked()
+                                && getReplica().getMissingRows().hasSamePositions(request.missing()))
                         || getReplica().getMissingParts().stream().anyMatch(request.missing()::hasSamePositions));
     }
 
