@@ -110,9 +110,10 @@ most seeds. Four further users are judged instead, whenever the active faults ar
 against 1,260 in an outage.
 
 29 of the first 14,703 seeds failed. Most were errors of the check: two replicas in one group or one that is leaving, two live sides, and
-bounds on tokens and tables while a fault stalled the frontier. Two causes were faults:
+bounds on tokens and tables while a fault stalled the frontier. Three causes were faults:
 
 - A node whose replicas all lagged bounded nothing, so F passed its own stream by a few milliseconds. After a restart it took that for an old disk.
+- A catch-up waited five timeouts for a source that could still send but no longer receive.
 - The client failed a write after 200 ms at a replica that was outside the live set, although that replica was answering.
 
 The new users also met a stale read (seed 44810079). Two remounted members continued a fence that its origin had passed half a second before
@@ -120,7 +121,6 @@ their disks' last position. A fence now continues only if it is above the stream
 
 ## Open
 
-A write can still stay hidden if a failed site's frontier had passed the end of every list (45057743). A catch-up that has begun waits for three to five
-timeouts if its source can still send but no longer receive (45055520).
+A write can still stay hidden if a failed site's frontier had passed the end of every list (45057743).
 
 A list still ends when its sender's replica gets a gap. Continuing it would be safe only if the gap proves that no disk was old.

@@ -7,12 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.simulator.host.MessageFilter;
 import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Fault.Direction;
 import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.Scope;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** No node waits for an answer that a restart or a one-way link has made impossible. */
@@ -63,6 +66,28 @@ class RestartAvailabilityTest {
         assertThat(cluster.sendRequest(
                         0, cluster.createPut(ScriptedCluster.getKeys(0).getFirst())))
                 .isInstanceOf(Reply.Done.class);
+    }
+
+    @Test
+    void leavesASourceThatStopsReceivingDuringTheCatchUp() {
+        ScriptedCluster cluster = ScriptedCluster.startCluster();
+        cluster.injectFault(NodeAction.KILL, 4 * SECOND, 2);
+        cluster.startWorkload(ScriptedCluster.getKeys(0), 2);
+        var sourceId = new AtomicInteger(-1);
+        cluster.getCluster().setFilter(new MessageFilter() {
+            @Override
+            public @Nullable PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
+                if (receiverId != 2 || !(message instanceof PeerMessage.TransferChunk)) {
+                    return message;
+                }
+                return sourceId.compareAndSet(-1, senderId) || senderId != sourceId.get() ? message : null;
+            }
+        });
+        cluster.runUntil(() -> sourceId.get() >= 0, 10 * SECOND);
+
+        cluster.injectFault(LinkAction.dropMessages(Scope.EVERYTHING, Direction.INBOUND), 60 * SECOND, sourceId.get());
+
+        cluster.runUntil(() -> cluster.getDiagnostics(2).liveNodes().contains(2), 2750 * MILLISECOND);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.causalkv.protocol.recovery;
 
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.Member;
 import io.causalkv.protocol.frontier.FrontierTracker;
 import io.causalkv.protocol.message.PeerMessage;
@@ -127,7 +128,7 @@ public final class CatchUp {
             return true;
         }
         if (responsive) {
-            return transfer.getStalledMicros() > getStallTimeouts(transfer) * node.getTimeoutMicros();
+            return transfer.getStalledMicros() > getStallTimeouts(transfer, replica) * node.getTimeoutMicros();
         }
         transfer.recordProgress(); // The transfer resumes when its source returns.
         return !transfer.hasStarted();
@@ -137,7 +138,12 @@ public final class CatchUp {
      * Returns for how many failure timeouts a responsive source may send no chunk. A live node must find a relay before
      * it has to leave the frontier. One that has just started is slow itself, and a second request only adds work.
      */
-    private double getStallTimeouts(IncomingTransfer transfer) {
+    private double getStallTimeouts(IncomingTransfer transfer, Replica replica) {
+        NodeSet reportingIds = tracker.getReportingNodes();
+        if (!reportingIds.contains(transfer.getSourceId())
+                && replica.listPeers().stream().anyMatch(peer -> reportingIds.contains(peer.nodeId()))) {
+            return 1.5; // The source may be able to send but not to receive, and another peer can replace it.
+        }
         if (!tracker.isCurrent() && transfer.isAccepted()) {
             return 5;
         }
