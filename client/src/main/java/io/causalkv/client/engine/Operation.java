@@ -301,7 +301,11 @@ abstract class Operation {
         slot = INACTIVE;
     }
 
+    /** Returns whether the operation awaits a reply from {@code link}, which it no longer does once it has ended. */
     final boolean hasAttemptAt(NodeLink link) {
+        if (slot == INACTIVE) {
+            return false;
+        }
         for (Attempt attempt = latestAttempt; attempt != null; attempt = attempt.previous) {
             if (attempt.link == link) {
                 return true;

@@ -115,10 +115,10 @@ final class Router {
     /** Sends the rest of the pass at once, so that the round trips of the refusals do not add up. */
     private static void sendToOtherSurvivors(
             Operation operation, Shard target, Binding route, NodeLink firstLink, long nowMicros) {
-        // An attempt that fails while it is sent has already routed or ended the operation.
+        // An attempt that is answered or fails while it is sent has already routed or ended the operation.
         for (NodeLink link = firstLink; operation.hasAttemptAt(link); ) {
             NodeLink nextLink = selectReplica(operation, target, route, nowMicros);
-            if (nextLink == null || !nextLink.isAvailable() || nextLink.isSaturated() || nextLink.isCongested()) {
+            if (nextLink == null || !operation.hasAttemptAt(link) || !nextLink.isAvailable() || nextLink.isSaturated() || nextLink.isCongested()) {
                 return;
             }
             operation.sendAttempt(nextLink, nowMicros);

@@ -57,6 +57,8 @@ final class FakeCluster implements EngineHost {
         Mode mode = Mode.UP;
         boolean available = true;
         boolean refusesBulkSocket;
+ /** Whether data requests are answered within the call that sends them, as by the node of a Redis port. */
+ boolean inProcess;
         long serviceMicros;
         long busyUntilMicros;
         /** The queueing delay above which the node sheds requests. */
@@ -303,6 +305,10 @@ final class FakeCluster implements EngineHost {
         public void sendRequest(Request request) {
             if (request instanceof Request.Hello hello) {
                 site = hello.site();
+            }
+            if (node.inProcess && !isControl(request)) {
+                listener.handleReply(executeRequest(nodeId, request));
+                return;
             }
             Site bound = map.findSite(site);
             long oneWayMicros =

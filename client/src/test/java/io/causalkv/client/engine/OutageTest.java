@@ -1,5 +1,6 @@
 package io.causalkv.client.engine;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.client.engine.FakeCluster.Mode;
@@ -92,6 +93,17 @@ class OutageTest extends EngineFixture {
 
         assertThat(outcome.getFailure().code()).isEqualTo(ErrorCode.REPLICA_BEHIND);
         assertThat(outcome.latencyMicros).isLessThan(MAX_FAILURE_MICROS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void readOfAStrandedWriteEndsWithTheAnswerOfAnInProcessSurvivor(int nodeId) {
+        failOriginOfUnreplicatedWrite(100_000, 0, 1, 2, 3);
+        runGet();
+        session.applyReply(Context.EMPTY, Context.EMPTY.addDot(Dot.forWrite(0, 1, KEY)));
+        cluster.nodes.get(nodeId).inProcess = true;
+
+        assertThat(runGet().getResult()).isNotNull();
     }
 
     @Test
