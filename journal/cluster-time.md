@@ -62,6 +62,10 @@ write. Every host that knew that time is then destroyed or stays unreachable, wh
 latest, but its version is lower. Similarly, a site's session without tokens can write below a lost dependency if its own record was
 destroyed too (seed 42004324 of `VOLUME_FAULTS`).
 
+A lease was tried later, for [old disks](restart-gaps.md#what-remains): the host record kept a bound 5 s ahead of cluster time, and a time that
+had restarted from wall clocks stepped to it. It was not kept. After a quick restart of all nodes cluster time is then ahead of correct clocks, which
+`ClockAndIdentityTest` forbids, and its effect on the stale reads was not measured. Ending only the gap at that bound, without moving the time, is untried.
+
 ## Result
 
 On 12 local nodes, with five sites and then seven sites an hour ahead, no probe was refused during the error, after the

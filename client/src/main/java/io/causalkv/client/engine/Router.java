@@ -118,7 +118,11 @@ final class Router {
         // An attempt that is answered or fails while it is sent has already routed or ended the operation.
         for (NodeLink link = firstLink; operation.hasAttemptAt(link); ) {
             NodeLink nextLink = selectReplica(operation, target, route, nowMicros);
-            if (nextLink == null || !operation.hasAttemptAt(link) || !nextLink.isAvailable() || nextLink.isSaturated() || nextLink.isCongested()) {
+            if (nextLink == null
+                    || !operation.hasAttemptAt(link)
+                    || !nextLink.isAvailable()
+                    || nextLink.isSaturated()
+                    || nextLink.isCongested()) {
                 return;
             }
             operation.sendAttempt(nextLink, nowMicros);

@@ -57,8 +57,9 @@ final class FakeCluster implements EngineHost {
         Mode mode = Mode.UP;
         boolean available = true;
         boolean refusesBulkSocket;
- /** Whether data requests are answered within the call that sends them, as by the node of a Redis port. */
- boolean inProcess;
+        /** Whether data requests are answered within the call that sends them, as by the node of a Redis port. */
+        boolean inProcess;
+
         long serviceMicros;
         long busyUntilMicros;
         /** The queueing delay above which the node sheds requests. */

@@ -1,6 +1,5 @@
 package io.causalkv.client.engine;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.client.engine.FakeCluster.Mode;
@@ -18,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operation that cannot succeed fails fast, and one that may succeed keeps trying. */
 class OutageTest extends EngineFixture {
