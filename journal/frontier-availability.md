@@ -110,10 +110,11 @@ most seeds. Four further users are judged instead, whenever the active faults ar
 against 1,260 in an outage.
 
 29 of the first 14,703 seeds failed. Most were errors of the check: two replicas in one group or one that is leaving, two live sides, and
-bounds on tokens and tables while a fault stalled the frontier. Three causes were faults:
+bounds on tokens and tables while a fault stalled the frontier. Four causes were faults:
 
 - A node whose replicas all lagged bounded nothing, so F passed its own stream by a few milliseconds. After a restart it took that for an old disk.
 - A catch-up waited five timeouts for a source that could still send but no longer receive.
+- An aggregator that received nothing resigned only after 2.5 timeouts, and its site had no new frontier for over three.
 - The client failed a write after 200 ms at a replica that was outside the live set, although that replica was answering.
 
 The new users also met a stale read (seed 44810079). Two remounted members continued a fence that its origin had passed half a second before

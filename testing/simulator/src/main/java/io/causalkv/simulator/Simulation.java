@@ -99,7 +99,7 @@ public final class Simulation {
                     Scenario.BACKUP_MICROS, () -> cluster.getNodes().forEach(SimulatedNode::takeBackup));
         }
         OperationListener listener = scenario.kind().isOutage()
-                ? new LivenessChecker(cluster, testbed.ledger(), testbed.faults()).addSizeChecks()
+                ? new LivenessChecker(cluster, testbed.ledger(), testbed.faults()).addOutageChecks()
                 : OperationListener.NONE;
         var workload = new Workload(cluster, testbed.ledger(), listener, scenario.workload(), cacheMode);
         if (scenario.kind() == ScenarioKind.SITE_SESSION) {

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.map.Node;
 import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
+import io.causalkv.simulator.scenario.Scope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -71,6 +73,18 @@ class AggregatorTest {
         cluster.cutDirectLinks(OUTAGE_MICROS, aggregatorId, remoteIds);
         cluster.runFor(5 * SECOND);
         assertThat(listSiteNodeIds()).allMatch(id -> cluster.getDiagnostics(id).available());
+    }
+
+    @Test
+    void replacesAggregatorThatReceivesNothingWithinTheTransitionTime() {
+        int aggregatorId = findAggregatorId();
+        cluster.injectFault(
+                Fault.LinkAction.dropMessages(Scope.EVERYTHING, Fault.Direction.INBOUND), OUTAGE_MICROS, aggregatorId);
+
+        cluster.runFor(2750 * MILLISECOND);
+
+        assertThat(listSiteNodeIds().filter(id -> id != aggregatorId))
+                .allMatch(id -> cluster.getFrontierLagMicros(id) < SECOND);
     }
 
     private long measureMaxLagMicros() {

@@ -12,6 +12,7 @@ import io.causalkv.simulator.host.MessageFilter;
 import io.causalkv.simulator.scenario.MapGenerator;
 import io.causalkv.topology.TopologyReader;
 import java.util.HashSet;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -26,7 +27,7 @@ class FrontierTrafficTest {
     private final ScriptedCluster cluster = ScriptedCluster.startCluster(
             MapGenerator.createProductionMap(TopologyReader.readDefault(), 1), ProtocolConfig.DEFAULT);
     private final Set<Packet> packets = new HashSet<>();
-    private long maxLagMicros;
+    private final LongSummaryStatistics lagMicros = new LongSummaryStatistics();
 
     @Test
     void idleClusterSendsEveryThirdTick() {
@@ -36,7 +37,7 @@ class FrontierTrafficTest {
 
         assertThat(computePacketRate(Lane.FRONTIER)).isLessThan(95);
         assertThat(computePacketRate(Lane.REPLICATION)).isLessThan(95);
-        assertThat(maxLagMicros).isLessThan(SECOND);
+        assertThat(lagMicros.getMax()).isLessThan(SECOND);
         assertThat(cluster.getCount("event.became_aggregator")).isEqualTo(takeoverCount);
     }
 
@@ -48,8 +49,19 @@ class FrontierTrafficTest {
         cluster.runFor(2 * SECOND);
         measureTraffic();
 
-        assertThat(maxLagMicros).isLessThan(480 * MILLISECOND);
+        assertThat(lagMicros.getMax()).isLessThan(480 * MILLISECOND);
         assertThat(computePacketRate(Lane.FRONTIER)).isLessThan(170);
+    }
+
+    /** A write holds its stream back for a round trip. With all summaries sent every tick, the mean is 361 ms. */
+    @Test
+    void skippedSummariesKeepTheLagUnderAWorkload() {
+        cluster.runFor(7 * SECOND);
+        cluster.startWorkload(ScriptedCluster.KEYS, 1);
+        cluster.runFor(2 * SECOND);
+        measureTraffic();
+
+        assertThat(lagMicros.getAverage()).isLessThan(380 * MILLISECOND);
     }
 
     private void measureTraffic() {
@@ -63,7 +75,7 @@ class FrontierTrafficTest {
         });
         for (int step = 0; step < MEASURED_SECONDS * 1000; step++) {
             cluster.runFor(MILLISECOND);
-            maxLagMicros = Math.max(maxLagMicros, cluster.getFrontierLagMicros(step % SITE_COUNT));
+            lagMicros.accept(cluster.getFrontierLagMicros(step % SITE_COUNT));
         }
     }
 

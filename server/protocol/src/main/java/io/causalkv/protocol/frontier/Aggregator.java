@@ -56,6 +56,9 @@ final class Aggregator {
 
     private long sequence;
 
+    /** The last round in which another node of the site reported. */
+    private long reportedAtSequence = NEVER;
+
     /** The last round in which the cluster was idle, this site was isolated, or {@link #states} changed. */
     private long changedAtSequence;
 
@@ -84,6 +87,7 @@ final class Aggregator {
 
     void handleNodeReport(int senderId, PeerMessage.NodeReport report) {
         statesHashByNodeId.put(senderId, report.statesHash());
+        reportedAtSequence = senderId == node.id() ? reportedAtSequence : sequence;
         Holdings holdings = report.holdings();
         if (holdings == null) {
             reportsByNodeId.remove(senderId);
@@ -113,9 +117,7 @@ final class Aggregator {
         }
         sendSiteReports();
         isolatedTickCount = connectedSinceMicros == NEVER ? isolatedTickCount + 1 : 0;
-        // If only this machine has lost its links to the other sites, a successor reconnects the site.
-        boolean resigning =
-                shuttingDown || isolatedTickCount * node.config().tickMicros() > node.getTimeoutMicros() * 3 / 2;
+        boolean resigning = shuttingDown || mayHaveLostOwnLinks();
         var view = new PeerMessage.FrontierView(
                 node.getMap().getEpoch(), frontier, states, connectedSinceMicros != NEVER, resigning, aggregatorIds);
         PeerMessage.FrontierView shortView = view.withStates(null);
@@ -126,6 +128,14 @@ final class Aggregator {
             }
         }
         return view;
+    }
+
+    /** If only this machine has lost its links, a successor reconnects the site. Silence of its own site shows that sooner. */
+    private boolean mayHaveLostOwnLinks() {
+        long tickMicros = node.config().tickMicros();
+        boolean isSiteSilent = reportedAtSequence != NEVER
+                && (sequence - reportedAtSequence) * tickMicros > node.getTimeoutMicros() * 3 / 4;
+        return isolatedTickCount * tickMicros > (isSiteSilent ? 0 : node.getTimeoutMicros() * 3 / 2);
     }
 
     private SiteSummary summarizeReports() {

@@ -54,7 +54,7 @@ public final class LivenessChecker implements OperationListener {
     /** False if two failed groups leave only one, whose frontier cannot advance. */
     private boolean hasFrontier;
 
-    private boolean checksSizes;
+    private boolean hasOutageChecks;
     /** Whether more than 5% of the nodes have ever been down at once. */
     private boolean hadMajorOutage;
 
@@ -69,9 +69,9 @@ public final class LivenessChecker implements OperationListener {
         environment = cluster.getEnvironment();
     }
 
-    /** Adds the bounds on tokens and unsettled tables, which hold only if no fault stalls the frontier for long. */
-    public LivenessChecker addSizeChecks() {
-        checksSizes = true;
+    /** Adds the checks that hold only if no fault stalls the frontier for long, such as the bounds on sizes. */
+    public LivenessChecker addOutageChecks() {
+        hasOutageChecks = true;
         environment.events().scheduleRepeating(SECOND, this::checkUnsettledTables);
         return this;
     }
@@ -94,7 +94,7 @@ public final class LivenessChecker implements OperationListener {
         if (!hadMajorOutage) {
             environment.counters().recordSample("minor_faults.token_bytes", byteCount);
         }
-        if (checksSizes && byteCount > MAX_TOKEN_BYTES) {
+        if (hasOutageChecks && byteCount > MAX_TOKEN_BYTES) {
             throw new Violation(
                     Violation.Kind.UNBOUNDED_STATE,
                     String.format(Locale.ROOT, "a token has byteCount=%d: %s", byteCount, session.getContext()));
@@ -156,9 +156,12 @@ public final class LivenessChecker implements OperationListener {
             hadMajorOutage |=
                     cluster.getNodes().stream().filter(faults::isHealthy).count()
                             < 0.95 * cluster.getNodes().size();
-            hasFrontier = cluster.spansTwoGroups(
-                    cluster.getNodes().stream().filter(faults::isHealthy).toList(),
-                    cluster.getMap().getEpoch());
+            hasFrontier = hasOutageChecks
+                    || cluster.spansTwoGroups(
+                            cluster.getNodes().stream()
+                                    .filter(faults::isHealthy)
+                                    .toList(),
+                            cluster.getMap().getEpoch());
             hasQuorum = areFaultsWithinTwoGroups()
                     || new GroupQuorum(
                                     cluster.getMap(),
