@@ -112,3 +112,6 @@ Both are stated as assumptions in docs/guarantees.md.
 The first 50,000 seeds with these rules had no stale read in a site session, and seven commands that failed just before a recovery ended. After
 that fix, 50,000 new seeds had no wrong answer, three such refusals and two stalled topology changes. The three waited for a gap that every
 replica had closed, but that stayed in the frontier's table until a topology change ended.
+
+Both batches added a site's new nodes in one change. The scenario submits a change for each, which splits the shards more often. That leaves one
+failure open, in 1 of 5,500 seeds: 48000544 had over 120 shards, and was still installing a map every 0.7 s when the limit of 180 s ended.

@@ -100,13 +100,9 @@ public final class TopologyChanger {
         if (nodes.isEmpty() || (nodes.size() <= 2 && random.drawChance(0.4))) {
             String siteName =
                     cluster.getMap().getSites().get(Scenario.SESSION_SITE_ID).name();
-            int addedCount = random.drawOne(1, 2, 5);
-            trySubmitChange(planner -> {
-                for (int index = 0; index < addedCount; index++) {
-                    planner.addNode(siteName, SimulatedClient.ADDRESSES);
-                }
-                return planner;
-            });
+            for (int remainingCount = random.drawOne(1, 2, 5); remainingCount > 0; remainingCount--) {
+                trySubmitChange(planner -> planner.addNode(siteName, SimulatedClient.ADDRESSES));
+            }
         } else {
             requestChange(nodes);
         }
