@@ -43,3 +43,20 @@ Each rule was removed from `CachedKey` in turn, with all keys cached.
 | the inheritance of the version's past | the second seed |
 | that past, for the site session | none of 120 seeds, so `ReadCacheTest` has a script |
 | the miss under a newer map | none of 300 `TOPOLOGY_CHANGE` seeds; it has a script too |
+
+## Measurements
+
+At each of twelve sites, a Java client and a Redis connection read one key ten times a second. It was written every 1.5 s after a quiet start, and another
+Redis connection at each site wrote continuously. One run, on a busy 32-core host:
+
+| reader | worst site's median | visibility p99, of about 180 samples |
+| --- | --- | --- |
+| Java, cache off | 224 ms | 313 ms |
+| Java | 0.8 ms | 298 ms |
+| Redis, site session | 1.1 ms | 649 ms |
+
+Two earlier runs had 133 ms for Redis at na4. That session follows the frontier closely, so a reply from 100 ms ago was often too old for it. Refreshing
+every 40 ms did not help at first, because the review that chose it also evicted the key for its few hits.
+
+In a closed loop on three sites and 8 cores, one key served 2,634,000 operations a second with the cache and 811,000 without, in one run each with the earlier
+admission rule. The generator was the limit, and the replicas got 0.4% of the reads. In one run of main-job.yaml at 48,000 ops/s, 0.5% of the reads were hits.
