@@ -151,7 +151,7 @@ public final class ProtocolNode {
         compactor = new ContextCompactor(node, handoffRequester);
         siteSession = new SiteSession(node, compactor, handoffRequester, verifier, maps);
         parked = new ParkedRequests(node);
-        readAdmission = new ReadAdmission(node, frontier, verifier, losses, parked);
+        readAdmission = new ReadAdmission(node, frontier, verifier, losses, repair, parked);
         gets = new GetService(node, readAdmission, compactor);
         scans = new ScanService(node, readAdmission, compactor);
         writes = new WriteService(node, frontier, verifier, streams, compactor, parked, holds);

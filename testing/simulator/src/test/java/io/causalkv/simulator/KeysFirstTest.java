@@ -178,6 +178,18 @@ final class KeysFirstTest {
     }
 
     @Test
+    void answersNoOldContextOnceADeferredRangeIsLost() {
+        damageKey(0, CHANGED_KEY, cluster.getCluster().getTrueTimeMicros());
+        wipeNode1AndReleaseRows();
+
+        assertThat(cluster.sendGet(2, CHANGED_KEY, Context.EMPTY, Request.ReadMode.LATEST))
+                .isInstanceOf(Reply.Failure.class);
+
+        cluster.getNode(0).runAction(protocol -> protocol.declareLoss(0, true));
+        cluster.openSession(0).putValue(CHANGED_KEY);
+    }
+
+    @Test
     void finishesTheAcceptanceOfARangeThatIsBothDeferredAndDamaged() {
         IntStream.of(0, 2)
                 .forEach(nodeId ->

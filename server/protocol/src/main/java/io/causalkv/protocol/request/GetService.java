@@ -168,7 +168,8 @@ public final class GetService {
         private void finishRead(Replica replica, @Nullable Row row) {
             var result = new ReadResult(node.state(), context, request.stable());
             result.observeKey(replica, selected, row);
-            if (mayLackVersion(missingParts, result) || mayLackVersion(replica.getMissingParts(), result)) {
+            if (mayLackVersion(replica, missingParts, result)
+                    || mayLackVersion(replica, replica.getMissingParts(), result)) {
                 refuseRead(Guard.refuseMissingRows(node, replica));
                 return;
             }
@@ -206,17 +207,18 @@ public final class GetService {
             }
         }
 
-        private boolean mayLackVersion(List<MissingRows> parts, ReadResult result) {
-            return !parts.isEmpty() && parts.stream().anyMatch(part -> mayLackVersion(part, result));
+        private boolean mayLackVersion(Replica replica, List<MissingRows> parts, ReadResult result) {
+            return !parts.isEmpty() && parts.stream().anyMatch(part -> mayLackVersion(replica, part, result));
         }
 
         /** Like a replica that lags, one that awaits recent rows answers an older context if no other replica can. */
-        private boolean mayLackVersion(MissingRows missing, ReadResult result) {
+        private boolean mayLackVersion(Replica replica, MissingRows missing, ReadResult result) {
             return missing.maySupersede(request.key().getLocator(), result.getVersion())
                     && !(request.lastResort()
                             && request.mode() == Request.ReadMode.LATEST
                             && result.getVersion() != null
-                            && context.getMaxPosition() < missing.getSincePosition());
+                            && context.getMaxPosition() < missing.getSincePosition()
+                            && !admission.isInLostRange(replica, request.key().getLocator()));
         }
 
         private boolean isRepeat() {

@@ -11,6 +11,7 @@ import io.causalkv.protocol.message.ShardLoss;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.recovery.DiskVerifier;
 import io.causalkv.protocol.recovery.LossMonitor;
+import io.causalkv.protocol.recovery.RangeRepair;
 import io.causalkv.protocol.state.Replica;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,17 +28,24 @@ public final class ReadAdmission {
     private final FrontierTracker tracker;
     private final DiskVerifier verifier;
     private final LossMonitor losses;
+    private final RangeRepair repair;
     private final ParkedRequests parked;
     private final DiskReadQueue diskReads;
 
     private long snapshotsActiveUntilMicros = -1;
 
     public ReadAdmission(
-            LocalNode node, FrontierTracker tracker, DiskVerifier verifier, LossMonitor losses, ParkedRequests parked) {
+            LocalNode node,
+            FrontierTracker tracker,
+            DiskVerifier verifier,
+            LossMonitor losses,
+            RangeRepair repair,
+            ParkedRequests parked) {
         this.node = node;
         this.tracker = tracker;
         this.verifier = verifier;
         this.losses = losses;
+        this.repair = repair;
         this.parked = parked;
         diskReads = new DiskReadQueue(node.config().maxPendingReads(), node.getTimeoutMicros() / 2);
     }
@@ -108,6 +116,11 @@ public final class ReadAdmission {
                     replica.getShard().id(), loss, losses.isBounded(replica, loss) ? version : null);
         }
         return loss.remount().isAheadOfPeers() ? Guard.refuseMissingRows(node, replica) : null;
+    }
+
+    /** Returns whether every replica lacks rows of the range of {@code locator}. */
+    boolean isInLostRange(Replica replica, long locator) {
+        return repair.getLostRanges(replica.getShard().id()).contains(locator);
     }
 
     /** Refuses to report a key as absent while the replica is known to have missed writes. */
