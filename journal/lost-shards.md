@@ -98,7 +98,22 @@ but only for shards with a collecting member or a new map. A suspicion also kept
 
 ## Result
 
-Before these changes, 73 of 400 seeds of `VOLUME_FAULTS` had a stale read, and 11 destroyed or lost a write.
+Before these changes, 73 of 400 seeds of `VOLUME_FAULTS` had a stale read, and 11 destroyed or lost a write. At a381a713, 20,000 seeds
+of the default mix passed, and 13 of 50,000 of `VOLUME_FAULTS` failed:
+
+| Seeds | Cause | State |
+| --- | --- | --- |
+| 42307782 | A remounted replica continued the fence of an origin that it had acknowledged since | fixed |
+| 42321181 | A write that was undecided at a late rollback was acknowledged with one copy | fixed |
+| 42343011 | The purge horizon passed a write before it was offered | fixed |
+| 42330434 | An acceptance never finished for a range that was missing in two parts | fixed |
+| 42306155 | Seems to be a false alarm: the oracle counted a row in a damaged block that nobody had read yet | open |
+| 42344748 | A stale read. Both holders were remounted, and both had lost their host records. Distrusting that would need an acceptance whenever all volumes move to new hosts | open |
+| eight | A write below a destroyed dependency. In the two that were traced it came from a [site's session](cluster-time.md#time-that-only-lost-disks-had-logged) | open |
+
+With those fixes, and with the availability oracle in this scenario too, 9 of 15,000 further seeds failed. One had that last kind of
+violation. In 42611067 a replica answered an old context from a deferred range that was lost, which is fixed. The other seven are
+refusals or delays that were not traced: 42600679, 42605954, 42607641, 42609612, 42614145, 42614353 and 42614677.
 
 ## What remains
 
