@@ -68,7 +68,10 @@ class StrandedWriteTest {
 
     @Test
     void servesScanOfOtherRange() {
-        assertThat(scanFrom(SAME_LOCATOR_KEY, getToken())).isInstanceOf(Reply.Page.class);
+        // The simulated store ends some pages early.
+        for (int count = 0; count < 30; count++) {
+            assertThat(scanFrom(SAME_LOCATOR_KEY, getToken())).isInstanceOf(Reply.Page.class);
+        }
         assertThat(scanFrom(STRANDED_KEY, getToken())).isInstanceOf(Reply.Failure.class);
     }
 

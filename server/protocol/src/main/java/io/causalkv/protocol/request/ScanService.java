@@ -41,6 +41,9 @@ public final class ScanService {
 
     static final int MAX_PAGE_BYTES = 1 << 20;
 
+    /** Bounds the pages of the store that one scan reads to find the key of a missing write. */
+    private static final int MAX_KEY_PAGE_COUNT = 16;
+
     private final LocalNode node;
     private final ReadAdmission admission;
     private final ContextCompactor compactor;
@@ -220,12 +223,22 @@ public final class ScanService {
                     || admission.beginDiskRead(request) != null) {
                 return false;
             }
-            node.host().store().scanRows(whole, Limits.MAX_SCAN_ITEMS, page -> {
+            readPartitionKeys(whole, new ArrayList<>(), MAX_KEY_PAGE_COUNT);
+            return true;
+        }
+
+        private void readPartitionKeys(KeyRange range, List<Key> keys, int maxPageCount) {
+            node.host().store().scanRows(range, Limits.MAX_SCAN_ITEMS - keys.size(), page -> {
+                page.rows().forEach(row -> keys.add(row.key()));
+                Key nextKey = page.nextKey();
+                if (nextKey != null && maxPageCount > 1 && keys.size() < Limits.MAX_SCAN_ITEMS) {
+                    readPartitionKeys(new KeyRange(nextKey, null), keys, maxPageCount - 1);
+                    return;
+                }
                 admission.endDiskRead(request);
-                partitionKeys = page.rows().stream().map(Row::key).toList();
+                partitionKeys = keys;
                 run();
             });
-            return true;
         }
 
         /** Runs the gate for those of {@code unsettledKeys} that are in the range. */
