@@ -239,7 +239,36 @@ logged, and availability with failed links or wrong clocks.
 | 70105 | da40cd8 | 12 sites; links, clocks and outages | 19 | 1.3 million | 411,826 | 6.7 s | 81 to 143 |
 | 70106 | f0b5958 | 6 sites, 24 cohorts; disks and power losses | 29 | 4.4 million | 259,841 | 6.9 s | 20 to 59 |
 
-All passed. Seed 70103 was the run with the altered nodes, and [verification](../docs/verification.md#current-result) has the later ones.
+All passed. Seed 70103 was the run with the altered nodes, and [verification](../docs/verification.md#current-result) has the current ones.
+Seeds 70201 to 70203 at 54ff4b9, and 70301 and 70302 at 3fa9016, also passed, with 16.4 million reads and writes.
 
 No rule judges how fast a request fails. In run 70101, 46 of 667 single-key writes that had to fail took more than 250 ms: 37 up to
 301 ms, and 9 indeterminate Redis writes up to 1.1 s. The share of the overload in that was not determined.
+
+## The hot key cache, and a fault that only the Redis port had
+
+With the cache's validity check disabled, one minute on six sites gave 5 wrong reads. The hot keys change too often to be cached.
+With a writer and two readers of a rarely written key in each cohort it gave 210, so those sessions were added.
+
+| seed | commit | cluster | result |
+| --- | --- | --- | --- |
+| 901 | a3f2989 | 6 machines, 4 power losses of all running nodes | 2 `PERMANENT_ERROR`; all 852,241 new keys read back |
+| 80101 | ac35f63 | 6 sites | 64 `PERMANENT_ERROR` |
+| 80102 | cd1bacc | 6 sites, 2 nodes each | 30 `PERMANENT_ERROR` |
+| 80103 | 41254c1 | 6 sites, 4 scenarios | passed |
+
+The three failures had one cause, which 6f1a4cf fixes. In an outage the client engine sent a read to all survivors at once. The node of a
+Redis port can answer within the call that sends, so the next attempt belonged to a finished operation, and threw.
+
+## Changes to tests and oracles from 4f07d97 to ca5c0a6
+
+These changes made a check less strict.
+
+| change | effect | outcome |
+| --- | --- | --- |
+| `snapshot_covers_stranded_write` counted as unavoidable | In 150 seeds of `SIMULTANEOUS_OUTAGE` from 56,000,000 it relabelled 28 of 29 avoidable refusals | It counts as avoidable, unless the true causal past of a result has the stranded write |
+| no visibility check without a frontier, also in the outage scenarios | none in 300 seeds | reverted for those scenarios |
+| a site grew in one change instead of five | hid the failure of seed 48000544 | reverted |
+| `FrontierTrafficTest` without its workload | no bound on the lag under load | a further test bounds the mean, but not the maximum |
+| an aborted attempt is no copy for the visibility check | exempts a write whose committed attempt is only at failed nodes | kept |
+| `bench` times convergence by change digests, after a warm-up dump | The time omits class loading. For rows from before the fault it covers only watermarks and a sample | kept; not comparable with the times of 0.1.0 |
