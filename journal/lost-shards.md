@@ -109,7 +109,7 @@ of the default mix passed, and 13 of 50,000 of `VOLUME_FAULTS` failed:
 | 42330434 | An acceptance never finished for a range that was missing in two parts | fixed |
 | 42306155 | Seems to be a false alarm: the oracle counted a row in a damaged block that nobody had read yet | open |
 | 42344748 | A stale read. Both holders were remounted, and both had lost their host records. Distrusting that would need an acceptance whenever all volumes move to new hosts | open |
-| eight | A write below a destroyed dependency. In the two that were traced it came from a [site's session](cluster-time.md#time-that-only-lost-disks-had-logged) | open |
+| seven others | A write below a destroyed dependency. In the two that were traced it came from a [site's session](cluster-time.md#time-that-only-lost-disks-had-logged) | open |
 
 With those fixes, and with the availability oracle in this scenario too, 9 of 15,000 further seeds failed. One had that last kind of
 violation. In 42611067 a replica answered an old context from a deferred range that was lost, which is fixed. The other seven are
