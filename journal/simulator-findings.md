@@ -213,12 +213,17 @@ newer disk, and a row that a newer unsettled write had superseded.
 
 ### Not fixed
 
-- **An old disk that nothing reachable exposes** still gives wrong answers in [three cases](restart-gaps.md#what-remains).
-- **A rolling outage** can cut a site off just after its frontier has passed an origin, while a returning replica caps that origin lower.
-  Writes from that site's sessions stay hidden until the heal.
-- **A first transfer request to a peer that only sends** is repeated elsewhere after 1.5 s. If the last good peer fails meanwhile, the
-  replica refuses reads that it could have served.
+At 3fa9016, 17 of 600,000 seeds failed, and at ca5c0a6 [46](../docs/verification.md#the-simulators-result). The counts are not comparable:
+the first run judged availability and visibility during faults only in the outage scenarios.
 
-Of the failures in [the last run](../docs/verification.md#the-simulators-result), 20024617, 20039748, 20104265 and 20139707 have none
-of these causes as far as their traces were read. The other refusals and hidden writes of rolling outages, and the other lost ranges,
-were grouped only by their messages.
+- **An old disk that nothing reachable exposes** still gives wrong answers in [three cases](restart-gaps.md#what-remains).
+- **An old disk with an undecided write** gives a stale read (56097226). The image was taken while a gap was open, and the requirement
+  that confirmed the write came later. The node detected the rollback, but its transfer request still covered the write's position, and
+  the transfer omitted the row. It then served the older version while both peers were unavailable. A full transfer after a detected rollback
+  may fix it; that is untested.
+- **An old disk while another replica is down** can leave an origin capped. Writes that depend on it stay hidden (57039780, 57083459, 57084151).
+- **A partition during a topology change** can hide a write on the smaller side (57032417, 57066241).
+- **Writes are refused as a joining replica becomes active**, while another replica is paused (57007409, 57044547).
+
+The last three name the conditions in the traces; the faulty rules were not identified. The other failures were grouped only by their messages.
+Some of either kind may be errors of the oracle.
