@@ -228,6 +228,7 @@ the first run judged availability and visibility during faults only in the outag
 The last three name the conditions in the traces; the faulty rules were not identified. The other failures were grouped only by their messages.
 Some of either kind may be errors of the oracle.
 
-Of 51,000 seeds of `REPEATED_DAMAGE`, on a build near 63cd4c1, three failed, and none is diagnosed. **47201592 is a stale read.** It passes at
-ca5c0a6, where its execution may simply differ. In 47011929 and 47101192 the site's session is refused with `ISOLATED` after the recovery.
+Of 51,000 seeds of `REPEATED_DAMAGE`, on a build near 63cd4c1, three failed. **47201592 is a stale read:** the frontier passed a delete that only a
+capped member had acknowledged, that member died, and the origin rolled back. The build lacked the refusal of limits inside a gap. The seed passes at
+ca5c0a6, where its execution may simply differ. In 47011929 and 47101192 the site's session is refused with `ISOLATED` after the recovery, which is not diagnosed.
 Since its visibility is judged too, `HIDDEN_ROLLBACK` fails 7 of 400 seeds from 54,200,000 with a hidden write.
