@@ -31,7 +31,7 @@ public final class ClusterMap {
     private final @Nullable Set<String> writableKeyspaceNames;
 
     /**
-     * Creates a map with default properties. Use {@link #createSuccessor} to derive a map from another.
+     * Creates a map with the properties of a new cluster. Use {@link #createSuccessor} to derive a map from another.
      *
      * @param clusterId random and nonzero; a restored cluster gets a new one
      * @param rings one for each pair of a keyspace in {@code keyspaces} and a home (every site, and no home)
@@ -44,7 +44,7 @@ public final class ClusterMap {
             List<Keyspace> keyspaces,
             List<Shard> shards,
             List<Ring> rings) {
-        this(clusterId, epoch, sites, nodes, keyspaces, shards, rings, ClusterProperties.DEFAULT);
+        this(clusterId, epoch, sites, nodes, keyspaces, shards, rings, ClusterProperties.INITIAL);
     }
 
     private ClusterMap(

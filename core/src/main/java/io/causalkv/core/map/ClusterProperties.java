@@ -21,6 +21,9 @@ public record ClusterProperties(
     /** The properties of a map of format version 1. Level 2 is the first that a map can state, so it is implied. */
     public static final ClusterProperties DEFAULT = new ClusterProperties(2, 0, List.of(), List.of(), List.of());
 
+    /** The properties of a new cluster, which has the highest supported feature level. */
+    public static final ClusterProperties INITIAL = DEFAULT.withFeatureLevel(FeatureLevels.SUPPORTED.max());
+
     /**
      * A reset continued from the map of {@code baseEpoch} with that of {@code firstEpoch}. The replaced Raft group may
      * have committed maps with the epochs between them, which are abandoned.

@@ -14,6 +14,7 @@ import static io.causalkv.core.wire.Fields.writeVarLong;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.ClusterProperties;
 import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
@@ -83,13 +84,14 @@ public final class ClusterMapCodec {
                             + SECTIONS_FORMAT_VERSION);
         }
         var map = new ClusterMap(
-                input.readInt(),
-                input.readInt(),
-                readList(input, ClusterMapCodec::readSite),
-                readList(input, ClusterMapCodec::readNode),
-                readList(input, ClusterMapCodec::readKeyspace),
-                readList(input, ClusterMapCodec::readShard),
-                readList(input, ClusterMapCodec::readRing));
+                        input.readInt(),
+                        input.readInt(),
+                        readList(input, ClusterMapCodec::readSite),
+                        readList(input, ClusterMapCodec::readNode),
+                        readList(input, ClusterMapCodec::readKeyspace),
+                        readList(input, ClusterMapCodec::readShard),
+                        readList(input, ClusterMapCodec::readRing))
+                .withProperties(ClusterProperties.DEFAULT);
         return formatVersion == BASE_FORMAT_VERSION ? map : readSections(input, map);
     }
 
