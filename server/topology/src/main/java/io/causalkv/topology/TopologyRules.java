@@ -101,6 +101,16 @@ public final class TopologyRules {
         }
     }
 
+    /** Returns whether {@code sites} contain a replica set around {@code home}, or {@code keyspace} needs none there. */
+    public static boolean isHomePlaceable(Keyspace keyspace, Site home, List<Site> sites) {
+        List<Site> allowed =
+                sites.stream().filter(site -> isAllowed(keyspace, site)).toList();
+        return !isAllowed(keyspace, home)
+                || findIndependentSites(List.of(home), allowed, keyspace.replicaCount())
+                                .size()
+                        == keyspace.replicaCount();
+    }
+
     /** Returns whether the region restriction of {@code keyspace} admits {@code site}. */
     public static boolean isAllowed(Keyspace keyspace, Site site) {
         return keyspace.regions().isEmpty() || keyspace.regions().contains(site.region());

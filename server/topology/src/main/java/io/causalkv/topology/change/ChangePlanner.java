@@ -9,6 +9,7 @@ import io.causalkv.core.map.Site;
 import io.causalkv.topology.AddressAllocator;
 import io.causalkv.topology.Topology;
 import io.causalkv.topology.TopologyException;
+import io.causalkv.topology.TopologyRules;
 import io.causalkv.topology.placement.Placement;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -53,7 +54,7 @@ public final class ChangePlanner {
     /**
      * Returns a target for a cluster whose last target is unknown. It equals {@code map} unless a change was in
      * progress; then it gives every shard a valid set of members again, and removes the nodes that are known to be
-     * dead.
+     * dead or draining.
      */
     public static Target recoverTarget(ClusterMap map) {
         Target initial = Target.createInitial(map);
@@ -65,7 +66,22 @@ public final class ChangePlanner {
                 .flatMap(shard -> shard.members().stream())
                 .filter(member -> !member.isParticipant())
                 .forEach(member -> planner.removeNode(member.nodeId()).markDead(member.nodeId()));
+        planner.drainUnplaceableSites();
         return planner.createTarget();
+    }
+
+    /**
+     * Drains each site around which some keyspace has no replica set. The lost target had the map's groups and keyspaces
+     * and was placeable, so it was draining such a site, and all sites that it kept remain.
+     */
+    private void drainUnplaceableSites() {
+        List<Site> activeSites =
+                topology.sites().stream().filter(site -> countNodes(site) > 0).toList();
+        activeSites.stream()
+                .filter(home -> !topology.keyspaces().stream()
+                        .allMatch(keyspace -> TopologyRules.isHomePlaceable(keyspace, home, activeSites)))
+                .findFirst()
+                .ifPresent(home -> drainSite(home.name()).drainUnplaceableSites());
     }
 
     /** Returns the topology with the edits so far. */

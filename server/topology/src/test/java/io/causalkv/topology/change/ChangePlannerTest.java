@@ -22,6 +22,8 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangePlannerTest {
     private static final Topology REFERENCE = TopologyReader.readDefault();
@@ -52,6 +54,31 @@ class ChangePlannerTest {
         assertThat(ChangeStepper.isComplete(cluster.map, cluster.createPlanner().createTarget()))
                 .as("a change with no edits moves nothing")
                 .isTrue();
+    }
+
+    /** The first three create a keyspace beside an unwritable shard. The others lose the target while a site drains. */
+    @ParameterizedTest
+    @ValueSource(
+            longs = {5601070, 6587461775236960566L, 6036446524316437669L, 2507480778170006671L, -1945375698835851353L})
+    void reachesAValidPlacementInRareSequencesOfChanges(long seed) {
+        reachesAValidPlacementThroughOverlappingChanges(seed);
+    }
+
+    @Test
+    void recoversATargetThatDrainsASiteWithNoReplicaSetUnderTheNewGroups() {
+        var cluster = createCluster(TopologyReader.parseText("t", "sites: {a: , b: , c: , d: }"), 1);
+        cluster.target = cluster.createPlanner()
+                .drainSite("d")
+                .setFailureGroup("grid", List.of("a", "d"))
+                .setFailureGroup("fiber", List.of("b", "d"))
+                .createTarget();
+        cluster.runStep();
+
+        cluster.target = ChangePlanner.recoverTarget(cluster.map);
+        cluster.runToCompletion();
+
+        assertThat(cluster.map.getNodes()).extracting(Node::siteId).containsExactly(0, 1, 2);
+        PlacementAssertions.assertPoliciesHold(cluster.map);
     }
 
     @Test

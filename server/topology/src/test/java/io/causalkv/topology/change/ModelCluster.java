@@ -115,10 +115,23 @@ final class ModelCluster {
         assertThat(next.getSites()).isEqualTo(target.placement().getSites());
         // Only a group that contains all replicas of a shard makes it unwritable, until one of them has moved.
         if (target.deadNodes().isEmpty() && next.getSites().equals(map.getSites())) {
-            assertThat(Availability.computeAvailability(next, _ -> true).writable())
-                    .isGreaterThanOrEqualTo(
-                            Availability.computeAvailability(map, _ -> true).writable());
+            assertThat(next.getShards())
+                    .as("the shards of epoch %d whose keys were writable before", next.getEpoch())
+                    .filteredOn(shard -> isWritable(map, getPredecessor(shard)))
+                    .allMatch(shard -> isWritable(next, shard));
         }
+    }
+
+    /** Returns the shard of {@code map} that has the keys of a shard of the next map. */
+    private Shard getPredecessor(Shard shard) {
+        return map.getShards().get(shard.id() < map.getShards().size() ? shard.id() : shard.parentId());
+    }
+
+    private static boolean isWritable(ClusterMap map, Shard shard) {
+        return shard.members().stream()
+                .filter(Member::isActive)
+                .anyMatch(origin ->
+                        shard.members().stream().anyMatch(peer -> peer.isSecondCopyFor(origin.nodeId(), map)));
     }
 
     private void checkKeyStaysOrSplits(ClusterMap next, long locator) {
