@@ -212,7 +212,11 @@ final class Coordinator implements AutoCloseable {
         long nowMicros =
                 reports.values().stream().mapToLong(NodeReport::timeMicros).reduce(localMicros, Math::max);
         Step step = stepper.computeStep(
-                state.map(), state.target().withRunningNodes(runningNodes), NodeReport.toProgress(reports), nowMicros);
+                state.map(),
+                state.target().withRunningNodes(runningNodes),
+                NodeReport.toProgress(reports),
+                raft.getPossibleVoterIds(state.map()),
+                nowMicros);
         if (step instanceof Step.Install(ClusterMap nextMap)) {
             raft.commitState(state.withMap(nextMap));
             LOGGER.info(

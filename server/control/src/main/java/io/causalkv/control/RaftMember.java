@@ -130,6 +130,18 @@ final class RaftMember implements Closeable {
                 .toList();
     }
 
+    /**
+     * Returns the nodes that may be voters after a crash. Until the latest configuration is committed an earlier one may
+     * return, and any node of {@code map} may be in it.
+     */
+    NodeSet getPossibleVoterIds(ClusterMap map) {
+        List<Integer> voterIds = getVoterIds();
+        Stream<Integer> nodeIds = hasCommittedVoters(voterIds)
+                ? voterIds.stream()
+                : map.getNodes().stream().map(Node::id);
+        return NodeSet.of(nodeIds.mapToInt(Integer::intValue).toArray());
+    }
+
     /** Returns the voters that answer this leader, and have committed the latest configuration entry. */
     List<Integer> listUpToDateVoterIds() {
         long entryIndex = division.getRaftConf().getLogEntryIndex();

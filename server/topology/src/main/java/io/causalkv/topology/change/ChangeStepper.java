@@ -25,12 +25,16 @@ public final class ChangeStepper {
      * Returns the next step.
      *
      * @param reports by node id, with no entry for a node that is unreachable now
+     * @param voterIds the nodes whose votes the control plane may need. A live one stays in the map, where its Raft server
+     *     finds its port and commands find the leader
      * @param nowMicros the cluster's time, read after the reports
      */
-    public Step computeStep(ClusterMap current, Target target, Map<Integer, NodeProgress> reports, long nowMicros) {
+    public Step computeStep(
+            ClusterMap current, Target target, Map<Integer, NodeProgress> reports, NodeSet voterIds, long nowMicros) {
         var registrars = new RegistrarChanges(current, target, reports);
+        NodeSet liveVoterIds = voterIds.subtract(target.deadNodes());
         List<Node> retainedNodes = listDepartingNodes(current, target).stream()
-                .filter(registrars::mayGrantLeases)
+                .filter(node -> registrars.mayGrantLeases(node) || liveVoterIds.contains(node.id()))
                 .toList();
         ClusterMap layout = Layout.applyLayout(current, target.placement(), retainedNodes);
         if (layout.getEpoch() != current.getEpoch()) {
@@ -50,6 +54,7 @@ public final class ChangeStepper {
             return retainedNodes.isEmpty()
                     ? new Step.Complete()
                     : new Step.Wait(retainedNodes.stream()
+                            .filter(registrars::mayGrantLeases)
                             .map(node -> new Step.Reason(
                                     Step.Reason.NO_SHARD,
                                     node.id(),

@@ -3,6 +3,7 @@ package io.causalkv.topology.change;
 import static io.causalkv.topology.AddressAllocator.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Member.Role;
@@ -34,6 +35,32 @@ class ChangeStepperTest {
         assertThat(cluster.runStep(staleReports)).isEqualTo(createWait(0, Condition.MAP));
         cluster.downNodeIds.add(3);
         assertThat(cluster.runStep()).isEqualTo(createWait(3, Condition.REPORT));
+    }
+
+    @Test
+    void keepsALiveVoterInTheMapUntilItHasLeftTheRaftGroup() {
+        cluster.voterIds = NodeSet.of(0, 1, 2);
+        cluster.target = cluster.createPlanner().replaceNode(0, NONE).createTarget();
+        for (int stepCount = 0; stepCount < 50; stepCount++) {
+            cluster.runStep();
+        }
+
+        assertThat(findMember(0)).isEmpty();
+        assertThat(cluster.map.findNode(0)).isNotNull();
+        assertThat(cluster.runStep()).isInstanceOf(Step.Wait.class);
+
+        cluster.voterIds = NodeSet.of(1, 2, 3);
+        cluster.runToCompletion();
+    }
+
+    @Test
+    void removesADeadVoterFromTheMapWithoutWaitingForTheRaftGroup() {
+        cluster.voterIds = NodeSet.of(0, 1, 2);
+        cluster.downNodeIds.add(0);
+
+        cluster.runChange(cluster.createPlanner().replaceNode(0, NONE).markDead(0));
+
+        assertThat(cluster.map.findNode(0)).isNull();
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.causalkv.topology.change;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.Locator;
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Member.Role;
@@ -23,6 +24,7 @@ final class ModelCluster {
 
     final Set<Integer> downNodeIds = new HashSet<>();
     ChangeStepper stepper = new ChangeStepper();
+    NodeSet voterIds = NodeSet.EMPTY;
     ClusterMap map;
     Target target;
     long nowMicros = 100 * STEP_MICROS;
@@ -60,7 +62,7 @@ final class ModelCluster {
     }
 
     Step runStep(Map<Integer, NodeProgress> reports) {
-        Step step = stepper.computeStep(map, target, reports, nowMicros);
+        Step step = stepper.computeStep(map, target, reports, voterIds, nowMicros);
         if (step instanceof Step.Install(ClusterMap next)) {
             checkSuccessor(next);
             map = next;

@@ -2,6 +2,7 @@ package io.causalkv.simulator.scenario;
 
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Node;
@@ -175,7 +176,8 @@ public final class TopologyChanger {
                 reports.put(node.getId(), toProgress(node.getProtocol().getDiagnostics()));
             }
         }
-        lastStep = stepper.computeStep(cluster.getMap(), target, reports, cluster.getClusterTimeMicros());
+        lastStep =
+                stepper.computeStep(cluster.getMap(), target, reports, NodeSet.EMPTY, cluster.getClusterTimeMicros());
         if (lastStep instanceof Step.Install(ClusterMap map)) {
             environment.traceOperation(
                     () -> String.format(Locale.ROOT, "MAP epoch=%d %s", map.getEpoch(), MapText.describeShards(map)));
