@@ -120,6 +120,7 @@ final class BatchWrite implements PolledTask {
         inFlightCount++;
         inFlightBytes += byteCount;
         SessionState writer = copySession(initial);
+        writer.setVersionTimeLimiter(session.getVersionTimeLimiter());
         Consumer<WriteOutcome> recorder = outcome -> {
             outcomes[index] = outcome;
             inFlightCount--;

@@ -5,6 +5,7 @@ import io.causalkv.core.context.Dot;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,8 @@ public final class SessionState {
 
     /** What the operations of a stable session have written or read; null for any other session. */
     private @Nullable Context inherited;
+
+    private LongUnaryOperator versionTimeLimiter = LongUnaryOperator.identity();
 
     public SessionState() {
         this(Context.EMPTY, 0);
@@ -49,6 +52,18 @@ public final class SessionState {
 
     boolean isStable() {
         return inherited != null;
+    }
+
+    /**
+     * Sets the function from cluster time to the time of the session's new versions, which still exceed its causal past.
+     * A proxy uses it to date a write at the time when its own client was last connected. Call it on the engine's thread.
+     */
+    public void setVersionTimeLimiter(LongUnaryOperator limiter) {
+        versionTimeLimiter = limiter;
+    }
+
+    LongUnaryOperator getVersionTimeLimiter() {
+        return versionTimeLimiter;
     }
 
     public Context getContext() {

@@ -88,9 +88,9 @@ final class WriteOperation extends Operation {
         if (version == null || !(isImport || isIndeterminate())) {
             context = session.getContext();
             long floor = Math.max(context.getMaxPosition(), session.getVersionFloor());
+            long timeMicros = session.getVersionTimeLimiter().applyAsLong(dispatcher.view.getClusterTime(nowMicros));
             version = new Version(
-                    Math.max(dispatcher.view.getClusterTime(nowMicros), floor + 1),
-                    dispatcher.host.getRandom().nextLong());
+                    Math.max(timeMicros, floor + 1), dispatcher.host.getRandom().nextLong());
         }
         dispatcher.recordValueSize(key.getLocator(), getValueSize());
         return new Request.Write(id, key, value, version, context);
