@@ -16,8 +16,8 @@ import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Limits;
+import io.causalkv.core.Utf8;
 import io.causalkv.core.Version;
-import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -155,9 +155,9 @@ public final class Session {
         return thread.submitTask(createPut(key, value));
     }
 
-    /** Writes {@code text} as UTF-8. See {@link #putValue}. */
+    /** Writes {@code text} as UTF-8, and refuses an unpaired surrogate. See {@link #putValue}. */
     public Version putText(Key key, String text) {
-        return putValue(key, text.getBytes(StandardCharsets.UTF_8));
+        return putValue(key, Utf8.encodeText("value", text));
     }
 
     /** Deletes a key, whether or not it exists. A delete is a write, with the guarantees of {@link #putValue}. */

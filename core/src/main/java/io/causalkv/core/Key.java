@@ -33,8 +33,9 @@ public final class Key implements Comparable<Key> {
         return of(keyspace, null, partitionKey, "");
     }
 
+    /** Encodes the keys as UTF-8, and throws {@link InvalidInputException} if one has an unpaired surrogate. */
     public static Key of(String keyspace, @Nullable String home, String partitionKey, String sortKey) {
-        return of(keyspace, home, toBytes(partitionKey), toBytes(sortKey));
+        return of(keyspace, home, Utf8.encodeText("partition key", partitionKey), Utf8.encodeText("sort key", sortKey));
     }
 
     /**
@@ -190,12 +191,8 @@ public final class Key implements Comparable<Key> {
         return (encoded[10] & 0xFF) << 8 | (encoded[11] & 0xFF);
     }
 
-    private static byte[] toBytes(String text) {
-        return text.getBytes(StandardCharsets.UTF_8);
-    }
-
     private static byte[] encodeName(String field, String name) {
-        byte[] bytes = toBytes(name);
+        byte[] bytes = Utf8.encodeText(field, name);
         if (bytes.length == 0 || bytes.length > Limits.MAX_NAME_BYTES) {
             throw new InvalidInputException(
                     ErrorCode.INVALID_REQUEST,

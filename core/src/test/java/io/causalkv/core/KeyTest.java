@@ -56,4 +56,15 @@ class KeyTest {
     void escapesControlCharactersAndSeparatorsInText() {
         assertThat(Key.of("carts", "eu1", "a/b\n", "c")).hasToString("carts@eu1/a%2Fb%0A/c");
     }
+
+    @Test
+    void refusesAnUnpairedSurrogateInEachField() {
+        String text = "a\ud83d";
+
+        assertThatThrownBy(() -> Key.of(text, "p")).hasMessage("the keyspace has an unpaired surrogate");
+        assertThatThrownBy(() -> Key.of("k", text, "p", "")).hasMessage("the home has an unpaired surrogate");
+        assertThatThrownBy(() -> Key.of("k", text)).hasMessage("the partition key has an unpaired surrogate");
+        assertThatThrownBy(() -> Key.of("k", null, "p", text)).hasMessage("the sort key has an unpaired surrogate");
+        assertThat(Key.of("k", text + "\ude00")).hasToString("k/a%F0%9F%98%80");
+    }
 }

@@ -3,8 +3,8 @@ package io.causalkv.client.model;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
+import io.causalkv.core.Utf8;
 import java.io.ByteArrayOutputStream;
-import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 
 /** Parses the text form of a key, {@code keyspace[@home]/partition[/sort]}, which {@link Key#toString} produces. */
@@ -28,7 +28,7 @@ public final class KeyText {
 
     /** Returns the UTF-8 bytes of {@code field}, with each {@code %XX} replaced by its byte. */
     public static byte[] decodeField(String field) {
-        byte[] input = field.getBytes(StandardCharsets.UTF_8);
+        byte[] input = Utf8.encodeText("key", field);
         var output = new ByteArrayOutputStream(input.length);
         int index = 0;
         while (index < input.length) {
@@ -49,6 +49,6 @@ public final class KeyText {
     }
 
     private static String decodeName(String field) {
-        return new String(decodeField(field), StandardCharsets.UTF_8);
+        return Utf8.decodeText("name '" + field + "'", decodeField(field));
     }
 }

@@ -19,7 +19,18 @@ class KeyTextTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"carts", "/alice", "carts@/alice", "carts/100%", "carts/%zz"})
+    @ValueSource(
+            strings = {
+                "carts",
+                "/alice",
+                "carts@/alice",
+                "carts/100%",
+                "carts/%zz",
+                "carts/a\ud83d",
+                "carts/a/\ude00",
+                "carts%FF/a",
+                "carts@%C3/a"
+            })
     void refusesMalformedText(String text) {
         assertThatThrownBy(() -> KeyText.parseKey(text)).isInstanceOf(InvalidInputException.class);
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.causalkv.client.model.KeyText;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
+import io.causalkv.core.Utf8;
 import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.Base64;
@@ -76,21 +77,13 @@ final class JsonLines {
             throw createWrongFields();
         }
         byte[] value = line.has(VALUE)
-                ? encodeText(line.get(VALUE).asString())
+                ? Utf8.encodeText(VALUE, line.get(VALUE).asString())
                 : Base64.getDecoder().decode(line.get(VALUE_BASE64).asString());
         if (value.length > Limits.MAX_VALUE_BYTES) {
             throw new IllegalArgumentException(String.format(
                     Locale.ROOT, "the value has %d bytes; the limit is %d", value.length, Limits.MAX_VALUE_BYTES));
         }
         return value;
-    }
-
-    private static byte[] encodeText(String text) {
-        byte[] bytes = text.getBytes(UTF_8);
-        if (!new String(bytes, UTF_8).equals(text)) {
-            throw new IllegalArgumentException("the value has an unpaired surrogate; use " + VALUE_BASE64);
-        }
-        return bytes;
     }
 
     private static IllegalArgumentException createWrongFields() {

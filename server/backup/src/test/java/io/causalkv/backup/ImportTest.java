@@ -148,6 +148,16 @@ class ImportTest {
         assertThat(holds.listHolds()).noneMatch(PurgeHold::isActive);
     }
 
+    @Test
+    void refusesTextWithAnUnpairedSurrogateFromASession() {
+        Session session = client.openSession();
+        Key key = Key.of("text", "1");
+
+        assertThatIllegalArgumentException().isThrownBy(() -> session.putText(key, "a\ud83d"));
+
+        assertThat(session.getValue(key).isFound()).isFalse();
+    }
+
     /** Waits until, without a hold, every replica would have purged the tombstones up to {@code timestamp}. */
     private static void waitUntilTombstonesAreOld(long timestamp) throws Exception {
         waitUntil(() -> holds.findTimestampBefore(System.nanoTime())

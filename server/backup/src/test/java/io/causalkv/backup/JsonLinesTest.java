@@ -40,6 +40,7 @@ class JsonLinesTest {
                 "{\"key\":\"k/2\",\"value\":\"x\",\"value_base64\":\"eA==\"}",
                 "{\"key\":\"k/2\",\"value_base64\":\"!\"}",
                 "{\"key\":\"k/2\",\"value\":\"\\ud800\"}",
+                "{\"key\":\"k/2\\ud83d\",\"value\":\"x\"}",
                 "{\"key\":\"no partition\",\"value\":\"x\"}",
                 "{\"key\":\"k/2\",\"value\":\"trunc",
                 "[1,2]",
