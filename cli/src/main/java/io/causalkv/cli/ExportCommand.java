@@ -58,10 +58,12 @@ final class ExportCommand implements Callable<Integer> {
 
     private long exportItems(Path workDirectory, Progress progress) throws IOException {
         var source = new BackupDirectory(backup != null ? backup : workDirectory.resolve("backup"));
+        var listedKeyspaces = new HashSet<String>();
         if (backup == null) {
+            SeedSelector.fetchMap(connection).getKeyspaces().forEach(keyspace -> listedKeyspaces.add(keyspace.name()));
+            listedKeyspaces.remove("");
             BackupCreateCommand.takeBackup(connection, source, progress);
         }
-        return Exporter.exportItems(
-                source, name -> keyspaces.isEmpty() || keyspaces.contains(name), file, workDirectory, progress);
+        return Exporter.exportItems(source, keyspaces, listedKeyspaces, file, workDirectory, progress);
     }
 }

@@ -87,6 +87,7 @@ class OperatorCommandsTest {
         assertThat(CommandResult.runCommand("backup", "verify", backup).output())
                 .startsWith("Verified 2 items");
         runJson(2, "backup", "restore", backup);
+        runJson(2, "export", directory.resolve("out.jsonl").toString(), "--keyspace=notes", "--keyspace=ntoes");
         runJson(0, "export", directory.resolve("out.jsonl").toString(), "--keyspace=notes");
         assertThat(directory.resolve("out.jsonl")).hasSameTextualContentAs(items);
     }

@@ -3,6 +3,7 @@ package io.causalkv.backup;
 import static io.causalkv.topology.placement.PlacementReport.formatNode;
 
 import io.causalkv.backup.file.BackupDirectory;
+import io.causalkv.backup.file.BackupWriter;
 import io.causalkv.backup.file.Manifest;
 import io.causalkv.backup.file.PartBuilder;
 import io.causalkv.backup.source.RemoteSource;
@@ -43,7 +44,7 @@ public final class BackupTaker {
     private static final long TOTAL_BUFFER_BYTES = 256L << 20;
 
     private final ClusterMap map;
-    private final BackupDirectory directory;
+    private final BackupWriter writer;
     private final Progress progress;
     private final List<Copy> copies = new ArrayList<>();
     private final AtomicLong versionCount = new AtomicLong();
@@ -54,14 +55,14 @@ public final class BackupTaker {
         T run(Copy copy) throws IOException, InterruptedException;
     }
 
-    private BackupTaker(ClusterMap map, BackupDirectory directory, Progress progress) {
+    private BackupTaker(ClusterMap map, BackupWriter writer, Progress progress) {
         this.map = map;
-        this.directory = directory;
+        this.writer = writer;
         this.progress = progress;
     }
 
     /**
-     * Writes a backup into {@code directory}, which must be absent or empty, and is empty again after a failure.
+     * Writes a backup into {@code directory}, which must be absent or empty. A failure deletes the files of this call.
      *
      * @param seed an available node
      * @param connector opens connections with the admin right on all keyspaces
@@ -69,20 +70,16 @@ public final class BackupTaker {
     public static Manifest takeBackup(
             NodeConnection seed, Function<Node, NodeConnection> connector, BackupDirectory directory, Progress progress)
             throws IOException {
-        var taker = new BackupTaker(seed.fetchMap().join(), directory, progress);
-        taker.checkMembersAreLive(seed.fetchState().join());
-        directory.createEmpty();
-        try {
-            long cutPosition = taker.copyShards(connector);
-            return taker.writeFiles(cutPosition);
-        } catch (IOException | RuntimeException e) {
-            directory.deleteFiles();
-            throw e;
+        ClusterMap map = seed.fetchMap().join();
+        checkMembersAreLive(map, seed.fetchState().join());
+        try (BackupWriter writer = directory.createWriter()) {
+            var taker = new BackupTaker(map, writer, progress);
+            return taker.writeFiles(taker.copyShards(connector));
         }
     }
 
     /** The writes of a node that is down may be undecided, so no cut after its failure is known to be closed. */
-    private void checkMembersAreLive(Reply.NodeState seed) throws IOException {
+    private static void checkMembersAreLive(ClusterMap map, Reply.NodeState seed) throws IOException {
         NodeSet liveNodes = seed.available() ? seed.liveNodes() : NodeSet.EMPTY;
         List<String> downNodes = map.getShards().stream()
                 .flatMap(shard -> shard.members().stream())
@@ -122,7 +119,7 @@ public final class BackupTaker {
         long bufferBytes = Math.max(1 << 20, TOTAL_BUFFER_BYTES / shardsByNode.size());
         shardsByNode.forEach((nodeId, shardIds) -> copies.add(new Copy(
                 new RemoteSource(formatNode(map, nodeId), connector.apply(map.getNode(nodeId)), shardIds),
-                directory.createPart(copies.size(), bufferBytes))));
+                writer.createPart(copies.size(), bufferBytes))));
         try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
             var _ = timer.scheduleWithFixedDelay(
                     () -> copies.forEach(copy -> copy.source.renewLease()),
@@ -204,7 +201,7 @@ public final class BackupTaker {
                 .toList();
         Manifest manifest = Manifest.createManifest(
                 map.getClusterId(), cutPosition, parts, Residency.findRestrictions(map, keyspaces));
-        directory.writeManifest(manifest);
+        writer.writeManifest(manifest);
         return manifest;
     }
 

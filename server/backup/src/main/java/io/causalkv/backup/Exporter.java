@@ -5,12 +5,15 @@ import io.causalkv.backup.file.Manifest;
 import io.causalkv.backup.file.PrivateFiles;
 import io.causalkv.storage.io.Disk;
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import tools.jackson.core.JacksonException;
@@ -30,25 +33,46 @@ public final class Exporter {
     /**
      * Creates {@code file}, readable only by its owner, once it is complete and durable. Returns its number of items.
      *
+     * @param keyspaces the keyspaces to export, or none for all
+     * @param listedKeyspaces those that are known to exist; any other one in {@code keyspaces} must have an item
      * @param workDirectory for temporary files, in the file system of {@code file}
      */
     public static long exportItems(
-            BackupDirectory backup, Predicate<String> keyspaceFilter, Path file, Path workDirectory, Progress progress)
+            BackupDirectory backup,
+            Set<String> keyspaces,
+            Set<String> listedKeyspaces,
+            Path file,
+            Path workDirectory,
+            Progress progress)
             throws IOException {
         Manifest manifest = backup.readManifest();
         Path temporaryFile = workDirectory.resolve("items.jsonl.tmp");
+        Predicate<String> keyspaceFilter = name -> keyspaces.isEmpty() || keyspaces.contains(name);
+        var knownKeyspaces = new TreeSet<>(listedKeyspaces);
         var readCount = new AtomicLong();
         var exportedCount = new AtomicLong();
         try (JsonGenerator generator = JsonLines.createGenerator(PrivateFiles.createFile(temporaryFile))) {
             backup.readItems(manifest, item -> {
-                if (keyspaceFilter.test(item.key().getKeyspace())) {
+                String keyspace = item.key().getKeyspace();
+                knownKeyspaces.add(keyspace);
+                if (keyspaceFilter.test(keyspace)) {
                     JsonLines.writeLine(generator, item.key(), Objects.requireNonNull(item.value()));
                     exportedCount.incrementAndGet();
                 }
                 progress.reportProgress("Exporting", readCount.incrementAndGet(), manifest.itemCount());
             });
         }
+        for (String keyspace : keyspaces) {
+            if (!knownKeyspaces.contains(keyspace)) {
+                throw new IllegalArgumentException(
+                        "keyspace '%s' has no items; the known keyspaces are %s".formatted(keyspace, knownKeyspaces));
+            }
+        }
         PrivateFiles.syncFile(temporaryFile);
+        // Another export may have created the file meanwhile, and its regions must stay.
+        if (Files.exists(file)) {
+            throw new FileAlreadyExistsException(file.toString());
+        }
         var restrictions = new TreeMap<>(manifest.regionsByKeyspace());
         restrictions.keySet().removeIf(keyspaceFilter.negate());
         if (restrictions.isEmpty()) {

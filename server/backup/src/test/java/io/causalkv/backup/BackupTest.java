@@ -37,6 +37,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -196,7 +197,7 @@ class BackupTest {
         new Importer(createTarget(cluster, clients.getFirst(), directory, Progress.IGNORED))
                 .importFile(file, null, _ -> {});
         BackupFixtures.takeBackup(cluster, backup.path());
-        Exporter.exportItems(backup, "bulk"::equals, exported, directory, Progress.IGNORED);
+        Exporter.exportItems(backup, Set.of("bulk"), Set.of(), exported, directory, Progress.IGNORED);
 
         assertThat(Files.readAllLines(exported, StandardCharsets.UTF_8)).containsExactlyInAnyOrderElementsOf(lines);
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(exported)))

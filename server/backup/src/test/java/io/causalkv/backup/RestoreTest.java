@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causalkv.backup.file.BackupDirectory;
+import io.causalkv.backup.file.BackupWriter;
 import io.causalkv.backup.file.Item;
 import io.causalkv.backup.file.Manifest;
 import io.causalkv.backup.file.PartBuilder;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -89,7 +91,7 @@ class RestoreTest {
         Key order = Key.of("orders", "1");
         BackupDirectory backup = writeBackup(1, List.of(order), Map.of("orders", List.of("na")));
         Path exported = directory.resolve("orders.jsonl");
-        Exporter.exportItems(backup, _ -> true, exported, directory, Progress.IGNORED);
+        Exporter.exportItems(backup, Set.of(), Set.of(), exported, directory, Progress.IGNORED);
 
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> restoreBackup(writeBackup(2, KEYS, Map.of("carts", List.of("eu"))), false))
@@ -123,14 +125,15 @@ class RestoreTest {
     private BackupDirectory writeBackup(long cutPosition, List<Key> keys, Map<String, List<String>> regionsByKeyspace)
             throws IOException {
         var backup = new BackupDirectory(directory.resolve("backup" + cutPosition));
-        backup.createEmpty();
-        PartBuilder part = backup.createPart(0, 16 << 20);
-        for (Key key : keys) {
-            part.addItem(new Item(key, new Version(1, key.getLocator()), VALUE.getBytes(UTF_8)));
+        try (BackupWriter writer = backup.createWriter()) {
+            PartBuilder part = writer.createPart(0, 16 << 20);
+            for (Key key : keys) {
+                part.addItem(new Item(key, new Version(1, key.getLocator()), VALUE.getBytes(UTF_8)));
+            }
+            int otherClusterId = ~cluster.getMap().getClusterId();
+            writer.writeManifest(Manifest.createManifest(
+                    otherClusterId, cutPosition, List.of(part.finishPart()), regionsByKeyspace));
         }
-        int otherClusterId = ~cluster.getMap().getClusterId();
-        backup.writeManifest(
-                Manifest.createManifest(otherClusterId, cutPosition, List.of(part.finishPart()), regionsByKeyspace));
         return backup;
     }
 }

@@ -9,13 +9,16 @@ import java.util.TreeSet;
 
 /** Turns versions that arrive in any order into one part of a backup. */
 public final class PartBuilder {
+    private final String name;
     private final Path file;
     private final ItemSorter sorter;
     private final Set<String> homes = new TreeSet<>();
     private final Set<String> keyspaces = new TreeSet<>();
     private long itemCount;
 
-    PartBuilder(Path file, long maxBufferedBytes) {
+    /** It creates {@code file}, and temporary files whose names begin with that name. */
+    PartBuilder(String name, Path file, long maxBufferedBytes) {
+        this.name = name;
         this.file = file;
         sorter = new ItemSorter(file, maxBufferedBytes);
     }
@@ -37,11 +40,7 @@ public final class PartBuilder {
         }
         PrivateFiles.syncFile(file);
         return new Manifest.Part(
-                file.getFileName().toString(),
-                itemCount,
-                Files.size(file),
-                BackupDirectory.computeSha256(file),
-                List.copyOf(homes));
+                name, itemCount, Files.size(file), BackupDirectory.computeSha256(file), List.copyOf(homes));
     }
 
     /** Returns the keyspaces of the finished part's items. */

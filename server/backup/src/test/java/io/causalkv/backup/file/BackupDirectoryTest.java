@@ -79,22 +79,52 @@ class BackupDirectoryTest {
     void refusesAnEditedOrMissingManifestAndAUsedDirectory() throws IOException {
         writeBackup(List.of(ITEM), 1 << 20);
         Path manifest = path.resolve("manifest.json");
-        String intact = Files.readString(manifest);
+        String intact = readManifestWithoutChecksum();
 
         for (String damaged : List.of(
                 intact.replace("\"format_version\" : 1", "\"format_version\" : 2"),
                 intact.replace("part-00000.bin", "../part-00000.bin"),
                 intact.replaceFirst("\"item_count\" : 1", "\"item_count\" : 2"),
                 intact.replace("\"parts\"", "\"other\""),
+                intact.replace("regions_by_keyspace", "reghons_by_keyspace"),
+                intact.replace("[ ]", "[ \"home\" ]"),
+                intact.replace("00000001", "0000000q"),
                 intact.substring(0, intact.length() / 2))) {
             Files.writeString(manifest, damaged);
             assertThatIOException().isThrownBy(this::readBackup).withMessageContaining("manifest.json");
         }
         Files.delete(manifest);
-        assertThatIllegalArgumentException()
-                .isThrownBy(this::readBackup)
-                .withMessageContaining("not a complete backup");
-        assertThatIllegalArgumentException().isThrownBy(new BackupDirectory(path)::createEmpty);
+        assertThatIOException().isThrownBy(this::readBackup).withMessageContaining("not a complete backup");
+        assertThatIllegalArgumentException().isThrownBy(new BackupDirectory(path)::createWriter);
+    }
+
+    @Test
+    void detectsEveryFlippedBitOfTheManifest() throws IOException {
+        writeBackup(List.of(new Item(Key.of("k", "home", "p", ""), ITEM.version(), ITEM.value())), 1 << 20);
+        Path manifest = path.resolve("manifest.json");
+        byte[] intact = Files.readAllBytes(manifest);
+
+        for (int bitIndex = 0; bitIndex < intact.length * Byte.SIZE; bitIndex++) {
+            byte[] flipped = intact.clone();
+            flipped[bitIndex / Byte.SIZE] ^= (byte) (1 << bitIndex % Byte.SIZE);
+            Files.write(manifest, flipped);
+            assertThatIOException()
+                    .as("bit %d", bitIndex)
+                    .isThrownBy(this::readBackup)
+                    .withMessageContaining("manifest.json");
+        }
+    }
+
+    @Test
+    void keepsTheBackupOfAnotherRunWhenARunInTheSameDirectoryFails() throws IOException {
+        try (BackupWriter stalled = new BackupDirectory(path).createWriter()) {
+            writeBackup(List.of(ITEM), 1 << 20);
+
+            assertThatIOException().isThrownBy(() -> writeItems(stalled, List.of(), 1 << 20));
+        }
+
+        assertThat(readBackup()).extracting(Item::key).containsExactly(ITEM.key());
+        assertThat(path.toFile().list()).containsExactlyInAnyOrder("manifest.json", "part-00000.bin");
     }
 
     @Test
@@ -117,7 +147,7 @@ class BackupDirectoryTest {
     void readsAPartThatTheFirstReleaseNamedWithArabicDigits() throws IOException {
         writeBackup(List.of(ITEM), 1 << 20);
         Path manifest = path.resolve("manifest.json");
-        Files.writeString(manifest, Files.readString(manifest).replace("part-00000", "part-" + "٠".repeat(5)));
+        Files.writeString(manifest, readManifestWithoutChecksum().replace("part-00000", "part-" + "٠".repeat(5)));
         Files.move(
                 path.resolve("part-00000.bin"),
                 Path.of(URI.create(path.toUri() + "part-" + "%D9%A0".repeat(5) + ".bin")));
@@ -126,13 +156,22 @@ class BackupDirectoryTest {
     }
 
     private void writeBackup(List<Item> items, int bufferBytes) throws IOException {
-        var directory = new BackupDirectory(path);
-        directory.createEmpty();
-        PartBuilder part = directory.createPart(0, bufferBytes);
+        try (BackupWriter writer = new BackupDirectory(path).createWriter()) {
+            writeItems(writer, items, bufferBytes);
+        }
+    }
+
+    private static void writeItems(BackupWriter writer, List<Item> items, int bufferBytes) throws IOException {
+        PartBuilder part = writer.createPart(0, bufferBytes);
         for (Item item : items) {
             part.addItem(item);
         }
-        directory.writeManifest(Manifest.createManifest(1, 100, List.of(part.finishPart()), Map.of()));
+        writer.writeManifest(Manifest.createManifest(1, 100, List.of(part.finishPart()), Map.of("k", List.of("eu"))));
+    }
+
+    /** Returns the manifest as the releases without a checksum wrote it. */
+    private String readManifestWithoutChecksum() throws IOException {
+        return Files.readString(path.resolve("manifest.json")).replaceFirst(",\\s*\"checksum\" : \"\\w+\"", "");
     }
 
     private List<Item> readBackup() throws IOException {
