@@ -4,7 +4,6 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 
 /** Converts users' text to and from UTF-8. Unlike {@link String}, it never substitutes a character. */
 public final class Utf8 {
@@ -14,7 +13,9 @@ public final class Utf8 {
     public static byte[] encodeText(String fieldName, String text) {
         try {
             ByteBuffer bytes = StandardCharsets.UTF_8.newEncoder().encode(CharBuffer.wrap(text.toCharArray()));
-            return Arrays.copyOf(bytes.array(), bytes.limit());
+            var encoded = new byte[bytes.remaining()];
+            bytes.get(encoded);
+            return encoded;
         } catch (CharacterCodingException e) {
             throw new InvalidInputException(
                     ErrorCode.INVALID_REQUEST, "the " + fieldName + " has an unpaired surrogate");
