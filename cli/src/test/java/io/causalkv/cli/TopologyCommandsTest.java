@@ -116,13 +116,13 @@ class TopologyCommandsTest {
         runSuccessfully(cluster, "topology", "apply", olderFile.toString(), "--allow-lower-protection");
     }
 
-    private static CommandResult runSuccessfully(LocalCluster cluster, String... arguments) {
+    static CommandResult runSuccessfully(LocalCluster cluster, String... arguments) {
         CommandResult result = runOn(cluster, arguments);
         assertThat(result.exitStatus()).as(result.errors()).isZero();
         return result;
     }
 
-    private static CommandResult runOn(LocalCluster cluster, String... arguments) {
+    static CommandResult runOn(LocalCluster cluster, String... arguments) {
         return runCommand(Stream.concat(
                         Stream.of(arguments),
                         Stream.of("--directory", cluster.getDirectory().toString()))

@@ -1,5 +1,6 @@
 package io.causalkv.core.map;
 
+import io.causalkv.core.context.NodeSet;
 import java.util.List;
 
 /**
@@ -11,15 +12,19 @@ import java.util.List;
  * @param nextIndexes by site id, above every node index that the site has used; empty if no change has recorded them
  * @param resets the resets of the control plane, oldest first
  * @param registrarTerms the terms of each site whose registrars have changed, oldest first
+ * @param deadNodeIds the nodes that have ever been a DEAD member. They handed nothing over, so their disks may have the
+ *     last copies of acknowledged writes
  */
 public record ClusterProperties(
         int featureLevel,
         int nextNodeId,
         List<Integer> nextIndexes,
         List<ControlReset> resets,
-        List<RegistrarTerm> registrarTerms) {
+        List<RegistrarTerm> registrarTerms,
+        NodeSet deadNodeIds) {
     /** The properties of a map of format version 1. Level 2 is the first that a map can state, so it is implied. */
-    public static final ClusterProperties DEFAULT = new ClusterProperties(2, 0, List.of(), List.of(), List.of());
+    public static final ClusterProperties DEFAULT =
+            new ClusterProperties(2, 0, List.of(), List.of(), List.of(), NodeSet.EMPTY);
 
     /** The properties of a new cluster, which has the highest supported feature level. */
     public static final ClusterProperties INITIAL = DEFAULT.withFeatureLevel(FeatureLevels.SUPPORTED.max());
@@ -47,18 +52,22 @@ public record ClusterProperties(
     }
 
     public ClusterProperties withFeatureLevel(int newFeatureLevel) {
-        return new ClusterProperties(newFeatureLevel, nextNodeId, nextIndexes, resets, registrarTerms);
+        return new ClusterProperties(newFeatureLevel, nextNodeId, nextIndexes, resets, registrarTerms, deadNodeIds);
     }
 
     public ClusterProperties withNextIds(int newNextNodeId, List<Integer> newNextIndexes) {
-        return new ClusterProperties(featureLevel, newNextNodeId, newNextIndexes, resets, registrarTerms);
+        return new ClusterProperties(featureLevel, newNextNodeId, newNextIndexes, resets, registrarTerms, deadNodeIds);
     }
 
     public ClusterProperties withResets(List<ControlReset> newResets) {
-        return new ClusterProperties(featureLevel, nextNodeId, nextIndexes, newResets, registrarTerms);
+        return new ClusterProperties(featureLevel, nextNodeId, nextIndexes, newResets, registrarTerms, deadNodeIds);
     }
 
     public ClusterProperties withRegistrarTerms(List<RegistrarTerm> newTerms) {
-        return new ClusterProperties(featureLevel, nextNodeId, nextIndexes, resets, newTerms);
+        return new ClusterProperties(featureLevel, nextNodeId, nextIndexes, resets, newTerms, deadNodeIds);
+    }
+
+    public ClusterProperties withDeadNodeIds(NodeSet newDeadNodeIds) {
+        return new ClusterProperties(featureLevel, nextNodeId, nextIndexes, resets, registrarTerms, newDeadNodeIds);
     }
 }

@@ -130,6 +130,19 @@ enum MapSection {
                             readList(buffer, element -> readVarInt(element, Limits.MAX_NODE_ID))));
             return map.withProperties(map.getProperties().withRegistrarTerms(terms));
         }
+    },
+    DEAD_NODES(10) {
+        @Override
+        void writeFields(ByteBuf output, ClusterMap map) {
+            if (!map.getProperties().deadNodeIds().isEmpty()) {
+                ContextCodec.writeNodeSet(output, map.getProperties().deadNodeIds());
+            }
+        }
+
+        @Override
+        ClusterMap readFields(ByteBuf input, ClusterMap map) {
+            return map.withProperties(map.getProperties().withDeadNodeIds(ContextCodec.readNodeSet(input)));
+        }
     };
 
     private final int tag;

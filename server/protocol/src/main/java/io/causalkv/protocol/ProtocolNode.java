@@ -14,6 +14,7 @@ import io.causalkv.protocol.backup.PurgeHolds;
 import io.causalkv.protocol.frontier.FrontierTracker;
 import io.causalkv.protocol.host.Host;
 import io.causalkv.protocol.host.NodeEvent;
+import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.message.LogRecord;
@@ -456,6 +457,11 @@ public final class ProtocolNode {
         }
         backup = new BackupSource(node, epoch, shardIds);
         return backup;
+    }
+
+    /** Opens a cursor over the stored rows of a shard's keys, whether or not this node has a replica of it. */
+    public VersionStore.RowCursor openRowCursor(int shardId) {
+        return node.host().store().openSortedCursor(getMap().getLocators(id -> id == shardId));
     }
 
     public PurgeHolds getPurgeHolds() {

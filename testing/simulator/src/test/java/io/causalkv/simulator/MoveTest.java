@@ -78,7 +78,7 @@ class MoveTest {
     }
 
     @Test
-    void keepsTheCopyOfANodeThatWasTakenForDeadUntilItsSuccessorHasOne() {
+    void keepsTheCopyOfANodeThatWasTakenForDead() {
         Version version = cluster.openSession(departingId).putValue(KEY);
         replaceAsDead();
         cluster.runUntil(() -> cluster.getCluster().getMap().findNode(SUCCESSOR_ID) != null, SECOND);
@@ -91,7 +91,30 @@ class MoveTest {
         assertThat(cluster.getNode(departingId).getRows())
                 .anyMatch(row -> row.version().equals(version));
         completeChange();
-        cluster.runUntil(() -> cluster.getNode(departingId).getRows().isEmpty(), 5 * SECOND);
+        assertRemovedNodeKeepsRow(version);
+    }
+
+    @Test
+    void keepsTheUnsettledWritesOfANodeThatReturnsAfterItWasRemovedAsDead() {
+        Version version = cluster.openSession(departingId).putValue(KEY);
+        assertThat(cluster.getNode(departingId).getRows()).isEmpty();
+        replaceAsDead();
+        waitForRole(departingId, null);
+        cluster.runFor(5 * SECOND);
+
+        cluster.getNode(departingId).startNode();
+
+        assertRemovedNodeKeepsRow(version);
+    }
+
+    private void assertRemovedNodeKeepsRow(Version version) {
+        SimulatedNode node = cluster.getNode(departingId);
+        cluster.runFor(10 * SECOND);
+        assertThat(node.getProtocol().getMap().findNode(departingId)).isNull();
+        node.cutPower();
+        node.startNode();
+        cluster.runFor(5 * SECOND);
+        assertThat(node.getRows()).anyMatch(row -> row.version().equals(version));
     }
 
     @Test

@@ -311,7 +311,10 @@ public final class DurableState {
             }
             case LogRecord.SalvageFinished _ -> {
                 salvage.finishRecovery();
-                deleteDroppedCopies(map, shardId -> map.getShards().get(shardId).findMember(nodeId) == null);
+                if (mayDeleteCopies(map)) {
+                    deleteDroppedCopies(
+                            map, shardId -> map.getShards().get(shardId).findMember(nodeId) == null);
+                }
             }
             case LogRecord.RecordsLost _ -> {} // LogSalvage consumes it.
             case LogRecord.ShardCleared cleared -> clearShard(cleared);
@@ -506,7 +509,7 @@ public final class DurableState {
             int ancestorId = findAncestorId(newMap, shard);
             Member oldSelf = mapLogged ? map.getShards().get(ancestorId).findMember(nodeId) : null;
             Replica old = findReplica(ancestorId);
-            if (oldSelf != null && (self == null || self.joinEpoch() != oldSelf.joinEpoch())) {
+            if (oldSelf != null && (self == null ? mayDeleteCopies(newMap) : self.joinEpoch() != oldSelf.joinEpoch())) {
                 // A replica that has reopened since a damaged log has had its membership confirmed by all its peers.
                 if (!salvage.isActive() || (!salvage.isReplaying() && old != null && !old.isCollecting())) {
                     discardedShardIds.set(shard.id());
@@ -545,6 +548,11 @@ public final class DurableState {
         salvage.handleReplicasChanged();
     }
 
+    /** The {@link DeletionRule} proves nothing about the writes that the other members gave up with a dead node. */
+    private boolean mayDeleteCopies(ClusterMap currentMap) {
+        return !currentMap.getProperties().deadNodeIds().contains(nodeId);
+    }
+
     /** The control plane applied the {@link DeletionRule} before it committed the map that dropped this node. */
     private void deleteDroppedCopies(ClusterMap currentMap, IntPredicate isDroppedShard) {
         store.clearRows(currentMap.getLocators(isDroppedShard));
@@ -576,11 +584,16 @@ public final class DurableState {
                 .toList();
     }
 
-    /** Keeps the whole copy of a member that was taken for dead. Its rows are never served, and stay until its drop. */
+    /** Keeps the whole copy of a member that was taken for dead. Its rows are never served. */
     private void storeUnsettledWrites(Replica replica, LocatorSet locators) {
         for (HeldEntry held : listWrites(replica, locators)) {
             if (held.entry() instanceof Entry.Write write) {
-                mergeRow(new Row(write.key(), write.version(), write.value(), write.position(), List.of()));
+                mergeRow(new Row(
+                        write.key(),
+                        write.version(),
+                        write.value(),
+                        write.position(),
+                        write.dependencies().getDots()));
             }
         }
     }

@@ -62,10 +62,9 @@ public final class ChangePlanner {
             return initial;
         }
         var planner = new ChangePlanner(map, initial);
-        map.getShards().stream()
-                .flatMap(shard -> shard.members().stream())
-                .filter(member -> !member.isParticipant())
-                .forEach(member -> planner.removeNode(member.nodeId()).markDead(member.nodeId()));
+        ChangeStepper.findDeadNodeIds(map).stream()
+                .filter(nodeId -> map.findNode(nodeId) != null)
+                .forEach(nodeId -> planner.removeNode(nodeId).markDead(nodeId));
         planner.drainUnplaceableSites();
         return planner.createTarget();
     }

@@ -2,6 +2,7 @@ package io.causalkv.topology.change;
 
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Shard;
 import java.util.ArrayList;
@@ -76,7 +77,21 @@ public final class ChangeStepper {
         if (reasons.size() == pending.size()) {
             return new Step.Wait(reasons);
         }
-        return new Step.Install(registrars.recordTerms(current.createSuccessor(shards)));
+        return new Step.Install(registrars.recordTerms(recordDeadNodes(current.createSuccessor(shards))));
+    }
+
+    private static ClusterMap recordDeadNodes(ClusterMap map) {
+        return map.withProperties(map.getProperties().withDeadNodeIds(findDeadNodeIds(map)));
+    }
+
+    /** Returns the nodes that are DEAD members in {@code map}, or have been in an earlier one. */
+    static NodeSet findDeadNodeIds(ClusterMap map) {
+        return NodeSet.of(map.getShards().stream()
+                        .flatMap(shard -> shard.members().stream())
+                        .filter(member -> !member.isParticipant())
+                        .mapToInt(Member::nodeId)
+                        .toArray())
+                .uniteWith(map.getProperties().deadNodeIds());
     }
 
     /** Returns whether {@code current} is the last map of the change. */

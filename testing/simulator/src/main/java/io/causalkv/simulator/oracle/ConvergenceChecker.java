@@ -69,9 +69,10 @@ public final class ConvergenceChecker {
                 .map(row -> node + " has not purged " + row));
     }
 
-    /** Finds a row on a node that is no member of the row's shard. */
+    /** Finds a row on a node that is no member of the row's shard, and that was not removed as dead. */
     public Optional<String> findDroppedCopy() {
         return findInNodes(node -> node.getRows().stream()
+                .filter(_ -> !cluster.getMap().getProperties().deadNodeIds().contains(node.getId()))
                 .filter(row -> cluster.getShard(row.key()).findMember(node.getId()) == null)
                 .findFirst()
                 .map(row -> node + " has not freed " + row));
