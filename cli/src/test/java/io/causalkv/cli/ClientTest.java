@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -173,6 +174,22 @@ class ClientTest {
         assertThat(blocked.stream()
                         .map(future -> future.exceptionally(_ -> false).join()))
                 .contains(true);
+    }
+
+    @Test
+    void reportsEachWriteInAForkJoinPoolWithoutSpareThreads() throws Exception {
+        Session session = client.openSession();
+        try (var pool = new ForkJoinPool(
+                1, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, false, 1, 1, 1, null, 1, TimeUnit.MINUTES)) {
+            for (int index = 0; index < 10; index++) {
+                Key key = Key.of("orders", "pool-" + index);
+
+                Version version =
+                        pool.submit(() -> session.putText(key, "placed")).get(1, TimeUnit.MINUTES);
+
+                assertThat(session.getValue(key).version()).isEqualTo(version);
+            }
+        }
     }
 
     @Test

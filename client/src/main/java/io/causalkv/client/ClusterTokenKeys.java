@@ -21,12 +21,15 @@ final class ClusterTokenKeys implements Callback<byte[]> {
     }
 
     /** Waits for the first fetch, and throws a {@link CausalKvException} unless it succeeds in time. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The stage cannot fail.
     void awaitKeys(long timeoutMicros) {
         var timeout = new Failure(
                 ErrorCode.UNREACHABLE, "a seed supplied the cluster map, but no node in it supplied the token keys");
-        Optional<Failure> failure = firstOutcome
+        var callback = new BlockingCallback<Optional<Failure>>();
+        firstOutcome
                 .completeOnTimeout(Optional.of(timeout), timeoutMicros, TimeUnit.MICROSECONDS)
-                .join();
+                .thenAccept(callback::handleSuccess);
+        Optional<Failure> failure = callback.awaitResult();
         if (failure.isPresent()) {
             throw new CausalKvException(failure.get());
         }

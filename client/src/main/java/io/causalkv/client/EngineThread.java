@@ -12,7 +12,6 @@ import io.causalkv.core.map.Site;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
@@ -82,39 +81,40 @@ final class EngineThread {
 
     /** Returns a future for the application, which completes on the callback executor. */
     <T> CompletableFuture<T> submitTask(Task<T> task) {
-        return submitTask(task, callbackExecutor);
+        var future = new CompletableFuture<T>();
+        Failure refusal = handOffTask(
+                task,
+                Callback.of(
+                        result -> callbackExecutor.execute(() -> future.complete(result)),
+                        failure -> callbackExecutor.execute(
+                                () -> future.completeExceptionally(new CausalKvException(failure)))));
+        return refusal == null ? future : CompletableFuture.failedFuture(new CausalKvException(refusal));
     }
 
-    private <T> CompletableFuture<T> submitTask(Task<T> task, Executor executor) {
-        var future = new CompletableFuture<T>();
-        Callback<T> callback = Callback.of(
-                result -> executor.execute(() -> future.complete(result)),
-                failure -> executor.execute(() -> future.completeExceptionally(new CausalKvException(failure))));
+    /** Returns the result of {@code task}, or throws its failure as a {@link CausalKvException}. */
+    <T> T runTask(Task<T> task) {
+        var callback = new BlockingCallback<T>();
+        Failure refusal = handOffTask(task, callback);
+        if (refusal != null) {
+            throw new CausalKvException(refusal);
+        }
+        return callback.awaitResult();
+    }
+
+    /** Returns null if the event loop will start {@code task}, and otherwise why it will not. */
+    private <T> @Nullable Failure handOffTask(Task<T> task, Callback<T> callback) {
         if (!handoffPermits.tryAcquire()) {
-            return createFailedFuture(ErrorCode.OVERLOADED, "the queue of the client's I/O thread is full");
+            return new Failure(ErrorCode.OVERLOADED, "the queue of the client's I/O thread is full");
         }
         try {
             loop.execute(() -> {
                 handoffPermits.release();
                 task.startTask(engine, callback);
             });
-            return future;
+            return null;
         } catch (RejectedExecutionException e) {
             handoffPermits.release();
-            return createFailedFuture(ErrorCode.CLOSED, "the client is closed");
-        }
-    }
-
-    /** Waits for the outcome, also if the thread is interrupted: only the outcome tells whether a write was saved. */
-    <T> T runTask(Task<T> task) {
-        try {
-            return submitTask(task, Runnable::run).join();
-        } catch (CompletionException e) {
-            if (e.getCause() instanceof CausalKvException cause) {
-                cause.fillInStackTrace(); // The caller's stack is of use; the I/O thread's is not.
-                throw cause;
-            }
-            throw e;
+            return new Failure(ErrorCode.CLOSED, "the client is closed");
         }
     }
 
@@ -131,9 +131,5 @@ final class EngineThread {
         }
         Site site = engine.getBoundSite();
         boundSite = site == null ? "" : site.name();
-    }
-
-    private static <T> CompletableFuture<T> createFailedFuture(ErrorCode code, String message) {
-        return CompletableFuture.failedFuture(new CausalKvException(new Failure(code, message)));
     }
 }
