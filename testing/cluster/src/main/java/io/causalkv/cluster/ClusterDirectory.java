@@ -7,24 +7,21 @@ import io.causalkv.server.admin.Json;
 import io.causalkv.server.security.ClientCredentials;
 import io.causalkv.server.security.SecurityStore;
 import io.causalkv.storage.io.Disk;
+import io.causalkv.storage.io.LockFile;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** The files of a local cluster. They hold all its state, so any number of processes can operate on one cluster. */
 final class ClusterDirectory {
     private static final int REPORTED_LOG_LINES = 15;
     static final String MAP_FILE_NAME = "cluster-map.bin";
     static final String CONFIG_FILE_NAME = "node.yaml";
-
-    /** A file lock excludes only other processes. */
-    private static final ReentrantLock THREAD_LOCK = new ReentrantLock();
 
     private final Path root;
 
@@ -115,20 +112,17 @@ final class ClusterDirectory {
 
     /** Applies {@code update} under an exclusive lock. It is saved even if it fails, so that no pid is forgotten. */
     ClusterState updateState(Update update) throws IOException {
-        THREAD_LOCK.lock();
-        try (var lockFile =
-                FileChannel.open(root.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-            lockFile.lock();
+        var updated = new AtomicReference<ClusterState>();
+        LockFile.runLocked(root, "cluster.lock", () -> {
             ClusterState state = readState();
             try {
                 update.apply(state);
             } finally {
                 writeState(state);
             }
-            return state;
-        } finally {
-            THREAD_LOCK.unlock();
-        }
+            updated.set(state);
+        });
+        return Objects.requireNonNull(updated.get());
     }
 
     /** Saves progress within an {@link Update}. */

@@ -3,6 +3,7 @@ package io.causalkv.server.security;
 import io.causalkv.client.tls.Authorities;
 import io.causalkv.core.Limits;
 import io.causalkv.storage.io.Disk;
+import io.causalkv.storage.io.LockFile;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -22,13 +23,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.snakeyaml.engine.v2.api.Dump;
 import org.snakeyaml.engine.v2.api.DumpSettings;
 
 /**
  * The operator's directory of all secrets of a cluster, which only its owner can read. The subdirectory {@code node} is
- * copied to the nodes; the authority's key and the passwords stay here.
+ * copied to the nodes; the authority's key and the passwords stay here. Concurrent changes, by any processes, take turns.
  */
 public record SecurityStore(Path directory) {
     public static final String ADMIN_USER = "admin";
@@ -42,16 +44,21 @@ public record SecurityStore(Path directory) {
             throws IOException {
         var store = new SecurityStore(directory);
         SecurityFiles files = store.getNodeFiles();
-        if (Files.exists(store.getAuthorityKeyFile()) || Files.exists(files.directory())) {
-            throw new IllegalArgumentException(directory + " already contains a cluster's secrets");
-        }
-        var authority = CertificateAuthority.createAuthority();
-        store.writeNodeIdentity(authority, hosts, certificateLifetime);
-        writeSecret(files.getAuthorityFile(), CertificateAuthority.formatPem(authority.certificate()));
-        writeSecret(store.getAuthorityKeyFile(), CertificateAuthority.formatPem(authority.privateKey()));
-        store.writeTokenKeys(List.of(generateSecret(), generateSecret()));
-        store.writeUsers(List.of());
-        store.setUser(ADMIN_USER, Map.of(Principal.ALL_KEYSPACES, Right.ADMIN));
+        createPrivateDirectory(directory);
+        store.runLocked(() -> {
+            if (Files.exists(store.getAuthorityKeyFile()) || Files.exists(files.directory())) {
+                throw new IllegalArgumentException(directory + " already contains a cluster's secrets");
+            }
+            var authority = CertificateAuthority.createAuthority();
+            store.writeNodeIdentity(authority, hosts, certificateLifetime);
+            writeSecret(files.getAuthorityFile(), CertificateAuthority.formatPem(authority.certificate()));
+            writeSecret(store.getAuthorityKeyFile(), CertificateAuthority.formatPem(authority.privateKey()));
+            store.writeTokenKeys(List.of(generateSecret(), generateSecret()));
+            store.writeUsers(List.of(new User(
+                    ADMIN_USER,
+                    List.of(store.generatePassword(ADMIN_USER)),
+                    Map.of(Principal.ALL_KEYSPACES, Right.ADMIN))));
+        });
         return store;
     }
 
@@ -98,28 +105,34 @@ public record SecurityStore(Path directory) {
                 throw new IllegalArgumentException("'%s' is not the name of a keyspace".formatted(keyspace));
             }
         }
-        Map<String, User> users = readUsers();
-        User existing = users.get(userName);
-        List<String> hashes = existing == null ? List.of(generatePassword(userName)) : existing.passwordHashes();
-        users.put(userName, new User(userName, hashes, rights));
-        writeUsers(users.values());
+        runLocked(() -> {
+            Map<String, User> users = readUsers();
+            User existing = users.get(userName);
+            List<String> hashes = existing == null ? List.of(generatePassword(userName)) : existing.passwordHashes();
+            users.put(userName, new User(userName, hashes, rights));
+            writeUsers(users.values());
+        });
     }
 
     /** Gives a user a new password. With {@code keepPrevious}, the one before it stays valid until the next call. */
     public void rotatePassword(String userName, boolean keepPrevious) throws IOException {
-        Map<String, User> users = readUsers();
-        User user = getUser(users, userName);
-        var hashes = new ArrayList<>(List.of(generatePassword(userName)));
-        user.passwordHashes().stream().limit(keepPrevious ? 1 : 0).forEach(hashes::add);
-        users.put(userName, new User(userName, hashes, user.rights()));
-        writeUsers(users.values());
+        runLocked(() -> {
+            Map<String, User> users = readUsers();
+            User user = getUser(users, userName);
+            var hashes = new ArrayList<>(List.of(generatePassword(userName)));
+            user.passwordHashes().stream().limit(keepPrevious ? 1 : 0).forEach(hashes::add);
+            users.put(userName, new User(userName, hashes, user.rights()));
+            writeUsers(users.values());
+        });
     }
 
     public void removeUser(String userName) throws IOException {
-        Map<String, User> users = readUsers();
-        users.remove(getUser(users, userName).name());
-        writeUsers(users.values());
-        Files.deleteIfExists(getPasswordFile(userName));
+        runLocked(() -> {
+            Map<String, User> users = readUsers();
+            users.remove(getUser(users, userName).name());
+            writeUsers(users.values());
+            Files.deleteIfExists(getPasswordFile(userName));
+        });
     }
 
     /**
@@ -127,39 +140,49 @@ public record SecurityStore(Path directory) {
      * A new key becomes the second, and the {@code retainedCount} most recent signing keys still verify.
      */
     public void rotateTokenKeys(int retainedCount) throws IOException {
-        var previous = new ArrayList<>(getNodeFiles().readTokenKeyLines());
-        var keys =
-                new ArrayList<>(List.of(previous.size() > 1 ? previous.remove(1) : generateSecret(), generateSecret()));
-        previous.stream().limit(retainedCount).forEach(keys::add);
-        writeTokenKeys(keys);
+        runLocked(() -> {
+            var previous = new ArrayList<>(getNodeFiles().readTokenKeyLines());
+            var keys = new ArrayList<>(
+                    List.of(previous.size() > 1 ? previous.remove(1) : generateSecret(), generateSecret()));
+            previous.stream().limit(retainedCount).forEach(keys::add);
+            writeTokenKeys(keys);
+        });
     }
 
     /** Replaces the node's key, and its certificate with one for {@code hosts} and loopback. */
     public void renewCertificate(Collection<String> hosts, Duration lifetime) throws IOException {
-        writeNodeIdentity(readSigningAuthority(), hosts, lifetime);
+        runLocked(() -> writeNodeIdentity(readSigningAuthority(), hosts, lifetime));
     }
 
     /** Generates the authority that signs from now on, and adds it to the trusted ones. */
     public void addAuthority() throws IOException {
-        var authority = CertificateAuthority.createAuthority();
-        Path authorityFile = getNodeFiles().getAuthorityFile();
-        // In this order, an interruption leaves a key that matches one of the certificates.
-        writeSecret(
-                authorityFile,
-                CertificateAuthority.formatPem(authority.certificate()) + Files.readString(authorityFile));
-        writeSecret(getAuthorityKeyFile(), CertificateAuthority.formatPem(authority.privateKey()));
+        runLocked(() -> {
+            var authority = CertificateAuthority.createAuthority();
+            Path authorityFile = getNodeFiles().getAuthorityFile();
+            // In this order, an interruption leaves a key that matches one of the certificates.
+            writeSecret(
+                    authorityFile,
+                    CertificateAuthority.formatPem(authority.certificate()) + Files.readString(authorityFile));
+            writeSecret(getAuthorityKeyFile(), CertificateAuthority.formatPem(authority.privateKey()));
+        });
     }
 
     /** Removes all authorities but the signing one, which revokes every certificate that they have signed. */
     public void removeOldAuthorities() throws IOException {
-        SecurityFiles files = getNodeFiles();
-        X509Certificate signing = readSigningAuthority().certificate();
-        List<X509Certificate> chain = Authorities.readCertificates(files.getCertificateFile());
-        if (new Authorities(List.of(signing)).findIssuer(chain, Instant.now()) == null) {
-            throw new IllegalArgumentException("the certificate in " + files.getCertificateFile()
-                    + " has expired or is from an old authority; run 'security renew-certificate' first");
-        }
-        writeSecret(files.getAuthorityFile(), CertificateAuthority.formatPem(signing));
+        runLocked(() -> {
+            SecurityFiles files = getNodeFiles();
+            X509Certificate signing = readSigningAuthority().certificate();
+            List<X509Certificate> chain = Authorities.readCertificates(files.getCertificateFile());
+            if (new Authorities(List.of(signing)).findIssuer(chain, Instant.now()) == null) {
+                throw new IllegalArgumentException("the certificate in " + files.getCertificateFile()
+                        + " has expired or is from an old authority; run 'security renew-certificate' first");
+            }
+            writeSecret(files.getAuthorityFile(), CertificateAuthority.formatPem(signing));
+        });
+    }
+
+    private void runLocked(LockFile.Action change) throws IOException {
+        LockFile.runLocked(directory, "security.lock", change);
     }
 
     private Path getAuthorityKeyFile() {
@@ -229,11 +252,15 @@ public record SecurityStore(Path directory) {
 
     /** Replaces {@code file} atomically. A temporary file is readable only by its owner from the start. */
     private static void writeSecret(Path file, String text) throws IOException {
-        Path parent = Files.createDirectories(
-                file.toAbsolutePath().getParent(),
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        Path parent = createPrivateDirectory(
+                Objects.requireNonNull(file.toAbsolutePath().getParent()));
         Path temporaryFile = Files.createTempFile(parent, "secret", ".tmp");
         Files.writeString(temporaryFile, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
         Disk.renameFile(temporaryFile, file);
+    }
+
+    private static Path createPrivateDirectory(Path directory) throws IOException {
+        return Files.createDirectories(
+                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     }
 }

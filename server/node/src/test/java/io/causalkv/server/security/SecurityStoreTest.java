@@ -14,8 +14,15 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +50,36 @@ class SecurityStoreTest {
             }
         }
         assertThat(store.readCredentials("admin").toString()).doesNotContain(password);
+    }
+
+    @Test
+    void appliesAllConcurrentChanges() throws Exception {
+        store.setUser("former", Map.of("*", Right.READ));
+        List<String> newUsers =
+                IntStream.range(0, 15).mapToObj(index -> "user" + index).toList();
+        var start = new CyclicBarrier(newUsers.size() + 1);
+        var changes = new ArrayList<Callable<Boolean>>();
+        changes.add(() -> {
+            start.await();
+            store.removeUser("former");
+            return true;
+        });
+        newUsers.forEach(user -> changes.add(() -> {
+            start.await();
+            store.setUser(user, Map.of("carts", Right.WRITE));
+            return true;
+        }));
+
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            for (Future<Boolean> change : executor.invokeAll(changes)) {
+                change.get();
+            }
+        }
+
+        assertThat(store.getNodeFiles().readUsers())
+                .extracting(User::name)
+                .containsAll(newUsers)
+                .doesNotContain("former");
     }
 
     @Test
