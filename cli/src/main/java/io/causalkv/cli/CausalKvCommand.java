@@ -7,6 +7,9 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.RunLast;
 import picocli.CommandLine.ScopeType;
 
 /**
@@ -87,8 +90,23 @@ public final class CausalKvCommand {
                 // A key or value that starts with @ is text, not the name of an argument file.
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionStrategy(CausalKvCommand::executeCommand)
                 .setParameterExceptionHandler(errorReporter)
                 .setExecutionExceptionHandler(errorReporter);
+    }
+
+    /** Refuses U+FFFD, with which the JVM replaces the bytes of an argument that it cannot decode. */
+    private static int executeCommand(ParseResult parsed) {
+        for (String argument : parsed.originalArgs()) {
+            if (argument.indexOf('\uFFFD') >= 0) {
+                throw new ParameterException(
+                        parsed.asCommandLineList().getLast(),
+                        "argument " + (parsed.originalArgs().indexOf(argument) + 1)
+                                + " is not valid UTF-8, or contains U+FFFD; write the bytes of a key as %XX,"
+                                + " and pass a value with --value-file");
+            }
+        }
+        return new RunLast().execute(parsed);
     }
 
     /** Returns the {@link System#nanoTime} at which the command was invoked, which is before the JVM has started up. */

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -118,18 +119,31 @@ public final class ConnectionOptions {
         return Duration.ofMillis(timeoutMillis);
     }
 
-    public ClientBuilder createClientBuilder() throws IOException {
+    /**
+     * Returns a client with these options and those that {@code customizer} sets. Later connections expect its cluster.
+     *
+     * @throws IllegalArgumentException if the seeds that answer belong to different clusters
+     */
+    public CausalKvClient connectClient(UnaryOperator<ClientBuilder> customizer) throws IOException {
         ClientBuilder builder = CausalKvClient.createBuilder()
                 .setSeeds(getSeedAddresses())
                 .setClusterId(getClusterId())
                 .setCredentials(getUser(), getPassword())
                 .setTimeout(getTimeout());
         SslContext sslContext = getSslContext();
-        return sslContext == null ? builder : builder.setSslContext(sslContext);
-    }
-
-    public CausalKvClient connectClient() throws IOException {
-        return createClientBuilder().connect();
+        CausalKvClient client = customizer
+                .apply(sslContext == null ? builder : builder.setSslContext(sslContext))
+                .connect();
+        try {
+            if (clusterId == Endpoint.ANY_CLUSTER && seeds.size() > 1) {
+                SeedSelector.checkSeeds(this, client.getClusterId());
+            }
+        } catch (IOException | RuntimeException e) {
+            client.close();
+            throw e;
+        }
+        clusterId = client.getClusterId();
+        return client;
     }
 
     /** Returns a function that connects to any node of the map. */

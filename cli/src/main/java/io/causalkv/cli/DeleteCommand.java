@@ -3,7 +3,7 @@ package io.causalkv.cli;
 import io.causalkv.client.Session;
 import io.causalkv.client.model.KeyText;
 import io.causalkv.core.Key;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -13,8 +13,13 @@ final class DeleteCommand extends SessionCommand {
     private String keyText = "";
 
     @Override
-    Consumer<Session> prepareRequest() {
+    boolean isWrite() {
+        return true;
+    }
+
+    @Override
+    Function<Session, Runnable> prepareRequest() {
         Key key = KeyText.parseKey(keyText);
-        return session -> printWrite(key, session.deleteValue(key));
+        return session -> createWritePrinter(key, session.deleteValue(key));
     }
 }

@@ -7,8 +7,9 @@ import io.causalkv.core.Key;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -22,30 +23,49 @@ final class GetCommand extends SessionCommand {
     @Option(
             names = "--value-file",
             paramLabel = "FILE",
-            description = "Write the exact bytes of the value to this file instead.")
+            description = "Write the exact bytes of the value to this file instead. An absent key deletes the file.")
     private @Nullable Path valueFile;
 
     @Override
-    Consumer<Session> prepareRequest() {
+    Function<Session, Runnable> prepareRequest() {
         Key key = KeyText.parseKey(keyText);
-        return session -> printValue(session.getValue(key));
+        return session -> {
+            ReadResult result = session.getValue(key);
+            return () -> printValue(result);
+        };
     }
 
     private void printValue(ReadResult result) {
         byte[] value = result.value();
-        if (value != null && valueFile != null) {
-            try {
-                Files.write(valueFile, value);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+        if (valueFile != null) {
+            writeValueFile(valueFile, value);
         }
+        Item item = Item.of(result);
         if (output.isJson()) {
-            output.printResult(Item.of(result), () -> "");
+            output.printResult(item, () -> "");
         } else if (value == null) {
             output.printProgress("not found: " + result.key());
+        } else if (valueFile == null && item.value() != null) {
+            output.getOutputWriter().println(item.value());
         } else if (valueFile == null) {
-            output.getOutputWriter().println(result.getText());
+            // The output writer takes only text.
+            System.out.writeBytes(value);
+            System.out.println();
+        }
+    }
+
+    /** An absent key leaves no earlier contents: a regular file is deleted, and a link, pipe or device gets no bytes. */
+    private static void writeValueFile(Path file, byte @Nullable [] value) {
+        try {
+            if (value != null) {
+                Files.write(file, value);
+            } else if (Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+                Files.delete(file);
+            } else if (Files.exists(file)) {
+                Files.write(file, new byte[0]);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 }

@@ -47,7 +47,7 @@ final class LoadOptions {
 
     static CausalKvClient connectClient(ConnectionOptions connection) throws IOException {
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_CLIENT_THREADS);
-        return connection.createClientBuilder().setThreadCount(threadCount).connect();
+        return connection.connectClient(builder -> builder.setThreadCount(threadCount));
     }
 
     LoadTarget createTarget(ConnectionOptions connection, CausalKvClient client, Progress progress) throws IOException {

@@ -10,7 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -28,10 +28,15 @@ final class PutCommand extends SessionCommand {
     private @Nullable Path valueFile;
 
     @Override
-    Consumer<Session> prepareRequest() throws IOException {
+    boolean isWrite() {
+        return true;
+    }
+
+    @Override
+    Function<Session, Runnable> prepareRequest() throws IOException {
         Key key = KeyText.parseKey(keyText);
         byte[] value = readValue();
-        return session -> printWrite(key, session.putValue(key, value));
+        return session -> createWritePrinter(key, session.putValue(key, value));
     }
 
     private byte[] readValue() throws IOException {

@@ -9,13 +9,12 @@ import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -68,53 +67,81 @@ abstract class SessionCommand implements Callable<Integer> {
     /** The JSON form of a failure. */
     record FailedRequest(String error, ErrorCode code, boolean retryable, boolean indeterminate) {}
 
-    /** Checks the arguments, and returns the request, which prints its result. */
-    abstract Consumer<Session> prepareRequest() throws IOException;
+    /** Checks the arguments, and returns the request. That returns the action which prints its result. */
+    abstract Function<Session, Runnable> prepareRequest() throws IOException;
+
+    /** Returns whether the request writes a key. */
+    boolean isWrite() {
+        return false;
+    }
 
     @Override
     public final Integer call() throws IOException {
-        Consumer<Session> request = prepareRequest();
-        String token = tokenFile != null && Files.exists(tokenFile)
-                ? Files.readString(tokenFile).strip()
-                : "";
-        try (CausalKvClient client =
-                connection.createClientBuilder().setSite(site).connect()) {
-            Session session = token.isEmpty() ? client.openSession() : client.resumeSession(token);
-            // Saving first finds an unwritable file before a write is made that the file could not record.
-            saveToken(session);
-            try {
-                request.accept(session);
-            } finally {
-                saveToken(session);
+        Function<Session, Runnable> request = prepareRequest();
+        TokenFile file = tokenFile == null ? null : new TokenFile(tokenFile);
+        try (CausalKvClient client = connection.connectClient(builder -> builder.setSite(site))) {
+            Session session = client.openSession();
+            if (file == null) {
+                request.apply(session).run();
+                return ExitStatus.SUCCESS;
             }
-            return ExitStatus.SUCCESS;
+            // Saving first finds an unwritable file before a write is made that the file could not record.
+            file.mergeSession(session);
+            return runRequest(request, session, file);
         } catch (CausalKvException e) {
             return reportFailure(e);
         }
     }
 
-    final void printWrite(Key key, Version version) {
-        output.printResult(new SavedWrite(key.toString(), version), () -> "OK");
+    final Runnable createWritePrinter(Key key, Version version) {
+        return () -> output.printResult(new SavedWrite(key.toString(), version), () -> "OK");
+    }
+
+    /** Prints a result only after the file has recorded it: whoever sees the output may start the next command. */
+    private int runRequest(Function<Session, Runnable> request, Session session, TokenFile file) {
+        Runnable printer;
+        try {
+            printer = request.apply(session);
+        } catch (CausalKvException failure) {
+            try {
+                file.mergeSession(session);
+            } catch (IOException | CausalKvException e) {
+                output.printProgress("causalkv: " + describeUnsavedSession(e));
+            }
+            throw failure;
+        }
+        try {
+            file.mergeSession(session);
+        } catch (IOException | CausalKvException e) {
+            String message = (isWrite() ? "the write is saved, but " : "") + describeUnsavedSession(e);
+            printFailure(
+                    message,
+                    e instanceof CausalKvException failure
+                            ? new FailedRequest(message, failure.getCode(), failure.isRetryable(), isWrite())
+                            : Map.of("error", message, "indeterminate", isWrite()));
+            return ExitStatus.FAILURE;
+        }
+        printer.run();
+        return ExitStatus.SUCCESS;
+    }
+
+    private String describeUnsavedSession(Exception cause) {
+        return "the session could not be saved in " + tokenFile + ": " + cause.getMessage();
+    }
+
+    private void printFailure(String message, Object document) {
+        output.printProgress("causalkv: " + message);
+        if (output.isJson()) {
+            output.printResult(document, () -> message);
+        }
     }
 
     private int reportFailure(CausalKvException failure) {
         String message = String.valueOf(failure.getMessage());
-        output.printProgress("causalkv: " + message);
-        if (output.isJson()) {
-            output.printResult(
-                    new FailedRequest(message, failure.getCode(), failure.isRetryable(), failure.isIndeterminate()),
-                    () -> message);
-        }
+        printFailure(
+                message,
+                new FailedRequest(message, failure.getCode(), failure.isRetryable(), failure.isIndeterminate()));
         boolean denied = failure.getCode() == ErrorCode.UNAUTHENTICATED || failure.getCode() == ErrorCode.FORBIDDEN;
         return failure.isRetryable() || denied ? ExitStatus.FAILURE : ExitStatus.BAD_INPUT;
-    }
-
-    private void saveToken(Session session) throws IOException {
-        if (tokenFile != null) {
-            Path target = Files.exists(tokenFile) ? tokenFile.toRealPath() : tokenFile.toAbsolutePath();
-            Path temporary = Files.createTempFile(target.resolveSibling("."), ".token", null);
-            Files.writeString(temporary, session.exportToken() + "\n");
-            Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
-        }
     }
 }

@@ -1,9 +1,12 @@
 package io.causalkv.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causalkv.client.CausalKvClient;
+import io.causalkv.client.ClientBuilder;
 import io.causalkv.client.model.Address;
+import io.causalkv.client.model.CausalKvException;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.wire.ClusterMapCodec;
 import io.causalkv.server.NodeServer;
@@ -13,13 +16,18 @@ import io.causalkv.topology.NodeAddress;
 import io.causalkv.topology.TopologyReader;
 import io.causalkv.topology.placement.Placement;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SeedSelectorTest {
     private static final String HOST = "127.0.0.1";
@@ -27,12 +35,14 @@ class SeedSelectorTest {
     @TempDir
     Path directory;
 
-    @Test
-    void refusesSeedsOfDifferentClusters() throws IOException {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"topology remove-node a/0", "put carts/1 x", "get carts/1", "delete carts/1", "scan carts/1"})
+    void refusesSeedsOfDifferentClusters(String command) throws IOException {
         try (NodeServer first = startFirstNode(1);
                 NodeServer second = startFirstNode(2)) {
             CommandResult result = CommandResult.runCommand(
-                    "topology", "remove-node", "a/0", "--seed=" + getAddress(first) + "," + getAddress(second));
+                    (command + " --seed=" + getAddress(first) + "," + getAddress(second)).split(" ", -1));
 
             assertThat(result.exitStatus()).isEqualTo(ExitStatus.BAD_INPUT);
             assertThat(result.errors()).contains("belong to different clusters, with the ids [1, 2]");
@@ -53,6 +63,46 @@ class SeedSelectorTest {
             // The token of an empty session depends only on the cluster id.
             assertThat(client.openSession().exportToken())
                     .isEqualTo(ownClient.openSession().exportToken());
+        }
+    }
+
+    @Test
+    void allThreadsOfAClientExpectTheClusterOfTheFirst() throws IOException {
+        try (NodeServer first = startFirstNode(1);
+                NodeServer second = startFirstNode(2);
+                var proxy = new ServerSocket(0, 2, InetAddress.ofLiteral(HOST))) {
+            Thread.startVirtualThread(() -> forwardConnections(proxy, List.of(first, second)));
+            ClientBuilder builder = CausalKvClient.createBuilder()
+                    .setSeeds(HOST + ":" + proxy.getLocalPort())
+                    .setTimeout(Duration.ofMinutes(1))
+                    .setThreadCount(2);
+
+            assertThatThrownBy(() -> builder.connect().close())
+                    .isInstanceOf(CausalKvException.class)
+                    .hasMessageContainingAll("no seed supplied the cluster map", "in cluster 2, not 1");
+        }
+    }
+
+    /** Forwards one connection to each of {@code targets} in turn. */
+    private static void forwardConnections(ServerSocket proxy, List<NodeServer> targets) {
+        try {
+            for (NodeServer target : targets) {
+                Socket client = proxy.accept();
+                var node = new Socket(
+                        InetAddress.ofLiteral(HOST), getAddress(target).port());
+                Thread.startVirtualThread(() -> copyBytes(client, node));
+                Thread.startVirtualThread(() -> copyBytes(node, client));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void copyBytes(Socket source, Socket target) {
+        try (target) {
+            source.getInputStream().transferTo(target.getOutputStream());
+        } catch (IOException closed) {
+            // The opposite direction has ended.
         }
     }
 

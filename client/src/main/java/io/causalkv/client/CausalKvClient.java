@@ -105,6 +105,11 @@ public final class CausalKvClient implements AutoCloseable {
         });
     }
 
+    /** Returns the id of the cluster, which {@link ClientBuilder#setClusterId} takes. */
+    public int getClusterId() {
+        return tokenCodec.getClusterId();
+    }
+
     /** Returns the name of the site that the client is bound to, which is not the preferred one during its outage. */
     public String getBoundSite() {
         return threads.get(0).getBoundSite();

@@ -148,7 +148,7 @@ public final class ClientBuilder {
                 var thread = new EngineThread(group.next(), sslContexts, threadConfig, callbacks);
                 threads.add(thread);
                 clusterId = thread.awaitMap().getClusterId();
-                threadConfig = config.withSite(thread.getBoundSite());
+                threadConfig = config.withSite(thread.getBoundSite()).withClusterId(clusterId);
             }
             return new CausalKvClient(
                     group,

@@ -86,10 +86,13 @@ public final class CausalKvBinding extends DB {
     @Override
     public Status insert(String table, String key, Map<String, ByteIterator> values) {
         Status status = update(table, key, values);
-        if (status.isOk()) {
-            getShared().publishInsert(Key.of(table, key), getSession().exportToken());
+        if (!status.isOk()) {
+            return status;
         }
-        return status;
+        return runOperation(() -> {
+            getShared().publishInsert(Key.of(table, key), getSession().exportToken());
+            return Status.OK;
+        });
     }
 
     @Override
@@ -104,7 +107,7 @@ public final class CausalKvBinding extends DB {
         if (token != null) {
             getSession().importToken(token);
         }
-        return getSession().streamPartition(record).toList();
+        return getSession().getPartition(record);
     }
 
     private Status writeItems(List<Mutation> mutations) {

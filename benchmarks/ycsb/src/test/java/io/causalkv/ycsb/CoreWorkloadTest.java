@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -53,11 +55,7 @@ class CoreWorkloadTest {
 
     @Test
     void updatesOneFieldAndDeletesRecord() throws DBException {
-        var properties = new Properties();
-        properties.setProperty("causalkv.seeds", seeds);
-        var binding = new CausalKvBinding();
-        binding.setProperties(properties);
-        binding.init();
+        CausalKvBinding binding = createBinding();
         try {
             binding.insert("users", "ana", StringByteIterator.getByteIteratorMap(Map.of("a", "1", "b", "2", "c", "3")));
             binding.update("users", "ana", StringByteIterator.getByteIteratorMap(Map.of("b", "4")));
@@ -69,6 +67,55 @@ class CoreWorkloadTest {
         } finally {
             binding.cleanup();
         }
+    }
+
+    @Test
+    void readsARecordOfSeveralPagesFromOneSnapshot() throws DBException {
+        CausalKvBinding writer = createBinding();
+        CausalKvBinding reader = createBinding();
+        String photo = "x".repeat(600_000);
+        assertThat(writer.insert(
+                        "users",
+                        "bo",
+                        StringByteIterator.getByteIteratorMap(
+                                Map.of("a", "0", "b", photo, "c", photo, "d", photo, "e", photo, "z", "0"))))
+                .isEqualTo(Status.OK);
+        var stopped = new AtomicBoolean();
+        CompletableFuture<Void> writes = CompletableFuture.runAsync(() -> {
+            for (int number = 1; !stopped.get(); number++) {
+                if (updateField(writer, "a", number).isOk()) {
+                    updateField(writer, "z", number);
+                }
+            }
+        });
+
+        try {
+            for (int index = 0; index < 50; index++) {
+                var result = new HashMap<String, ByteIterator>();
+                assertThat(reader.read("users", "bo", Set.of("a", "z"), result)).isEqualTo(Status.OK);
+                Map<String, String> fields = StringByteIterator.getStringMap(result);
+                assertThat(Integer.parseInt(fields.get("a"))).isGreaterThanOrEqualTo(Integer.parseInt(fields.get("z")));
+            }
+        } finally {
+            stopped.set(true);
+            writes.join();
+            writer.cleanup();
+            reader.cleanup();
+        }
+    }
+
+    private static Status updateField(CausalKvBinding binding, String field, int number) {
+        return binding.update(
+                "users", "bo", StringByteIterator.getByteIteratorMap(Map.of(field, Integer.toString(number))));
+    }
+
+    private static CausalKvBinding createBinding() throws DBException {
+        var properties = new Properties();
+        properties.setProperty("causalkv.seeds", seeds);
+        var binding = new CausalKvBinding();
+        binding.setProperties(properties);
+        binding.init();
+        return binding;
     }
 
     /** Runs YCSB's own client, and returns its counts of each return status. */

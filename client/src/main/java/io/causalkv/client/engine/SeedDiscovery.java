@@ -102,7 +102,8 @@ final class SeedDiscovery {
         private long connectMicros;
         private long retryMicros = Long.MIN_VALUE;
         private int connectionNumber;
-        private int nodeId = -1;
+        private Reply.@Nullable NodeState nodeState;
+        private long stateMicros;
 
         Seed(Address address, int addressIndex) {
             this.addressIndex = addressIndex;
@@ -168,16 +169,25 @@ final class SeedDiscovery {
         private void handleSeedReply(Reply reply) {
             ClusterMap map = dispatcher.findMap();
             if (reply instanceof Reply.NodeState state) {
-                nodeId = state.nodeId();
-                dispatcher.view.recordTime(state, connectMicros, dispatcher.host.getMonotonicMicros());
-                if (map != null && state.epoch() > map.getEpoch()) {
+                nodeState = state;
+                stateMicros = dispatcher.host.getMonotonicMicros();
+                // Until there is a map, the seeds may belong to different clusters, each with its own time.
+                if (map == null) {
+                    return;
+                }
+                dispatcher.view.recordTime(state, connectMicros, stateMicros);
+                if (state.epoch() > map.getEpoch()) {
                     Objects.requireNonNull(connection).sendRequest(new Request.FetchMap(NodeLink.FETCH_MAP_ID));
-                } else if (map != null) {
+                } else {
                     failConnection("no newer map");
                 }
             } else if (reply instanceof Reply.CurrentMap current) {
                 closeConnection();
-                Node node = current.map().findNode(nodeId);
+                Node node = null;
+                if (nodeState != null) {
+                    dispatcher.view.recordTime(nodeState, connectMicros, stateMicros);
+                    node = current.map().findNode(nodeState.nodeId());
+                }
                 dispatcher.installMap(current.map(), node == null ? 0 : node.siteId());
             } else if (reply instanceof Reply.Failure failure) {
                 if (failure.code().isRetryable() || failure.code() == ErrorCode.FOREIGN_CLUSTER || map != null) {

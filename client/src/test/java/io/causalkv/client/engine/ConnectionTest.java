@@ -45,6 +45,20 @@ class ConnectionTest extends EngineFixture {
     }
 
     @Test
+    void takesTheClusterTimeOnlyFromTheSeedThatSuppliesTheMap() {
+        long foreignMicros = cluster.getClusterTime() + 3_600_000_000L;
+        cluster.nodes.get(3).interceptor = request -> request instanceof Request.Hello
+                ? new Reply.NodeState(request.id(), 3, 99, 0, foreignMicros, true, cluster.liveNodes, false)
+                : new Reply.Failure(request.id(), ErrorCode.OVERLOADED, "refused");
+        cluster.nodes.forEach(node -> node.available = false);
+
+        restartEngine(CONFIG.withSeeds(List.of(new Address("host", 4), new Address("host", 1))));
+
+        assertThat(engine.getMap()).isNotNull();
+        assertThat(engine.getClusterTimeMicros()).isBetween(FakeCluster.START_TIME_MICROS, cluster.getClusterTime());
+    }
+
+    @Test
     void idleClientKeepsOneConnectionAndPingsTwiceAMinute() {
         cluster.map = FakeCluster.createMap(0, 3);
         restartEngine(CONFIG);
