@@ -103,6 +103,34 @@ class MissingVolumesTest {
         assertThat(fetchMetrics()).contains("causalkv_shard_lost{shard=\"0\"} 0");
     }
 
+    @Test
+    void refusesTheShardIfOneVolumeIsAnOldCopyAndAnotherIsMissing() throws Exception {
+        startNodes();
+        waitUntilHealthy();
+        stopNodes();
+        Path volume = directory.resolve("data/site1-0");
+        try (Stream<Path> files = Files.walk(volume)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, directory.resolve("old-copy").resolve(volume.relativize(file)));
+            }
+        }
+        startNodes();
+        waitUntilHealthy();
+        assertThat(runCommand("put", "carts/alice", "book").exitStatus()).isZero();
+        stopNodes();
+        Path volumes = Files.createDirectory(directory.resolve("volumes"));
+        Files.move(volume, volumes.resolve("site1-0"));
+        Files.move(directory.resolve("old-copy"), volume);
+        Files.move(directory.resolve("data/site2-0"), volumes.resolve("site2-0"));
+        // No peer can prove the rollback while the third node is down.
+        startNodes(SITES.subList(0, 2));
+
+        waitUntilLost();
+        remountVolumes("site1-0", "site2-0");
+        waitUntilHealthy();
+        assertThat(runCommand("get", "carts/alice").output()).contains("book");
+    }
+
     private void remountVolumes(String... names) throws IOException {
         stopNodes();
         for (String name : names) {
@@ -114,7 +142,11 @@ class MissingVolumesTest {
     }
 
     private void startNodes() throws IOException {
-        for (String site : SITES) {
+        startNodes(SITES);
+    }
+
+    private void startNodes(List<String> sites) throws IOException {
+        for (String site : sites) {
             NodeConfig config = NodeConfigFile.readConfig(directory.resolve("config/" + site + "-0.yaml"));
             nodes.add(NodeServer.start(config, List.of(new MonitoringService())));
         }

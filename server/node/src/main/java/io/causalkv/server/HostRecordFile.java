@@ -1,6 +1,7 @@
 package io.causalkv.server;
 
 import io.causalkv.core.context.NodeSet;
+import io.causalkv.protocol.host.BatchCounter;
 import io.causalkv.protocol.host.HostRecord;
 import io.causalkv.protocol.host.HostRecordStore;
 import io.causalkv.storage.io.Disk;
@@ -8,31 +9,41 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps the {@link HostRecord} in a file beside the {@link FirstStartMarker}: three numbers, a bit set and a CRC-32C. */
-final class HostRecordFile implements HostRecordStore {
+/** Keeps the {@link HostRecord} in a file beside the {@link FirstStartMarker}: three numbers, a bit set and a CRC-32C. A {@link BatchCounterFile} beside it has the counter. */
+final class HostRecordFile implements HostRecordStore, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(HostRecordFile.class);
     private static final int MIN_BYTE_COUNT = 3 * Long.BYTES + Integer.BYTES;
     private static final long RETRY_DELAY_SECONDS = 5;
+    private static final Duration COUNTER_RETRY_DELAY = Duration.ofSeconds(30);
 
     private final Path file;
     private final HostRecord initialRecord;
     private final Executor blockingExecutor;
     private final Executor nodeExecutor;
+    private final BatchCounterFile counterFile;
+    /** Every log batch waits for this thread, so it does no other work. */
+    private final ExecutorService counterExecutor = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("batch-counter").daemon().factory());
 
-    private HostRecordFile(Path file, Executor blockingExecutor, Executor nodeExecutor) throws IOException {
+    private HostRecordFile(Path file, Path counterPath, Executor blockingExecutor, Executor nodeExecutor)
+            throws IOException {
         this.file = file;
         this.blockingExecutor = blockingExecutor;
         this.nodeExecutor = nodeExecutor;
         initialRecord = readRecord(file);
+        counterFile = new BatchCounterFile(counterPath, COUNTER_RETRY_DELAY);
     }
 
     /** Reads or creates the file. Returns null if it does not exist and cannot be created. Blocks. */
@@ -54,7 +65,8 @@ final class HostRecordFile implements HostRecordStore {
                 return null;
             }
         }
-        return new HostRecordFile(file, blockingExecutor, nodeExecutor);
+        return new HostRecordFile(
+                file, markerFile.resolveSibling(markerFile.getFileName() + "-batches"), blockingExecutor, nodeExecutor);
     }
 
     @Override
@@ -75,6 +87,26 @@ final class HostRecordFile implements HostRecordStore {
                         .execute(() -> saveRecord(record, onSaved));
             }
         });
+    }
+
+    @Override
+    public BatchCounter getInitialCounter() {
+        return counterFile.getInitialCounter();
+    }
+
+    @Override
+    public void saveCounter(BatchCounter counter, Runnable onFinished) {
+        counterExecutor.execute(() -> {
+            counterFile.writeCounter(counter);
+            nodeExecutor.execute(onFinished);
+        });
+    }
+
+    /** Waits for the counter in flight. The node's thread must have stopped. */
+    @Override
+    public void close() throws IOException {
+        counterExecutor.close();
+        counterFile.close();
     }
 
     private static byte[] encodeRecord(HostRecord record) {

@@ -93,6 +93,12 @@ public final class NodeServer implements NodeContext, AutoCloseable {
         marker = new FirstStartMarker(config, initialMap);
         HostRecordFile hostRecords =
                 HostRecordFile.openFile(marker.getFile(), BLOCKING_EXECUTOR, loop.createGuardedExecutor());
+        if (hostRecords != null) {
+            resources.addResource(() -> {
+                loop.stopLoop();
+                hostRecords.close();
+            });
+        }
         runtime = loop.callAndWait(() -> {
             var created = new NodeRuntime(config, initialMap, loop, storage, hostRecords, security, BLOCKING_EXECUTOR);
             storage.replayLog(created.getProtocol()::replayRecord);

@@ -80,6 +80,11 @@ public final class StalledHost implements HostClock, DurableLog {
     public void appendBatch(List<LogRecord> records, Runnable onDurable) {}
 
     @Override
+    public long getSequence() {
+        return 0;
+    }
+
+    @Override
     public boolean needsCheckpoint() {
         return false;
     }

@@ -96,7 +96,7 @@ public final class Simulation {
         if (!scenario.startsCold()) {
             testbed.awaitRecovery();
             events.scheduleAfter(
-                    Scenario.BACKUP_MICROS, () -> cluster.getNodes().forEach(SimulatedNode::takeBackup));
+                    Scenario.BACKUP_MICROS, () -> cluster.getNodes().forEach(SimulatedNode::takeRandomBackup));
         }
         OperationListener listener = scenario.kind().isOutage()
                 ? new LivenessChecker(cluster, testbed.ledger(), testbed.faults()).addOutageChecks()

@@ -4,6 +4,7 @@ import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.client.engine.EngineConfig;
 import io.causalkv.client.engine.TokenBudget;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
@@ -18,6 +19,7 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.simulator.host.SimulatedClient;
 import io.causalkv.simulator.scenario.Fault.Direction;
 import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
@@ -25,6 +27,8 @@ import io.causalkv.simulator.scenario.Scope;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Node 0 returns with an old disk while node 1, the only peer that has heard from it since the disk was copied, is down.
@@ -193,6 +197,60 @@ class RestartGapTest {
         reader.checked.importToken(writer.checked);
 
         assertRefusedAtSurvivors(reader);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesTokenOfLostPeriodAtClientWithHotKey(boolean isHotKeyInOtherShard) {
+        loseWriteAtCappedHolder();
+        openSessionPastGap();
+        Key hotKey = isHotKeyInOtherShard ? OTHER_SHARD_KEY : KEY;
+        var client = new SimulatedClient(
+                cluster.getCluster(),
+                cluster.getCluster().getMap().getSites().get(isHotKeyInOtherShard ? 2 : 3),
+                EngineConfig.DEFAULT);
+        writer.checked.moveToClient(client);
+        for (int readCount = 0; readCount < 60; readCount++) {
+            cluster.openSession(client).getValue(hotKey);
+        }
+
+        if (isHotKeyInOtherShard) {
+            writer.getValue(hotKey);
+        }
+
+        assertThat(writer.getRefusal(KEY).code()).isEqualTo(ErrorCode.REPLICA_BEHIND);
+    }
+
+    /** Both peers answer {@code delayMillis} after a pause of 7 s, so the rollback is detected as a catch-up starts. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 40, 80})
+    void keepsUndecidedWriteOfImageWhoseRollbackIsDetectedLate(int delayMillis) {
+        var single = ScriptedCluster.startCluster();
+        single.openSession(0).putValue(KEY);
+        single.runFor(SECOND);
+        single.injectFault(NodeAction.KILL, 8 * SECOND, 1, 2);
+        Request.Write undecided = single.createPut(KEY);
+        single.getNode(0).runAction(protocol -> protocol.handleRequest(undecided, _ -> {}));
+        single.runFor(15 * MILLISECOND);
+        single.injectFault(NodeAction.KILL, SECOND, 0);
+        single.runFor(6 * SECOND);
+        single.getNode(0).takeBackup();
+        single.runFor(3 * SECOND);
+        single.awaitConvergence();
+        ScriptedCluster.Session reader = single.openSession(0);
+        assertThat(reader.getValue(KEY).version()).isEqualTo(undecided.version());
+
+        single.injectFault(NodeAction.PAUSE, 7 * SECOND + delayMillis * MILLISECOND, 1, 2);
+        single.injectFault(NodeAction.OLD_DISK, 100 * MILLISECOND, 0);
+        single.runFor(7 * SECOND);
+        for (int readCount = 0; readCount < 100; readCount++) {
+            single.runFor(20 * MILLISECOND);
+            reader.getValue(KEY);
+        }
+
+        assertThat(single.getCount("event.divergence_repaired")).isZero();
+        assertThat(single.getCount("event.rollback_detected")).isOne();
+        assertThat(reader.getValue(KEY).version()).isEqualTo(undecided.version());
     }
 
     @Test

@@ -207,8 +207,9 @@ class ShardLossTest {
     }
 
     /** Node 2 fails as node 0 opens its stream, so only the temporary disk of node 1 sees that stream continue. */
-    @Test
-    void refusesAWriteOfTwoTemporaryDisksIfTheOriginHasLostItsHostRecord() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesAWriteOfTwoTemporaryDisksIfTheOriginHasLostItsHostRecord(boolean replacesBothHosts) {
         writer.putValue(MESSAGE);
         cluster.getNode(0).killNode();
         cluster.getNode(0).unmountVolume();
@@ -222,7 +223,7 @@ class ShardLossTest {
         restartNodes(
                 node -> {
                     node.remountVolume();
-                    if (node.getId() == 0) {
+                    if (node.getId() == 0 || replacesBothHosts) {
                         node.replaceHost();
                     }
                 },
@@ -255,7 +256,7 @@ class ShardLossTest {
     }
 
     @Test
-    void acknowledgesNoWriteThatWasUndecidedWhenItsOriginProvedToBeRolledBack() {
+    void coordinatesNoWriteWithoutItsHostRecordWhileAPeerIsRebuilt() {
         List.of(0, 1).forEach(nodeId -> cluster.getNode(nodeId).killNode());
         cluster.getNode(0).replaceHost();
         cluster.getNode(0).startNode();
@@ -270,17 +271,48 @@ class ShardLossTest {
         assertThat(reply)
                 .isInstanceOfSatisfying(
                         Reply.Failure.class,
-                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.WRITE_ABORTED));
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.RECOVERING));
     }
 
     @Test
-    void needsNoOperatorIfAllVolumesMoveToNewHosts() {
+    void keepsAllWritesIfAllVolumesMoveWithoutTheirHostRecords() {
         Version version = writeWhileNode2IsDown();
 
         restartNodes(SimulatedNode::replaceHost, 0, 1, 2, 3, 4);
+        assertRefusedEverywhere(ErrorCode.RECOVERING, 0, 1, 2);
+        cluster.getNode(1).runAction(protocol -> protocol.declareLoss(1, true));
+        declareLoss(2, true);
+
+        cluster.awaitConvergence();
+        assertThat(writer.getValue(MESSAGE).version()).isEqualTo(version);
+        assertThat(cluster.getCount("event.divergence_repaired")).isZero();
+    }
+
+    @Test
+    void needsNoOperatorIfVolumesMoveWithoutTheirHostRecordsOneAtATime() {
+        Version version = writer.putValue(MESSAGE);
+
+        for (int nodeId = 0; nodeId < 5; nodeId++) {
+            restartNodes(SimulatedNode::replaceHost, nodeId);
+            cluster.awaitConvergence();
+        }
 
         assertThat(writer.getValue(MESSAGE).version()).isEqualTo(version);
-        assertThat(cluster.getCount("event.rollback_detected")).isZero();
+        assertThat(cluster.getCount("event.copies_missing")).isZero();
+    }
+
+    @Test
+    void continuesAboveTheTimeOfWipedDisksWhoseHostsHaveRecordedIt() {
+        writeWhileNode2IsDown();
+        cluster.getNode(5).killNode();
+        cluster.runFor(40 * SECOND);
+        Version lost = writer.putValue(MESSAGE);
+        IntStream.of(3, 4).forEach(nodeId -> cluster.getNode(nodeId).killNode());
+        stepWallClocks(-30 * SECOND);
+        restartNodes(SimulatedNode::wipeDisk, 0, 1);
+        cluster.getNode(5).startNode();
+
+        assertThat(cluster.openSession(2).putValue(MESSAGE).isNewerThan(lost)).isTrue();
     }
 
     @Test
@@ -319,7 +351,16 @@ class ShardLossTest {
         Version lost = writer.putValue(MESSAGE);
         IntStream.of(3, 4).forEach(nodeId -> cluster.getNode(nodeId).killNode());
         stepWallClocks(errorSeconds * SECOND);
-        restartNodes(rebuildsHosts ? SimulatedNode::rebuildHost : SimulatedNode::wipeDisk, 0, 1);
+        restartNodes(
+                node -> {
+                    node.wipeDisk();
+                    node.deleteBatchCounter();
+                    if (rebuildsHosts) {
+                        node.replaceHost();
+                    }
+                },
+                0,
+                1);
         cluster.getNode(5).startNode();
 
         Version rewritten = cluster.openSession(2).putValue(MESSAGE);

@@ -16,6 +16,9 @@ public interface DurableLog {
      */
     void appendBatch(List<LogRecord> records, Runnable onDurable);
 
+    /** Returns a number that each durable batch raises, and that no restart lowers. No batch may be in flight. */
+    long getSequence();
+
     /** Returns whether the records since the last checkpoint are large or old enough to warrant a new one. */
     boolean needsCheckpoint();
 

@@ -10,4 +10,13 @@ public interface HostRecordStore {
      * record is durable. At most one call is in flight.
      */
     void saveRecord(HostRecord record, Runnable onSaved);
+
+    /** Returns what the node's earlier starts have saved, or {@link BatchCounter#EMPTY}. */
+    BatchCounter getInitialCounter();
+
+    /**
+     * Replaces the counter, and runs {@code onFinished} on the node's thread once that is durable or has failed. A failure
+     * leaves an earlier counter. At most one call is in flight.
+     */
+    void saveCounter(BatchCounter counter, Runnable onFinished);
 }

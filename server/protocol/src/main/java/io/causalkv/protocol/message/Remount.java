@@ -7,7 +7,7 @@ import io.causalkv.core.context.NodeSet;
  *
  * @param phase whether this disk has writes that the other replicas have given up
  * @param lackedOriginIds the origins whose writes the other disk may have acknowledged, and with which this replica has
- *     not caught up since. If the host record is lost it has all nodes, of which this node is removed last
+ *     not caught up since
  */
 public record Remount(Phase phase, NodeSet lackedOriginIds) {
     public static final Remount NONE = new Remount(Phase.NONE, NodeSet.EMPTY);

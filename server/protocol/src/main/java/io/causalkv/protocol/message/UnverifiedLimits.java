@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * The limits in {@code (maxLimit, end)} of the open gaps. Before a restart from an intact disk no frontier had such a
@@ -60,6 +61,16 @@ public final class UnverifiedLimits {
             }
         }
         return extended;
+    }
+
+    /** Returns whether a union with {@code context} can raise an unverified limit past its gap. */
+    public boolean isPassedBy(Context context) {
+        return ranges.stream().anyMatch(entry -> context.getLimit(entry.origin) >= entry.range.end());
+    }
+
+    /** Returns whether a shard that {@code shardFilter} accepts has unverified limits. */
+    public boolean affectsShard(IntPredicate shardFilter) {
+        return ranges.stream().anyMatch(entry -> shardFilter.test(entry.range.shardId()));
     }
 
     /** Returns {@code frontier} truncated at {@code minPosition}, or above it if that would leave an unverified limit. */

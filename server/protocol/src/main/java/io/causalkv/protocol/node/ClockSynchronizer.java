@@ -152,6 +152,8 @@ final class ClockSynchronizer {
     /** Returns whether this node has been past {@code originMicros} under another time origin, so that the two overlap. */
     private boolean hasUsedOtherTime(long originMicros) {
         return (clock.getOriginMicros() != originMicros && findHighestPosition() > originMicros)
+                || (node.disk().getRecordedTimeOriginMicros() != originMicros
+                        && node.disk().getRecordedTimeMicros() > originMicros)
                 || node.disk().getRecordedTimeOriginMicros() > originMicros;
     }
 
@@ -168,7 +170,9 @@ final class ClockSynchronizer {
 
     private void establishTime(long timeMicros) {
         clock.advanceTo(timeMicros);
-        followLoggedPosition(Math.max(highestLoggedPosition, findHighestPosition()));
+        followLoggedPosition(Math.max(
+                Math.max(highestLoggedPosition, findHighestPosition()),
+                node.disk().getRecordedTimeMicros()));
     }
 
     /** Moves the time toward the wall clocks, as far as the rate allows for {@code elapsedMicros}. */

@@ -5,7 +5,7 @@ import static io.causalkv.protocol.host.HostRecord.NO_DISK;
 
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.Member;
-import io.causalkv.core.map.Node;
+import io.causalkv.protocol.host.BatchCounter;
 import io.causalkv.protocol.host.Host;
 import io.causalkv.protocol.host.HostRecord;
 import io.causalkv.protocol.host.HostRecordStore;
@@ -29,6 +29,9 @@ import java.util.stream.Stream;
  * <p>A disk opens a stream only once the host record names it as the <em>primary</em>. Any other disk acknowledges an
  * origin's writes only once the host record lists that origin. A disk that returns therefore knows what it has missed. If
  * it is still the primary, it may lack acknowledged writes of the listed origins. If it is not, it is rolled back.
+ *
+ * <p>A batch is applied only once the {@link BatchCounter} has its sequence, so an old copy of a disk is rolled back too. A
+ * rolled-back disk takes a new id, because another copy of it may return later.
  */
 public final class DiskTracker {
     private final DurableState state;
@@ -42,6 +45,7 @@ public final class DiskTracker {
 
     private int knownEpoch;
     private HostRecord savedRecord;
+    private BatchCounter counter;
     /** The fields of the host record that are requested, and may not be in {@link #savedRecord} yet. */
     private long primaryDiskId;
 
@@ -56,6 +60,7 @@ public final class DiskTracker {
         this.host = host;
         this.incarnation = incarnation;
         savedRecord = host.records() == null ? HostRecord.EMPTY : host.records().getInitialRecord();
+        counter = host.records() == null ? BatchCounter.EMPTY : host.records().getInitialCounter();
         primaryDiskId = savedRecord.primaryDiskId();
         acknowledgedOriginIds = savedRecord.acknowledgedOriginIds();
     }
@@ -65,29 +70,35 @@ public final class DiskTracker {
         history = state.getDiskHistory();
         knownEpoch = state.getMap().getEpoch();
         clock.raiseOrigin(history.timeOriginMicros());
+        HostRecordStore store = host.records();
         boolean isReturning =
-                host.records() != null && history.diskId() != NO_DISK && history.diskId() != savedRecord.lastDiskId();
+                store != null && history.diskId() != NO_DISK && history.diskId() != savedRecord.lastDiskId();
+        boolean isOldCopy = counter.getSequence(history.diskId()) > host.log().getSequence();
         boolean hasOpenStream = !state.getReplicas().stream().allMatch(Replica::isCollecting);
-        if (history.diskId() == NO_DISK) {
-            stageHistory(new DiskHistory(incarnation, 0, List.of()));
+        boolean isPrimary =
+                primaryDiskId == NO_DISK ? hasOpenStream && !isReturning : primaryDiskId == history.diskId();
+        // A host record that names no primary may have replaced one that did.
+        boolean isSuperseded = isReturning
+                ? primaryDiskId != NO_DISK || state.getReplicas().stream().anyMatch(Replica::isInitialized)
+                : hasOpenStream;
+        boolean isRolledBack = isOldCopy || (!isPrimary && isSuperseded);
+        if (isReturning || isOldCopy) {
+            NodeSet lackedIds = isPrimary && !isRolledBack ? acknowledgedOriginIds : NodeSet.EMPTY;
+            state.getReplicas().forEach(replica -> stageRemount(replica, lackedIds));
         }
-        if (primaryDiskId == NO_DISK && hasOpenStream) {
-            primaryDiskId = history.diskId();
-            if (isReturning) {
-                // The host record that named this disk is lost, and may have listed any origin.
-                acknowledgedOriginIds = acknowledgedOriginIds.uniteWith(NodeSet.of(
-                        state.getMap().getNodes().stream().mapToInt(Node::id).toArray()));
-            }
-        }
-        boolean isPrimary = primaryDiskId == history.diskId();
-        if (isReturning) {
-            state.getReplicas()
-                    .forEach(replica -> stageRemount(replica, isPrimary ? acknowledgedOriginIds : NodeSet.EMPTY));
-        }
-        if (isPrimary) {
-            acknowledgedOriginIds = NodeSet.EMPTY;
-        } else if (primaryDiskId != NO_DISK && (isReturning || hasOpenStream)) {
+        if (isRolledBack) {
             stageRollback();
+        }
+        // A crash keeps a prefix of the batch, so the new id must follow the other records.
+        if (isRolledBack || history.diskId() == NO_DISK) {
+            stageHistory(new DiskHistory(incarnation, history.timeOriginMicros(), history.joins()));
+        }
+        if (isPrimary && !isRolledBack) {
+            primaryDiskId = history.diskId();
+            acknowledgedOriginIds = NodeSet.EMPTY;
+        }
+        if (store != null) {
+            commits.setBatchWriter((records, onDurable) -> writeBatch(store, records, onDurable));
         }
         commits.runAfterCommit(() -> {
             canSave = true;
@@ -123,6 +134,11 @@ public final class DiskTracker {
     /** Returns the time origin in the host record, which a lost disk does not take with it. */
     long getRecordedTimeOriginMicros() {
         return savedRecord.timeOriginMicros();
+    }
+
+    /** Returns a cluster time that this node has reached, with any disk. */
+    long getRecordedTimeMicros() {
+        return counter.timeMicros();
     }
 
     /** Raises the clock's time origin, and logs it ahead of the positions that are assigned under it. */
@@ -183,7 +199,9 @@ public final class DiskTracker {
         host.events()
                 .accept(new NodeEvent(
                         NodeEvent.Type.ROLLBACK_DETECTED,
-                        "disk=" + history.diskId() + " primary_disk=" + primaryDiskId));
+                        "disk=" + history.diskId() + " primary_disk=" + primaryDiskId + " log_sequence="
+                                + host.log().getSequence() + " expected_sequence="
+                                + counter.getSequence(history.diskId())));
         state.getReplicas()
                 .forEach(replica -> commits.stageRecord(
                         new LogRecord.ReplicaMarked(replica.getShard().id(), false, true)));
@@ -191,7 +209,34 @@ public final class DiskTracker {
 
     private void stageHistory(DiskHistory changed) {
         history = changed;
-        commits.stageRecord(changed);
+        // With an id that no host record names, the disk would count as rolled back once the host can keep one.
+        long loggedId = host.records() == null ? state.getDiskHistory().diskId() : changed.diskId();
+        commits.stageRecord(new DiskHistory(loggedId, changed.timeOriginMicros(), changed.joins()));
+    }
+
+    private void writeBatch(HostRecordStore store, List<LogRecord> records, Runnable onDurable) {
+        if (savedRecord.lastDiskId() != history.diskId()
+                && state.getDiskHistory().diskId() == NO_DISK
+                && primaryDiskId == history.diskId()) {
+            // A crash must not leave a used disk with an id that the host record lacks.
+            var record = new HostRecord(
+                    NO_DISK, history.diskId(), savedRecord.acknowledgedOriginIds(), savedRecord.timeOriginMicros());
+            store.saveRecord(record, () -> {
+                savedRecord = record;
+                writeBatch(store, records, onDurable);
+            });
+            return;
+        }
+        // The writes must not overlap: a counter that is ahead of the log proves an old copy.
+        host.log().appendBatch(records, () -> {
+            counter = new BatchCounter(
+                    history.diskId(),
+                    host.log().getSequence(),
+                    savedRecord.primaryDiskId(),
+                    counter.getSequence(savedRecord.primaryDiskId()),
+                    Math.max(counter.timeMicros(), clock.getTimeMicros()));
+            store.saveCounter(counter, onDurable);
+        });
     }
 
     private void saveRecord() {
@@ -203,16 +248,17 @@ public final class DiskTracker {
         if (!canSave || record.equals(savedRecord)) {
             return;
         }
-        checkInvariant(
-                state.getDiskHistory().diskId() == record.lastDiskId(),
-                "the host record would name diskId=%d, but the log has diskId=%d",
-                record.lastDiskId(),
-                state.getDiskHistory().diskId());
+
         HostRecordStore store = host.records();
         if (store == null) {
             savedRecord = record;
             return;
         }
+        checkInvariant(
+                state.getDiskHistory().diskId() == record.lastDiskId(),
+                "the host record would name diskId=%d, but the log has diskId=%d",
+                record.lastDiskId(),
+                state.getDiskHistory().diskId());
         canSave = false;
         store.saveRecord(record, () -> {
             savedRecord = record;

@@ -1,9 +1,6 @@
 package io.causalkv.protocol.recovery;
 
 import io.causalkv.core.context.NodeSet;
-import io.causalkv.core.map.Member;
-import io.causalkv.protocol.host.NodeEvent;
-import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.Remount;
 import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.ShardLoss;
@@ -12,7 +9,6 @@ import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the next step of a replica's {@link Remount}.
@@ -25,34 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param statuses those that are known, by node id, including that of {@code replica}
  */
 record RemountRecovery(LocalNode node, Replica replica, Map<Integer, ReplicaStatus> statuses) {
-    /**
-     * Returns whether {@code replica} must count as rolled back, because its node has lost the host record and the peer has
-     * lost the disk that may alone have seen the node's stream continue on another disk.
-     */
-    static boolean mayHideRollback(Replica replica, Member peer, @Nullable ReplicaStatus peerStatus) {
-        int nodeId = replica.getSelf().nodeId();
-        if (peerStatus == null
-                || !peer.hasStream()
-                || replica.isCollecting()
-                || !replica.getLoss().remount().lackedOriginIds().containsAll(NodeSet.of(nodeId, peer.nodeId()))) {
-            return false;
-        }
-        // A peer that has lost its host record too lists all origins, which is no evidence of another disk.
-        NodeSet lackedIds = peerStatus.loss().remount().lackedOriginIds();
-        return peerStatus.phase().mayLackAcknowledgedWrites()
-                || (lackedIds.contains(nodeId) && !lackedIds.contains(peer.nodeId()));
-    }
-
     /** Returns {@code loss}, which includes the peers' losses, after the step. The caller must stage it in this batch. */
     ShardLoss advanceRemount(ShardLoss loss) {
-        if (replica.listPeers().stream()
-                .anyMatch(peer -> mayHideRollback(replica, peer, statuses.get(peer.nodeId())))) {
-            node.reportEvent(
-                    NodeEvent.Type.ROLLBACK_DETECTED,
-                    "shard=" + replica.getShard().id() + " host_record=lost");
-            node.commits()
-                    .stageRecord(new LogRecord.ReplicaMarked(replica.getShard().id(), false, true));
-        }
         var remount = new Remount(
                 loss.remount().phase(),
                 NodeSet.of(loss.remount().lackedOriginIds().stream()
@@ -93,9 +63,7 @@ record RemountRecovery(LocalNode node, Replica replica, Map<Integer, ReplicaStat
     }
 
     private boolean hasCaughtUp(int originId) {
-        if (originId == node.id()) {
-            return replica.getLoss().remount().lackedOriginIds().equals(NodeSet.of(originId));
-        }
+
         OriginStream stream = replica.findStream(originId);
         if (stream == null) {
             // The origin may have a stream in a newer map, unless all peers have this one.

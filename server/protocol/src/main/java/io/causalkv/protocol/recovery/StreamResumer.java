@@ -65,8 +65,7 @@ public final class StreamResumer {
                     : Math.max(maxLimit, status.getFence(node.id()).end());
             if (theirs == null) {
                 unansweredIds.set(peer.nodeId());
-            } else if (!stream.getWatermarks().includes(theirs)
-                    || RemountRecovery.mayHideRollback(replica, peer, status)) {
+            } else if (!stream.getWatermarks().includes(theirs)) {
                 int shardId = replica.getShard().id();
                 node.reportEvent(NodeEvent.Type.ROLLBACK_DETECTED, "shard=" + shardId + " peer=" + peer.nodeId());
                 node.commits().stageRecord(new LogRecord.ReplicaMarked(shardId, false, true));

@@ -185,19 +185,25 @@ public final class GetService {
             if (request.mode() == Request.ReadMode.LATEST) {
                 sendReply(result, result.toContext(compactor));
             } else {
-                finishSnapshotRead(result);
+                finishSnapshotRead(replica, result);
             }
         }
 
         /** A client takes the result as correct under the reply's context, so the read repeats until it is. */
-        private void finishSnapshotRead(ReadResult result) {
+        private void finishSnapshotRead(Replica replica, ReadResult result) {
             bounds = bounds.extendToVersion(result.getVersion());
             Context united = isRepeat()
                     ? compactor.removeRedundantDots(
                             result.toRepeatedContext(context, node.state().getFrontier()))
                     : result.toContext(compactor);
             ReadValidity validity = bounds.toValidity(selected == null ? context : context.addDot(selected.toDot()));
-            if (validity.holdsUnder(united, locator -> locator == request.key().getLocator())) {
+            Refusal refusal = request.mode() == Request.ReadMode.CACHE_REFRESH
+                    ? Guard.checkCacheable(node.state(), replica, united)
+                    : null;
+            if (refusal != null) {
+                refuseRead(refusal);
+            } else if (validity.holdsUnder(
+                    united, locator -> locator == request.key().getLocator())) {
                 sendReply(result, united);
             } else if (++round < ReadAdmission.MAX_SNAPSHOT_ROUNDS) {
                 context = united;

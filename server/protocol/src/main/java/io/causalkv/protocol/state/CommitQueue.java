@@ -5,11 +5,12 @@ import io.causalkv.protocol.host.HostClock;
 import io.causalkv.protocol.message.LogRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /** Group commit: stages records, logs them in one batch, and applies them to the state once they are durable. */
 public final class CommitQueue {
     private final DurableState state;
-    private final DurableLog log;
+
     private final HostClock clock;
 
     private List<LogRecord> stagedRecords = new ArrayList<>();
@@ -18,11 +19,17 @@ public final class CommitQueue {
     private boolean flushRequested;
     private boolean batchInFlight;
     private long batchStartMicros;
+    private BiConsumer<List<LogRecord>, Runnable> batchWriter;
 
     public CommitQueue(DurableState state, DurableLog log, HostClock clock) {
         this.state = state;
-        this.log = log;
+        batchWriter = log::appendBatch;
         this.clock = clock;
+    }
+
+    /** Passes later batches to {@code writer}, which has the contract of {@link DurableLog#appendBatch}. */
+    public void setBatchWriter(BiConsumer<List<LogRecord>, Runnable> writer) {
+        batchWriter = writer;
     }
 
     /** Stages {@code record} for the next batch, which starts at the next tick unless a flush is requested. */
@@ -78,7 +85,7 @@ public final class CommitQueue {
         if (records.isEmpty()) {
             finishBatch.run();
         } else {
-            log.appendBatch(records, finishBatch);
+            batchWriter.accept(records, finishBatch);
         }
     }
 }

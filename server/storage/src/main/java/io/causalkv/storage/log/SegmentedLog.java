@@ -133,6 +133,11 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
     }
 
     @Override
+    public long getSequence() {
+        return getIdleAppender().getPosition().frameNumber();
+    }
+
+    @Override
     public boolean needsCheckpoint() {
         return metrics.getValue(StorageMetric.LOG_REPLAY_BYTES) >= config.checkpointBytes() * checkpointJitter
                 || System.nanoTime() - checkpointNanos

@@ -3,6 +3,7 @@ package io.causalkv.simulator.host;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.protocol.ProtocolNode;
+import io.causalkv.protocol.host.BatchCounter;
 import io.causalkv.protocol.host.Host;
 import io.causalkv.protocol.host.HostRecord;
 import io.causalkv.protocol.host.HostRecordStore;
@@ -137,6 +138,18 @@ final class NodeProcess {
                     node.setHostRecord(record);
                     onSaved.run();
                 });
+            }
+
+            @Override
+            public BatchCounter getInitialCounter() {
+                return node.getBatchCounter();
+            }
+
+            // The batch's latency includes this write. A crash before it can persist the batch without the counter.
+            @Override
+            public void saveCounter(BatchCounter counter, Runnable onFinished) {
+                node.setBatchCounter(counter);
+                onFinished.run();
             }
         };
     }

@@ -51,8 +51,17 @@ final class SimulatedLog implements DurableLog {
         loop.scheduleAfter(timing.drawDurationMicros(), () -> {
             batchInFlight = null;
             persistRecords(batch);
+            disk.sequence().incrementAndGet();
             onDurable.run();
         });
+    }
+
+    @Override
+    public long getSequence() {
+        if (batchInFlight != null) {
+            throw new IllegalStateException("getSequence was called with a batch in flight");
+        }
+        return disk.sequence().get();
     }
 
     @Override
@@ -75,7 +84,9 @@ final class SimulatedLog implements DurableLog {
     /** Persists any prefix of the batch in flight, and the checkpoint in flight either entirely or not at all. */
     void simulateCrash() {
         if (batchInFlight != null) {
-            persistRecords(batchInFlight.subList(0, environment.random().nextInt(batchInFlight.size() + 1)));
+            int recordCount = environment.random().nextInt(batchInFlight.size() + 1);
+            persistRecords(batchInFlight.subList(0, recordCount));
+            disk.sequence().addAndGet(recordCount == batchInFlight.size() ? 1 : 0);
             environment.counters().incrementSum("disk.crashes_with_batch_in_flight");
         }
         if (commitInFlight != null && environment.random().nextBoolean()) {

@@ -8,6 +8,7 @@ import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
 import io.causalkv.protocol.NodeDiagnostics;
 import io.causalkv.protocol.ProtocolNode;
+import io.causalkv.protocol.host.BatchCounter;
 import io.causalkv.protocol.host.HostRecord;
 import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.HeldEntry;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine that runs one node. Stops and pauses nest, so faults may overlap. */
 public final class SimulatedNode {
+    /** What an image of the whole machine has besides the data volume. */
+    private record HostImage(@Nullable HostRecord record, BatchCounter counter) {}
+
     private final SimulatedCluster cluster;
     private final Environment environment;
     private final Node node;
@@ -48,6 +52,9 @@ public final class SimulatedNode {
 
     private Disk disk = Disk.createEmpty();
     private @Nullable Disk backup;
+    /** Null if {@link #backup} is of the data volume alone. */
+    private @Nullable HostImage hostImage;
+
     private @Nullable Disk unmountedVolume;
     private @Nullable NodeProcess process;
     private int stopCount = 1;
@@ -63,6 +70,7 @@ public final class SimulatedNode {
     /** Null if the host cannot keep one. */
     private @Nullable HostRecord hostRecord = HostRecord.EMPTY;
 
+    private BatchCounter batchCounter = BatchCounter.EMPTY;
     private boolean declaredDead;
     /** The true time of the last rollback of the disk, or 0. The lost disk had nothing that is much later. */
     private long rollbackTimeMicros;
@@ -195,6 +203,12 @@ public final class SimulatedNode {
     public void replaceHost() {
         firstStartRecorded = false;
         hostRecord = HostRecord.EMPTY;
+        batchCounter = BatchCounter.EMPTY;
+    }
+
+    /** Leaves the host record of the stopped node, as on a host that has never been able to write the counter. */
+    public void deleteBatchCounter() {
+        batchCounter = BatchCounter.EMPTY;
     }
 
     /** Leaves the stopped node without writable storage outside its disk. */
@@ -283,8 +297,25 @@ public final class SimulatedNode {
         mirroredPasts.clear();
     }
 
+    /** Takes an image of the whole machine, whose restoration the node cannot detect by itself. */
     public void takeBackup() {
         backup = disk.copyDisk();
+        hostImage = new HostImage(hostRecord, batchCounter);
+    }
+
+    /** As {@link #takeBackup}, but of the data volume alone. */
+    public void takeVolumeBackup() {
+        backup = disk.copyDisk();
+        hostImage = null;
+    }
+
+    /** Calls {@link #takeBackup} or, less often, {@link #takeVolumeBackup}. */
+    public void takeRandomBackup() {
+        if (environment.random().drawChance(0.7)) {
+            takeBackup();
+        } else {
+            takeVolumeBackup();
+        }
     }
 
     public boolean hasBackup() {
@@ -294,6 +325,10 @@ public final class SimulatedNode {
     /** Replaces the disk of the stopped node with its backup. */
     public void restoreBackup() {
         replaceDisk(Objects.requireNonNull(backup, "backup").copyDisk());
+        if (hostImage != null) {
+            hostRecord = hostImage.record();
+            batchCounter = hostImage.counter();
+        }
         rollbackTimeMicros = cluster.getClusterTimeMicros();
     }
 
@@ -343,6 +378,14 @@ public final class SimulatedNode {
 
     void setHostRecord(HostRecord record) {
         hostRecord = record;
+    }
+
+    BatchCounter getBatchCounter() {
+        return batchCounter;
+    }
+
+    void setBatchCounter(BatchCounter counter) {
+        batchCounter = counter;
     }
 
     boolean isPoweredOff() {

@@ -185,7 +185,7 @@ public final class FaultInjector implements FaultHistory {
                 killUntil(node, endMicros);
                 node.deleteMirroredPasts();
             }
-            case COPY_DISK -> node.takeBackup();
+            case COPY_DISK -> node.takeRandomBackup();
             case DISK_STALL -> node.getDiskTiming().stallUntil(endMicros);
             case DISK_FULL -> node.getDiskTiming().fillUntil(endMicros);
         }

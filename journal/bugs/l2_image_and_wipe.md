@@ -1,0 +1,13 @@
+# An old volume and a wiped disk lost a write silently
+
+- **Found by:** an independent tester (a model), on node processes.
+- **Symptom:** one holder of a write restarted from a copy of its volume, and the other with an empty disk. The writer read the older value, and no loss was reported.
+- **Cause:** only a peer could prove a rollback, and the only peer that could was wiped.
+- **Fix:** the **batch counter** (`BatchCounter`, `DiskTracker`). After a log batch is durable, and before it is applied, the node writes the log's frame number beside
+  its host record. A log that ends below it is an old copy, and counts as a lost disk.
+  - Frame numbers already existed, so there is no new log record, and the counter protects a cluster at any feature level.
+  - An earlier release, an unwritable `started` and a torn write all leave the counter behind the log, which is a normal restart.
+  - The old copy takes a new disk id. With the same id, its frame numbers would overlap those of the original, which may be mounted again later.
+- **Cost:** one more sequential synchronous write of 4 KiB for each log batch; its effect on the main job is not measured here. A stalled host disk stalls the node.
+  An old volume is always compared with its peers, and two in one shard need `accept-loss`.
+- **Tests:** `OldVolumeTest`, `BatchCounterFileTest`, `MissingVolumesTest.refusesTheShardIfOneVolumeIsAnOldCopyAndAnotherIsMissing`.
