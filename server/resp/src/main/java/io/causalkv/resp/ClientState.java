@@ -1,5 +1,6 @@
 package io.causalkv.resp;
 
+import io.causalkv.server.admission.RequestScheduler;
 import io.causalkv.server.security.Principal;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 final class ClientState {
     private final RespServer server;
     private final long id;
-    private ConnectionSession session;
+    private final ClientPresence presence;
+    private final ConnectionSession session;
     private @Nullable Principal principal;
     private byte @Nullable [] name;
     private int protocolVersion;
@@ -18,13 +20,15 @@ final class ClientState {
     ClientState(RespServer server, long id) {
         this.server = server;
         this.id = id;
+        RequestScheduler scheduler = server.getScheduler();
+        presence = new ClientPresence(scheduler::readTime, scheduler::findRecentPause);
         session = new ConnectionSession(server);
         resetState();
     }
 
     /** Restores the state of a new connection. */
     void resetState() {
-        session = new ConnectionSession(server);
+        session.joinSiteSession();
         principal = server.getSecurity().isEnabled() ? null : Principal.UNRESTRICTED;
         name = null;
         protocolVersion = 2;
@@ -37,6 +41,10 @@ final class ClientState {
 
     long getId() {
         return id;
+    }
+
+    ClientPresence getPresence() {
+        return presence;
     }
 
     ConnectionSession getSession() {

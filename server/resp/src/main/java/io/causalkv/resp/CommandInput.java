@@ -17,6 +17,7 @@ final class CommandInput {
     private final ArrayDeque<Call> parsedCalls = new ArrayDeque<>(1);
     private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
     private long parsedBytes;
+    private long removedCount;
     private boolean ended;
     private RespValue.@Nullable ErrorReply finalError;
 
@@ -70,7 +71,7 @@ final class CommandInput {
         if (parsedCalls.isEmpty()) {
             Call call = parseCall();
             if (call != null) {
-                restoreCalls(List.of(call));
+                addFirst(call);
             }
         }
         return parsedCalls.peek();
@@ -80,19 +81,19 @@ final class CommandInput {
     Call removeCall() {
         Call call = parsedCalls.remove();
         parsedBytes -= call.getByteCount();
-        if (call == null && finalError != null) {
-            call = Call.createRefused(finalError);
-            finalError = null;
-        }
+        removedCount++;
         return call;
     }
 
-    /** Makes {@code calls} the next commands. */
+    /** Returns the number of commands that have been removed and not restored, which is the index of the next. */
+    long getRemovedCount() {
+        return removedCount;
+    }
+
+    /** Makes {@code calls}, which were removed last, the next commands. */
     void restoreCalls(List<Call> calls) {
-        for (int index = calls.size() - 1; index >= 0; index--) {
-            parsedCalls.addFirst(calls.get(index));
-            parsedBytes += calls.get(index).getByteCount();
-        }
+        calls.reversed().forEach(this::addFirst);
+        removedCount -= calls.size();
     }
 
     /** Returns whether there is no command, and no part of one. */
@@ -108,6 +109,11 @@ final class CommandInput {
         return buffer.capacity() + parser.getArgumentBytes() + parsedBytes;
     }
 
+    private void addFirst(Call call) {
+        parsedCalls.addFirst(call);
+        parsedBytes += call.getByteCount();
+    }
+
     private @Nullable Call parseCall() {
         Call call = null;
         try {
@@ -121,6 +127,10 @@ final class CommandInput {
         } catch (InvalidInputException e) {
             discardInput();
             call = Call.createRefused(RespValue.ofError("ERR Protocol error: " + e.getMessage()));
+        }
+        if (call == null && finalError != null) {
+            call = Call.createRefused(finalError);
+            discardInput();
         }
         if (!buffer.isReadable()) {
             releaseBuffer();

@@ -19,7 +19,6 @@ final class CommandRunner {
 
     private static final int MAX_UNCHARGED_REPLY_BYTES = 1 << 10;
 
-    private final RespServer server;
     private final ClientState client;
     private final CommandInput input;
     private final ReplyQueue replies;
@@ -33,8 +32,7 @@ final class CommandRunner {
         this.input = input;
         this.replies = replies;
         this.idleListener = idleListener;
-        server = client.getServer();
-        readGrouper = new ReadGrouper(client, input);
+        readGrouper = new ReadGrouper(client::getPrincipal, input);
     }
 
     boolean isBusy() {
@@ -49,8 +47,8 @@ final class CommandRunner {
     }
 
     void startNextCall() {
-        Call call = input.removeCall();
         ReplyQueue.Slot slot = replies.addSlot(client.getProtocolVersion());
+        Call call = input.removeCall();
         try {
             prepareConnection(call);
             switch (call.command()) {
@@ -84,7 +82,8 @@ final class CommandRunner {
                 }
             }
         } catch (RuntimeException e) {
-            slot.completeSlot(RespErrors.createError(e));
+            busy = false;
+            slot.completeSlot(RespErrors.createError(e, false));
         }
         if (client.isQuitting()) {
             input.discardInput();
@@ -158,7 +157,7 @@ final class CommandRunner {
                 writes,
                 (state, onResult) -> {
                     var execution = new Execution(
-                            server,
+                            client,
                             client.getPrincipal(),
                             state,
                             slot,

@@ -62,7 +62,7 @@ final class CommandTable {
         addCommand("HSCAN", -3, Keys.FIRST, new Command.Query(HashScan::runHscan));
         addCommand("SET", -3, Keys.FIRST, new Command.Write(WriteCommands::runSet));
         addCommand("MSET", -3, Keys.PAIRS, new Command.Write(WriteCommands::runMset));
-        addCommand("DEL UNLINK", -2, Keys.ALL, new Command.Write(WriteCommands::runDel));
+        addCommand("DEL UNLINK", -2, Keys.ALL, new Command.Write(KeyDeletion::runDel));
         addCommand("HSET", -4, Keys.FIRST, new Command.Write(WriteCommands::runHset));
         addCommand("HMSET", -4, Keys.FIRST, new Command.Write(WriteCommands::runHmset));
         addCommand("HDEL", -3, Keys.FIRST, new Command.Write(WriteCommands::runHdel));

@@ -20,15 +20,32 @@ final class ConnectionSession {
     private final RespServer server;
     private Mode mode = Mode.SITE;
 
-    /** In the mode SITE too, so that a pipelined command can start before the site has the previous one's result. */
+    /** What the connection has seen. In the mode SITE it is the state of the last command. */
     private SessionState state = new SessionState();
+
+    /**
+     * The state of the last command in the site's session, while the site's past may lack a result of the connection. A
+     * pipelined command starts from it. Otherwise it starts from that past alone, whose dots the site removes in time.
+     */
+    private Context unsharedPast = Context.EMPTY;
+
+    private int unsharedCount;
+
+    /** At or above the versions of the connection's failed writes in the site's session. */
+    private long siteVersionFloor;
 
     ConnectionSession(RespServer server) {
         this.server = server;
     }
 
     int getMemoryBytes() {
-        return state.getContext().getByteCount();
+        return Math.max(state.getContext().getByteCount(), unsharedPast.getByteCount());
+    }
+
+    /** Returns to the site's session, behind the connection's earlier commands in it. */
+    void joinSiteSession() {
+        mode = Mode.SITE;
+        state = new SessionState();
     }
 
     void resetSession() {
@@ -87,25 +104,31 @@ final class ConnectionSession {
             });
             return;
         }
-        long initialFloor = state.getVersionFloor();
-        var commandState = SessionState.createStable(sitePast.uniteWith(state.getContext()), initialFloor);
+        var commandState = SessionState.createStable(sitePast.uniteWith(unsharedPast), siteVersionFloor);
         state = commandState;
         body.accept(commandState, reply -> {
+            long raisedFloor = commandState.getVersionFloor() > siteVersionFloor ? commandState.getVersionFloor() : 0;
+            siteVersionFloor = Math.max(siteVersionFloor, raisedFloor);
+            unsharedPast = commandState.getContext();
+            unsharedCount++;
             onExecuted.run();
-            long raisedFloor = commandState.getVersionFloor() > initialFloor ? commandState.getVersionFloor() : 0;
             shareResult(commandState.getInherited(), raisedFloor, writes, reply, onReply);
         });
     }
 
     private void shareResult(
             Context inherited, long versionFloor, boolean writes, RespValue reply, Consumer<RespValue> onReply) {
-        server.getSiteSession()
-                .shareResult(
-                        inherited,
-                        versionFloor,
-                        refusal -> onReply.accept(
-                                refusal == null || reply instanceof RespValue.ErrorReply
-                                        ? reply
-                                        : RespErrors.createError(refusal.code(), refusal.message(), writes)));
+        server.getSiteSession().shareResult(inherited, versionFloor, refusal -> {
+            if (--unsharedCount == 0) {
+                unsharedPast = Context.EMPTY;
+            }
+            if (refusal != null && writes) {
+                siteVersionFloor = Math.max(siteVersionFloor, inherited.getMaxPosition());
+            }
+            onReply.accept(
+                    refusal == null || reply instanceof RespValue.ErrorReply
+                            ? reply
+                            : RespErrors.createError(refusal.code(), refusal.message(), writes));
+        });
     }
 }

@@ -5,34 +5,47 @@ import io.causalkv.client.engine.ClientEngine;
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.ReadResult;
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
+import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.server.security.Principal;
 import io.causalkv.server.security.Right;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** One command that is running in a session. It ends with exactly one reply. */
 final class Execution {
+    private static final int MAX_PARALLEL_STEPS = 32;
+
     private final RespServer server;
+    private final ClientPresence presence;
     private final Principal principal;
     private final SessionState session;
     private final ReplyQueue.Slot slot;
     private final Consumer<RespValue> onReply;
+    private boolean mayHaveWritten;
     private boolean finished;
 
     /** {@code slot} is charged for the command's memory. */
     Execution(
-            RespServer server,
+            ClientState client,
             Principal principal,
             SessionState session,
             ReplyQueue.Slot slot,
             Consumer<RespValue> onReply) {
-        this.server = server;
+        server = client.getServer();
+        presence = client.getPresence();
         this.principal = principal;
         this.session = session;
         this.slot = slot;
         this.onReply = onReply;
+    }
+
+    ClientPresence getPresence() {
+        return presence;
     }
 
     RespServer getServer() {
@@ -60,12 +73,58 @@ final class Execution {
         slot.reserveMemory(byteCount);
     }
 
-    /** Runs a part of the command. An exception ends the command with an error. */
+    void releaseMemory(long byteCount) {
+        slot.chargeMemory(-byteCount);
+    }
+
+    /** Makes every later error of the command indeterminate. */
+    void recordPossibleWrite() {
+        mayHaveWritten = true;
+    }
+
+    /** Runs a part of the command, unless the command has ended. An exception ends it with an error. */
     void runStep(Runnable step) {
         try {
-            step.run();
+            if (!finished) {
+                step.run();
+            }
         } catch (RuntimeException e) {
-            finishWith(RespErrors.createError(e));
+            finishWith(RespErrors.createError(e, mayHaveWritten));
+        }
+    }
+
+    /** Runs {@code step} as a task, so steps never nest. */
+    void submitStep(Runnable step) {
+        server.submitTask(() -> runStep(step));
+    }
+
+    /** Runs {@code query} between the protocol's events, and then the next step with its result. */
+    <T> void queryProtocol(Function<ProtocolNode, T> query, Consumer<T> step) {
+        server.queryProtocol(query, result -> runStep(() -> step.accept(result.get())));
+    }
+
+    /**
+     * Runs {@code step} for each of the nonempty {@code elements}, a bounded number at a time, and then {@code
+     * continuation}. A step reports its end through its second argument.
+     */
+    <T> void runInParallel(List<T> elements, BiConsumer<T, Runnable> step, Runnable continuation) {
+        Iterator<T> remaining = elements.iterator();
+        var onDone = new Runnable() {
+            private int doneCount;
+
+            @Override
+            public void run() {
+                submitStep(() -> {
+                    if (++doneCount == elements.size()) {
+                        continuation.run();
+                    } else if (remaining.hasNext()) {
+                        step.accept(remaining.next(), this);
+                    }
+                });
+            }
+        };
+        for (int count = 0; count < MAX_PARALLEL_STEPS && remaining.hasNext() && !finished; count++) {
+            step.accept(remaining.next(), onDone);
         }
     }
 
@@ -76,15 +135,19 @@ final class Execution {
         }
     }
 
-    /** Returns a callback that ends the command. */
-    <T> Callback<T> replyWith(Function<T, RespValue> replyBuilder) {
-        return Callback.of(result -> runStep(() -> finishWith(replyBuilder.apply(result))), this::finishWithFailure);
+    /** Returns a callback that runs {@code step} at once. A failure ends the command. */
+    <T> Callback<T> handleWith(Consumer<T> step) {
+        return Callback.of(result -> runStep(() -> step.accept(result)), this::finishWithFailure);
     }
 
-    /** Returns a callback that runs the next step of the command as a task, so steps never nest. */
+    /** Returns a callback that ends the command. */
+    <T> Callback<T> replyWith(Function<T, RespValue> replyBuilder) {
+        return handleWith(result -> finishWith(replyBuilder.apply(result)));
+    }
+
+    /** Returns a callback that submits the next step of the command. */
     <T> Callback<T> continueWith(Consumer<T> step) {
-        return Callback.of(
-                result -> server.submitTask(() -> runStep(() -> step.accept(result))), this::finishWithFailure);
+        return handleWith(result -> submitStep(() -> step.accept(result)));
     }
 
     /** Reads {@code keys} from one snapshot, and ends the command. */
@@ -103,7 +166,14 @@ final class Execution {
         }
     }
 
-    private void finishWithFailure(Failure failure) {
-        finishWith(RespErrors.createError(failure));
+    /** Ends the command with a failure of the engine, whose credentials are the node's and not the client's. */
+    void finishWithFailure(Failure failure) {
+        finishWith(
+                failure.code() == ErrorCode.UNAUTHENTICATED
+                        ? RespErrors.createError(
+                                ErrorCode.UNREACHABLE,
+                                "a replica refuses the certificate of this node: " + failure.message(),
+                                mayHaveWritten)
+                        : RespErrors.createError(failure.code(), failure.message(), mayHaveWritten));
     }
 }

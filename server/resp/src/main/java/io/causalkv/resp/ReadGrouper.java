@@ -3,10 +3,12 @@ package io.causalkv.resp;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
+import io.causalkv.server.security.Principal;
 import io.causalkv.server.security.Right;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +24,7 @@ final class ReadGrouper {
 
     private record Member(Call call, Command.Read read, int keyCount) {}
 
-    private final ClientState client;
+    private final Supplier<Principal> principalSupplier;
     private final CommandInput input;
     private boolean lastReadWaited;
 
@@ -32,8 +34,8 @@ final class ReadGrouper {
     /** The number of reads of a failed group that are still to run alone, so that each gets its own outcome. */
     private int ungroupedCount;
 
-    ReadGrouper(ClientState client, CommandInput input) {
-        this.client = client;
+    ReadGrouper(Supplier<Principal> principalSupplier, CommandInput input) {
+        this.principalSupplier = principalSupplier;
         this.input = input;
     }
 
@@ -62,6 +64,7 @@ final class ReadGrouper {
         private final ReplyQueue.Slot slot;
         private final List<Member> members = new ArrayList<>();
         private final List<Key> keys = new ArrayList<>();
+        private boolean split;
 
         private Group(ReplyQueue.Slot slot) {
             this.slot = slot;
@@ -76,15 +79,17 @@ final class ReadGrouper {
             if (!(result instanceof RespValue.ErrorReply)) {
                 return result;
             }
+            split = true;
             ungroupedCount = members.size();
             input.restoreCalls(members.stream().map(Member::call).toList());
             return new RespValue.Aggregate(RespValue.Kind.REPLIES, List.of());
         }
 
-        /** Gives a refusal by the session to each of the reads. */
+        /** Gives a refusal by the session to each of the reads, unless they have returned to the input. */
         RespValue repeatError(RespValue reply) {
             return reply instanceof RespValue.ErrorReply
-                    ? new RespValue.Aggregate(RespValue.Kind.REPLIES, Collections.nCopies(members.size(), reply))
+                    ? new RespValue.Aggregate(
+                            RespValue.Kind.REPLIES, Collections.nCopies(split ? 0 : members.size(), reply))
                     : reply;
         }
 
@@ -96,7 +101,7 @@ final class ReadGrouper {
             }
             try {
                 List<Key> added = read.keyLister().apply(call.arguments());
-                added.forEach(key -> client.getPrincipal().checkRight(key, Right.READ));
+                added.forEach(key -> principalSupplier.get().checkRight(key, Right.READ));
                 slot.reserveMemory(members.isEmpty() ? 0 : CommandRunner.estimateMemory(call));
                 keys.addAll(added);
                 members.add(new Member(call, read, added.size()));

@@ -1,32 +1,53 @@
 package io.causalkv.resp;
 
-import static io.causalkv.core.Invariants.checkInvariant;
-
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.server.admission.MemoryAccount;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Sends the replies of a connection in the order of its commands, and accounts for the memory of unanswered ones. */
+/**
+ * Sends the replies of a connection in the order of its commands, and accounts for the memory of unanswered ones.
+ *
+ * <p>A client matches replies to commands by counting, so one reply too many or too few would give it other keys' values
+ * for as long as the connection lasts. The queue therefore checks the count, and sends nothing more after a mismatch.
+ */
 final class ReplyQueue {
-    private final RespOutput output;
-    private final MemoryAccount memory;
-    private final MemoryAccount.Charge charge;
-    private final Runnable progressListener;
-    private final ArrayDeque<Slot> slots = new ArrayDeque<>(1);
-    private long memoryBytes;
+    /** Replaces a reply that has been sent, because a late attempt of its command may still refer to the slot. */
+    private static final RespValue SENT = RespValue.Status.OK;
 
-    /** {@code progressListener} runs after each completion of a slot. */
-    ReplyQueue(RespOutput output, MemoryAccount memory, MemoryAccount.Charge charge, Runnable progressListener) {
-        this.output = output;
-        this.memory = memory;
-        this.charge = charge;
-        this.progressListener = progressListener;
+    /** The connection of a queue. */
+    interface Owner {
+        /** Returns the number of commands that have started. */
+        long getCommandCount();
+
+        void sendReply(RespValue reply, int protocolVersion);
+
+        /** Runs after each completion of a slot. */
+        void handleProgress();
+
+        /** Closes the connection, whose replies no longer match its commands. */
+        void abortConnection(RuntimeException cause);
     }
 
+    private final Owner owner;
+    private final MemoryAccount memory;
+    private final MemoryAccount.Charge charge;
+    private final ArrayDeque<Slot> slots = new ArrayDeque<>(1);
+    private long memoryBytes;
+    private long sentCount;
+    private boolean aborted;
+
+    ReplyQueue(Owner owner, MemoryAccount memory, MemoryAccount.Charge charge) {
+        this.owner = owner;
+        this.memory = memory;
+        this.charge = charge;
+    }
+
+    /** Adds the slot for the commands that start from now until the next slot is added. */
     Slot addSlot(int protocolVersion) {
-        var slot = new Slot(protocolVersion);
+        var slot = new Slot(owner.getCommandCount(), protocolVersion);
         slots.add(slot);
         return slot;
     }
@@ -39,13 +60,42 @@ final class ReplyQueue {
         return memoryBytes;
     }
 
+    private void sendCompletedSlots() {
+        for (Slot head = slots.peek(); head != null && head.reply != null; head = slots.peek()) {
+            slots.remove();
+            memoryBytes -= head.byteCount;
+            RespValue reply = head.reply;
+            head.reply = SENT;
+            Slot next = slots.peek();
+            long endIndex = next == null ? owner.getCommandCount() : next.firstIndex;
+            sentCount += reply instanceof RespValue.Aggregate(RespValue.Kind kind, List<RespValue> elements)
+                            && kind == RespValue.Kind.REPLIES
+                    ? elements.size()
+                    : 1;
+            if (sentCount != endIndex) {
+                abortQueue(endIndex + " Redis commands have " + sentCount + " replies");
+            } else if (!aborted) {
+                owner.sendReply(reply, head.protocolVersion);
+            }
+        }
+    }
+
+    private void abortQueue(String message) {
+        if (!aborted) {
+            aborted = true;
+            owner.abortConnection(new IllegalStateException(message));
+        }
+    }
+
     /** The position of one reply, and the memory that is held until it is sent. */
     final class Slot {
+        private final long firstIndex;
         private int protocolVersion;
         private @Nullable RespValue reply;
         private long byteCount;
 
-        private Slot(int protocolVersion) {
+        private Slot(long firstIndex, int protocolVersion) {
+            this.firstIndex = firstIndex;
             this.protocolVersion = protocolVersion;
         }
 
@@ -68,20 +118,21 @@ final class ReplyQueue {
 
         /** Charges memory that is already in use. */
         void chargeMemory(long addedBytes) {
-            byteCount += addedBytes;
-            memoryBytes += addedBytes;
-            charge.addBytes(addedBytes);
+            if (reply == null) {
+                byteCount += addedBytes;
+                memoryBytes += addedBytes;
+                charge.addBytes(addedBytes);
+            }
         }
 
         void completeSlot(RespValue value) {
-            checkInvariant(reply == null, "a Redis command has two replies");
-            reply = value;
-            for (Slot head = slots.peek(); head != null && head.reply != null; head = slots.peek()) {
-                slots.remove();
-                memoryBytes -= head.byteCount;
-                output.writeValue(head.reply, head.protocolVersion);
+            if (reply == null) {
+                reply = value;
+                sendCompletedSlots();
+            } else {
+                abortQueue("the Redis command with index " + firstIndex + " has two replies");
             }
-            progressListener.run();
+            owner.handleProgress();
         }
     }
 }

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing a channel cannot fail in a way that matters.
 final class RespConnection extends ChannelInboundHandlerAdapter
-        implements RequestScheduler.RequestSource, MemoryAccount.Holder {
+        implements RequestScheduler.RequestSource, MemoryAccount.Holder, ReplyQueue.Owner {
     private static final Logger LOGGER = LoggerFactory.getLogger(RespConnection.class);
     private static final int TURN_COMMAND_COUNT = 128;
     private static final int TURN_REPLY_BYTES = 256 << 10;
@@ -36,14 +36,17 @@ final class RespConnection extends ChannelInboundHandlerAdapter
     private static final int MAX_WAITING_INPUT_BYTES = 32 << 10;
     private static final int MAX_UNAUTHENTICATED_BYTES = 4 << 10;
 
-    /** Generous, because many clients send a whole pipeline before they read any reply. */
-    private static final int MAX_UNSENT_BYTES = 32 << 20;
+    /** For input and for replies. Generous, because many clients send a whole pipeline before they read any reply. */
+    private static final int MAX_BUFFERED_BYTES = 32 << 20;
+
+    /** The unsent bytes from which a read waits, if that saves memory: its reply may be far larger than its input. */
+    private static final int PAUSE_READS_BYTES = 1 << 20;
+
+    /** After this time without a new command, the input is read ahead, so that the node sees its end. */
+    private static final long READ_AHEAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** The limit on connections allows for a session of this size, so that an idle connection has no charge. */
     private static final int UNCHARGED_SESSION_BYTES = 2 << 10;
-
-    /** For how long after a disconnection its commands may start. Later ones could overwrite the client's retries. */
-    private static final long DISCONNECTED_RUN_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -74,7 +77,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter
     private long restrictedSinceNanos = NEVER;
     private long incompleteSinceNanos = NEVER;
     private long unsentSinceNanos = NEVER;
-    private long closedAtNanos = NEVER;
+    private long lastStartNanos;
 
     RespConnection(RespServer server, Channel channel, long id) {
         this.channel = channel;
@@ -83,7 +86,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter
         charge = memory.createCharge(this);
         client = new ClientState(server, id);
         output = new RespOutput(channel, scheduler, this::handleSent);
-        replies = new ReplyQueue(output, memory, charge, this::handleProgress);
+        replies = new ReplyQueue(this, memory, charge);
         runner = new CommandRunner(client, input, replies, this::handleProgress);
         updateCharge();
     }
@@ -104,6 +107,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter
     public void channelRead(ChannelHandlerContext context, Object message) {
         var chunk = (ByteBuf) message;
         scheduler.addCount(Counter.CLIENT_RECEIVED_BYTES, chunk.readableBytes());
+        client.getPresence().recordInput(input.isEmpty() && replies.getSlotCount() == 0);
         // Once the client has closed its side, Netty reads the socket to its end, even if reading is paused.
         if (socketReadCount > 1 && !charge.canAdd(chunk.capacity())) {
             input.truncateInput(RespErrors.createError(
@@ -124,14 +128,15 @@ final class RespConnection extends ChannelInboundHandlerAdapter
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
             inputShutDown = true;
+            context.pipeline().addFirst(new HalfClosedFlusher());
+            client.getPresence().recordEndOfInput();
             input.endInput();
             scheduleTurn();
         }
     }
 
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
-        closedAtNanos = scheduler.readTime();
+    void handleClose() {
+        client.getPresence().recordClose();
         input.endInput();
         discardAbandonedInput();
         scheduleTurn();
@@ -143,6 +148,22 @@ final class RespConnection extends ChannelInboundHandlerAdapter
             LOGGER.error("event=resp_connection_failed remote={}", channel.remoteAddress(), cause);
         }
         channel.close();
+    }
+
+    @Override
+    public long getCommandCount() {
+        return input.getRemovedCount();
+    }
+
+    @Override
+    public void sendReply(RespValue reply, int protocolVersion) {
+        output.writeValue(reply, protocolVersion);
+    }
+
+    @Override
+    public void abortConnection(RuntimeException cause) {
+        input.discardInput();
+        channel.pipeline().fireExceptionCaught(cause);
     }
 
     /** Starts no further command, and closes the connection once the started ones have been answered. */
@@ -171,6 +192,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter
 
     @Override
     public void closeIfStalled(long timeoutNanos) {
+        client.getPresence().detectPause();
         long nowNanos = scheduler.readTime();
         unsentSinceNanos = output.getUnsentBytes() == 0 ? NEVER : Math.min(unsentSinceNanos, nowNanos);
         restrictedSinceNanos = isRestricted() ? Math.min(restrictedSinceNanos, nowNanos) : NEVER;
@@ -179,17 +201,25 @@ final class RespConnection extends ChannelInboundHandlerAdapter
         long stalledSinceNanos = Math.min(restrictedSinceNanos, Math.min(awaitedSinceNanos, unsentSinceNanos));
         if (nowNanos - stalledSinceNanos > timeoutNanos && channel.isOpen()) {
             scheduler.addCount(Counter.STALLED_CONNECTIONS, 1);
+            if (stalledSinceNanos == unsentSinceNanos && client.isAuthenticated()) {
+                LOGGER.warn(
+                        "event=resp_replies_unread remote={} unsent_bytes={} waiting_input_bytes={} timeout_ms={}",
+                        channel.remoteAddress(),
+                        output.getUnsentBytes(),
+                        input.getUnparsedBytes(),
+                        timeoutNanos / 1_000_000);
+            }
             input.discardInput();
             channel.close();
         }
         // Other connections may have freed memory.
         handleProgress();
+        updateReading();
     }
 
     /** A closed connection no longer counts among those that share the memory, so it has no guaranteed share. */
     private void discardAbandonedInput() {
-        if (closedAtNanos != NEVER
-                && (memory.isExhausted() || scheduler.readTime() - closedAtNanos > DISCONNECTED_RUN_NANOS)) {
+        if (!channel.isOpen() && (memory.isExhausted() || client.getPresence().hasExpired())) {
             input.discardInput();
             updateCharge();
         }
@@ -210,6 +240,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter
                 break;
             }
             incompleteSinceNanos = NEVER;
+            lastStartNanos = scheduler.readTime();
             runner.startNextCall();
             restrictedSinceNanos = isRestricted() ? restrictedSinceNanos : NEVER;
         }
@@ -222,7 +253,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter
         return (replies.getSlotCount() == 0 && unsentBytes == 0)
                 || (replies.getSlotCount() < MAX_UNANSWERED_COMMANDS
                         && unsentBytes + replies.getMemoryBytes()
-                                < (client.isAuthenticated() ? MAX_UNSENT_BYTES : MAX_UNAUTHENTICATED_BYTES)
+                                < (client.isAuthenticated() ? MAX_BUFFERED_BYTES : MAX_UNAUTHENTICATED_BYTES)
+                        && (call.command() instanceof Command.Write
+                                || unsentBytes < Math.max(PAUSE_READS_BYTES, input.getUnparsedBytes()))
                         // The margin is for a reply of the usual size.
                         && charge.canAdd(2 * CommandRunner.estimateMemory(call)));
     }
@@ -235,12 +268,16 @@ final class RespConnection extends ChannelInboundHandlerAdapter
         return !client.isAuthenticated() || client.isInTransaction();
     }
 
-    private void handleSent() {
+    private void handleSent(boolean acceptedBySocket) {
+        if (acceptedBySocket) {
+            client.getPresence().recordSentReply();
+        }
         unsentSinceNanos = NEVER;
         handleProgress();
     }
 
-    private void handleProgress() {
+    @Override
+    public void handleProgress() {
         updateCharge();
         if (wait == Wait.CAPACITY ? !runner.isBusy() : input.hasEnded() && channel.isOpen()) {
             scheduleTurn();
@@ -273,10 +310,24 @@ final class RespConnection extends ChannelInboundHandlerAdapter
     private void updateReading() {
         int maxWaitingBytes = memory.isExhausted() ? 1 : MAX_WAITING_INPUT_BYTES;
         // Input that has ended is still read and dropped: closing a socket with unread bytes would lose the replies.
-        boolean reads = wait == Wait.INPUT || input.hasEnded() || input.getUnparsedBytes() < maxWaitingBytes;
-        if (!inputShutDown) {
+        boolean reads =
+                wait == Wait.INPUT || input.hasEnded() || input.getUnparsedBytes() < maxWaitingBytes || readsAhead();
+        if (!inputShutDown && channel.isOpen()) {
             channel.config().setAutoRead(reads);
         }
+    }
+
+    /**
+     * Returns whether to buffer more input although commands wait. A client may read no reply before it has sent its whole
+     * pipeline, and the end of its input shows that it may have left.
+     */
+    private boolean readsAhead() {
+        boolean awaitsClient = output.getUnsentBytes() >= PAUSE_READS_BYTES;
+        boolean awaitsCommand = scheduler.readTime() - lastStartNanos > READ_AHEAD_DELAY_NANOS;
+        return client.isAuthenticated()
+                && input.getUnparsedBytes() < MAX_BUFFERED_BYTES
+                // The buffer doubles as it grows.
+                && (awaitsClient ? charge.canAdd(input.getMemoryBytes()) : awaitsCommand && memory.isMostlyFree());
     }
 
     private @Nullable ErrorReply findRefusal(long commandBytes, int argumentBytes) {

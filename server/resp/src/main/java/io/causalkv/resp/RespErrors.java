@@ -25,9 +25,9 @@ final class RespErrors {
     }
 
     /** Reports invalid input. Any other exception is a defect, which is logged and fails only its command. */
-    static ErrorReply createError(RuntimeException exception) {
+    static ErrorReply createError(RuntimeException exception, boolean mayHaveWritten) {
         if (exception instanceof InvalidInputException invalid) {
-            return createError(invalid.getCode(), String.valueOf(invalid.getMessage()));
+            return createError(invalid.getCode(), String.valueOf(invalid.getMessage()), mayHaveWritten);
         }
         LOGGER.error("event=resp_command_failed", exception);
         return RespValue.ofError("ERR (permanent, indeterminate) internal error; see the node's log");
@@ -35,16 +35,15 @@ final class RespErrors {
 
     static ErrorReply createError(ErrorCode code, String message, boolean indeterminate) {
         // Redis clients have exception types for the first three prefixes.
-        String prefix = switch (code) {
+        String name = switch (code) {
             case UNAUTHENTICATED -> "NOAUTH";
             case FORBIDDEN -> "NOPERM";
             case INVALID_REQUEST -> "ERR";
-            default ->
-                code
-                        + (code.isRetryable() ? " (retryable" : " (permanent")
-                        + (indeterminate ? ", indeterminate)" : ")");
+            default -> code.name();
         };
-        return new ErrorReply(prefix + " " + message, code);
+        String flags =
+                (code.isRetryable() ? "(retryable" : "(permanent") + (indeterminate ? ", indeterminate) " : ") ");
+        return new ErrorReply(name + " " + (indeterminate || name.equals(code.name()) ? flags : "") + message, code);
     }
 
     /** Returns the start of a client's argument, for an error message. */

@@ -18,14 +18,18 @@ final class RespOutput extends OutputBatcher {
     /** A large value is sent in slices, so that a slow reader shows progress and frees memory. */
     private static final int SLICE_BYTES = 32 << 10;
 
+    /** Runs whenever a buffer has been sent or discarded, possibly within a reply. */
+    interface SentListener {
+        void handleSent(boolean acceptedBySocket);
+    }
+
     private final Channel channel;
     private final RequestScheduler scheduler;
-    private final Runnable sentListener;
+    private final SentListener sentListener;
     private final Runnable flushTask = this::flushUnlessBlocked;
     private long submittedBytes;
 
-    /** {@code sentListener} runs whenever a buffer has been sent or discarded, possibly within a reply. */
-    RespOutput(Channel channel, RequestScheduler scheduler, Runnable sentListener) {
+    RespOutput(Channel channel, RequestScheduler scheduler, SentListener sentListener) {
         this.channel = channel;
         this.scheduler = scheduler;
         this.sentListener = sentListener;
@@ -69,7 +73,7 @@ final class RespOutput extends OutputBatcher {
     protected void writeChunk(ByteBuf chunk) {
         if (!channel.isOpen()) {
             chunk.release();
-            sentListener.run();
+            sentListener.handleSent(false);
             return;
         }
         int capacityBytes = chunk.capacity();
@@ -83,7 +87,7 @@ final class RespOutput extends OutputBatcher {
             if (submittedBytes == 0 && getUnsentBytes() > 0) {
                 scheduleFlush();
             }
-            sentListener.run();
+            sentListener.handleSent(result.isSuccess());
         });
     }
 

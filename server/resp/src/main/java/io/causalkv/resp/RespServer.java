@@ -9,6 +9,7 @@ import io.causalkv.client.model.Failure;
 import io.causalkv.client.token.TokenCodec;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.map.Node;
+import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.site.SiteSession;
 import io.causalkv.server.NodeContext;
 import io.causalkv.server.admission.ConnectionAcceptor;
@@ -29,6 +30,9 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the connections of one node share. */
@@ -86,6 +90,16 @@ final class RespServer implements ConnectionAcceptor.Port {
         node.getEventLoop().execute(task);
     }
 
+    void scheduleTask(Runnable task, long delayMillis) {
+        node.getEventLoop().schedule(() -> submitTask(task), delayMillis, TimeUnit.MILLISECONDS);
+    }
+
+    /** {@code onDone} runs in a later task, and receives a supplier of the result, which rethrows a failure. */
+    <T> void queryProtocol(Function<ProtocolNode, T> query, Consumer<Supplier<T>> onDone) {
+        CompletableFuture<T> result = node.queryProtocol(query);
+        result.whenComplete((_, _) -> onDone.accept(result::join));
+    }
+
     /** Starts the engine on first use, so a node with no Redis client does no work for it. */
     ClientEngine getEngine() {
         if (engine == null) {
@@ -114,11 +128,7 @@ final class RespServer implements ConnectionAcceptor.Port {
                     getEngine().getClusterTimeMicros());
         } catch (InvalidInputException e) {
             if (e.getCode().isRetryable() && retryCount > 0) {
-                node.getEventLoop()
-                        .schedule(
-                                () -> submitTask(() -> decodeToken(principal, token, callback, retryCount - 1)),
-                                TOKEN_RETRY_MILLIS,
-                                TimeUnit.MILLISECONDS);
+                scheduleTask(() -> decodeToken(principal, token, callback, retryCount - 1), TOKEN_RETRY_MILLIS);
             } else {
                 callback.handleFailure(new Failure(e.getCode(), String.valueOf(e.getMessage())));
             }
@@ -158,6 +168,7 @@ final class RespServer implements ConnectionAcceptor.Port {
         connections.add(connection);
         channel.closeFuture().addListener(_ -> {
             connections.remove(connection);
+            submitTask(connection::handleClose);
             reportIfAllClosed();
         });
         channel.pipeline().addLast(connection);

@@ -83,7 +83,7 @@ final class SessionRun {
         advancing = true;
         while (replies.size() == startedCount && startedCount < calls.size() && !hasFailed()) {
             Call call = calls.get(startedCount++);
-            var execution = new Execution(client.getServer(), principal, session, slot, reply -> {
+            var execution = new Execution(client, principal, session, slot, reply -> {
                 replies.add(reply);
                 advanceRun(slot);
             });

@@ -1,13 +1,7 @@
 package io.causalkv.resp;
 
-import io.causalkv.client.engine.ClientEngine;
-import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.Mutation;
-import io.causalkv.client.model.ReadResult;
-import io.causalkv.client.model.WriteOutcome;
 import io.causalkv.core.Key;
-import io.causalkv.core.KeyRange;
-import io.causalkv.core.Version;
 import io.causalkv.core.wire.Fields;
 import io.causalkv.server.security.Right;
 import java.util.LinkedHashMap;
@@ -61,21 +55,6 @@ final class WriteCommands {
         execution.finishWith(new RespValue.Numeric(0));
     }
 
-    /** Deletes the fields that the session can see, and the string even if it cannot: one may be on its way here. */
-    static void runDel(Execution execution, List<byte[]> arguments) {
-        List<KeyRange> partitions = ScanCommands.listPartitions(arguments);
-        partitions.forEach(partition -> execution.checkRight(partition.start(), Right.WRITE));
-        ScanCommands.collectItems(execution, partitions, ScanCommands.Extent.ALL_ITEMS, items -> {
-            long existingCount = items.stream()
-                    .map(item -> item.key().withSortKey(new byte[0]))
-                    .distinct()
-                    .count();
-            Stream<Key> keys = Stream.concat(
-                    partitions.stream().map(KeyRange::start), items.stream().map(ReadResult::key));
-            applyMutations(execution, listDeletes(keys), new RespValue.Numeric(existingCount));
-        });
-    }
-
     private static List<Mutation> listFieldPuts(List<byte[]> arguments) {
         return listPuts(arguments, 2, field -> RedisKeys.toFieldKey(arguments.get(1), field));
     }
@@ -98,40 +77,6 @@ final class WriteCommands {
     }
 
     private static void applyMutations(Execution execution, List<Mutation> mutations, RespValue successReply) {
-        mutations.forEach(mutation -> execution.checkRight(mutation.key(), Right.WRITE));
-        ClientEngine engine = execution.getEngine();
-        Mutation first = mutations.getFirst();
-        if (mutations.size() > 1) {
-            engine.writeBatch(
-                    execution.getSession(),
-                    mutations,
-                    execution.replyWith(outcomes -> toBatchReply(outcomes, successReply)));
-        } else if (first.value() == null) {
-            engine.deleteValue(execution.getSession(), first.key(), execution.replyWith(_ -> successReply));
-        } else {
-            engine.putValue(execution.getSession(), first.key(), first.value(), execution.replyWith(_ -> successReply));
-        }
-    }
-
-    /** A failed command is indeterminate unless all of its writes were rejected. */
-    private static RespValue toBatchReply(List<WriteOutcome> outcomes, RespValue successReply) {
-        Failure firstFailure = null;
-        Version possibleVersion = null;
-        int failedCount = 0;
-        for (WriteOutcome outcome : outcomes) {
-            Failure failure = outcome.failure();
-            if (failure != null && failedCount++ == 0) {
-                firstFailure = failure;
-            }
-            if (possibleVersion == null) {
-                possibleVersion = failure == null ? outcome.version() : failure.indeterminateVersion();
-            }
-        }
-        if (firstFailure == null) {
-            return successReply;
-        }
-        String message =
-                failedCount + " of " + outcomes.size() + " writes failed, the first with: " + firstFailure.message();
-        return RespErrors.createError(firstFailure.code(), message, possibleVersion != null);
+        MutationWriter.applyMutations(execution, mutations, () -> execution.finishWith(successReply));
     }
 }

@@ -3,11 +3,8 @@ package io.causalkv.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.cluster.LocalCluster;
-import io.causalkv.core.Key;
-import io.causalkv.core.map.ClusterMap;
 import java.util.List;
 import java.util.concurrent.FutureTask;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Reads a hash of two pages at a site that is 200 ms from its replicas, so that writes commit between the pages. */
@@ -21,7 +18,7 @@ class DistantHashTest {
         try (var cluster = LocalCluster.startTemporary(TestClusters.createOptions());
                 var writer = new RawClient(TestClusters.getPort(cluster, "a"));
                 var reader = new RawClient(TestClusters.getPort(cluster, "d"))) {
-            String key = findKeyWithoutReplicaAt(cluster.getMap(), "d");
+            String key = TestClusters.findKeyWithoutReplicaAt(cluster.getMap(), "d");
             setField(writer, key, "1-message", "0");
             setField(writer, key, "2-large", "x".repeat(1 << 20));
             setField(writer, key, "3-reply", "0");
@@ -49,22 +46,6 @@ class DistantHashTest {
             }
             writes.get();
         }
-    }
-
-    private static String findKeyWithoutReplicaAt(ClusterMap map, String site) {
-        return "threads/"
-                + IntStream.range(0, 1000)
-                        .filter(id ->
-                                map
-                                        .findShard(Key.of("threads", Integer.toString(id))
-                                                .getLocator())
-                                        .members()
-                                        .stream()
-                                        .noneMatch(member -> map.getSiteOf(member.nodeId())
-                                                .name()
-                                                .equals(site)))
-                        .findFirst()
-                        .orElseThrow();
     }
 
     private static void setField(RawClient client, String key, String field, String value) throws Exception {

@@ -285,6 +285,35 @@ class RespCommandsTest {
     }
 
     @Test
+    void sendsAHalfClosedClientMoreRepliesThanTheSocketHolds() throws IOException {
+        String value = "x".repeat(1 << 20);
+        assertThat(client.runCommand("SET", "half-closed", value)).isEqualTo("+OK");
+
+        client.sendText("SET half-closed-first 1\r\n" + "GET half-closed\r\n".repeat(40));
+        client.shutdownOutput();
+
+        assertThat(client.readReply()).isEqualTo("+OK");
+        for (int index = 0; index < 40; index++) {
+            assertThat(client.readReply().equals(value)).as("reply %d", index).isTrue();
+        }
+        assertThat(client.readToEnd()).isEmpty();
+    }
+
+    @Test
+    void answersAClientThatSendsALargePipelineBeforeItReads() throws IOException {
+        String key = "k".repeat(1000);
+        String value = "x".repeat(32 << 10);
+        int readCount = 12_000;
+        assertThat(client.runCommand("SET", key, value)).isEqualTo("+OK");
+
+        client.sendText(RawClient.encodeCommand("GET", key).repeat(readCount));
+
+        for (int index = 0; index < readCount; index++) {
+            assertThat(client.readReply().equals(value)).as("reply %d", index).isTrue();
+        }
+    }
+
+    @Test
     void keepsTheClientsTextOnTheErrorLine() throws IOException {
         assertThat(client.runCommand("A\r\n+OK")).isEqualTo("-ERR unknown command 'A  +OK', with args beginning with:");
     }

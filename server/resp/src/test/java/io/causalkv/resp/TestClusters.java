@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causalkv.cluster.ClusterOptions;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.cluster.NodeInfo;
+import io.causalkv.core.Key;
+import io.causalkv.core.map.ClusterMap;
 import io.causalkv.topology.TopologyReader;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** Starts small clusters. In the one with four sites, each node lacks a quarter of the keys. */
 final class TestClusters {
@@ -42,7 +46,7 @@ final class TestClusters {
         return createSmallOptions(THREE_SITE_TOPOLOGY);
     }
 
-    private static ClusterOptions createSmallOptions(String topology) {
+    static ClusterOptions createSmallOptions(String topology) {
         return new ClusterOptions(TopologyReader.parseText("test", topology))
                 .setHeapBytes(512 << 20)
                 .setStorageMemoryBytes(64 << 20);
@@ -56,6 +60,36 @@ final class TestClusters {
         return cluster.listNodes().stream()
                 .filter(node -> node.site().equals(site))
                 .toList();
+    }
+
+    /** Returns a Redis key of the keyspace {@code threads}. */
+    static String findKeyWithoutReplicaAt(ClusterMap map, String site) {
+        return "threads/"
+                + IntStream.range(0, 1000)
+                        .filter(id ->
+                                map
+                                        .findShard(Key.of("threads", Integer.toString(id))
+                                                .getLocator())
+                                        .members()
+                                        .stream()
+                                        .noneMatch(member -> map.getSiteOf(member.nodeId())
+                                                .name()
+                                                .equals(site)))
+                        .findFirst()
+                        .orElseThrow();
+    }
+
+    /** Repeats a pipeline on a new connection until no reply is an error, and returns its last reply. */
+    static String runUntilSuccess(int port, String... commands) throws Exception {
+        var replies = new ArrayList<String>();
+        waitUntil(() -> {
+            try (var client = new RawClient(port)) {
+                replies.clear();
+                replies.addAll(client.runPipeline(List.of(commands)));
+            }
+            return replies.stream().noneMatch(reply -> reply.startsWith("-"));
+        });
+        return replies.getLast();
     }
 
     static void waitUntil(Callable<Boolean> condition) throws Exception {

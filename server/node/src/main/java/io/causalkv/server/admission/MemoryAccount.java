@@ -49,6 +49,11 @@ public final class MemoryAccount {
         return usedBytes > limitBytes;
     }
 
+    /** Returns whether there is memory for uses that no request needs. */
+    public boolean isMostlyFree() {
+        return usedBytes < limitBytes / 4;
+    }
+
     /** Returns what one connection may hold while the account is exhausted. */
     public int getGuaranteedBytes() {
         return Math.clamp(limitBytes / Math.max(1, connections.getCount()), MIN_GUARANTEED_BYTES, MAX_GUARANTEED_BYTES);

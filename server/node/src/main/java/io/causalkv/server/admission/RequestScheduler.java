@@ -37,6 +37,7 @@ public final class RequestScheduler {
     private final int maxRequestsInFlight;
     private final long maxQueueDelayNanos;
     private final ArrayDeque<RequestSource> readySources = new ArrayDeque<>();
+    private final PauseDetector pauses = new PauseDetector();
     private int backlogIterationCount;
     private int requestsUntilSample;
     private int requestsInFlight;
@@ -56,6 +57,7 @@ public final class RequestScheduler {
 
     /** Runs turns until there are none or the iteration's budget is used. */
     public void serveRequests() {
+        pauses.recordTime(loop.getNanos());
         long deadlineNanos = loop.getNanos() + ITERATION_BUDGET_NANOS;
         while (!readySources.isEmpty() && loop.getNanos() < deadlineNanos) {
             readySources.remove().serveRequests();
@@ -125,6 +127,11 @@ public final class RequestScheduler {
     public long readTime() {
         loop.refreshTimeOnce();
         return loop.getNanos();
+    }
+
+    /** Reads the clock, and returns the pause of the loop from which the sockets may still hold input, or null. */
+    public PauseDetector.@Nullable Pause findRecentPause() {
+        return pauses.recordTime(loop.refreshTime());
     }
 
     int getRequestsInFlight() {

@@ -1,0 +1,143 @@
+package io.causalkv.resp;
+
+import io.causalkv.core.Version;
+import io.causalkv.server.admission.PauseDetector.Pause;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks the <em>contact time</em> of a connection: the last time at which its client is known to have waited for its
+ * replies. From then on the client may have written the same keys elsewhere, and the connection's writes must lose.
+ *
+ * <p>A closed socket looks like a half-closed one until it answers a reply with a reset, which fails the next write.
+ * After a long pause of the node even the end of the input proves nothing, because it may wait behind unread data.
+ */
+final class ClientPresence {
+    /** For how long after the contact time a write may start. */
+    static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** Exceeds the round trip to a client, after which the reset for a reply has arrived. */
+    private static final long PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final long NONE = Long.MAX_VALUE;
+
+    private final LongSupplier clock;
+    private final Supplier<@Nullable Pause> pauseFinder;
+
+    /** The timestamps of the connection's own writes that may be above {@link #contactMicros}. */
+    private Set<Long> ownTimestamps = Set.of();
+
+    /** {@link #NONE} while the client is connected. */
+    private long contactNanos = NONE;
+
+    /** The contact time as cluster time, once a write has needed it. */
+    private long contactMicros = NONE;
+
+    /** The time of a reply for which the reset may not have arrived yet. */
+    private long probeNanos = NONE;
+
+    private boolean inputEnded;
+    private boolean closed;
+    private boolean acceptsReplies;
+
+    /** {@code pauseFinder} also refreshes {@code clock}. */
+    ClientPresence(LongSupplier clock, Supplier<@Nullable Pause> pauseFinder) {
+        this.clock = clock;
+        this.pauseFinder = pauseFinder;
+    }
+
+    /** Records received bytes. {@code wasIdle} is true if all earlier commands have been answered. */
+    void recordInput(boolean wasIdle) {
+        if (wasIdle && !inputEnded) {
+            setContactTime(NONE);
+        }
+        detectPause();
+    }
+
+    void recordEndOfInput() {
+        inputEnded = true;
+        Pause pause = pauseFinder.get();
+        limitContactTime(pause == null ? clock.getAsLong() : pause.startNanos());
+    }
+
+    void recordClose() {
+        closed = true;
+        acceptsReplies = false;
+        recordEndOfInput();
+    }
+
+    /** Records that the socket has accepted bytes, so the client had not reset the connection for earlier ones. */
+    void recordSentReply() {
+        if (contactNanos == NONE || closed) {
+            return;
+        }
+        long nowNanos = clock.getAsLong();
+        if (nowNanos - probeNanos >= PROBE_NANOS) {
+            setContactTime(inputEnded ? probeNanos : NONE);
+            acceptsReplies = true;
+        }
+        probeNanos = Math.min(probeNanos, nowNanos);
+    }
+
+    /** Call it shortly after each pause for a connection that has unanswered commands. */
+    void detectPause() {
+        Pause pause = pauseFinder.get();
+        if (pause != null && pause.durationNanos() > MAX_AGE_NANOS) {
+            limitContactTime(pause.startNanos());
+        }
+    }
+
+    /** Returns whether the contact time is too old for a write to start. */
+    boolean hasExpired() {
+        detectPause();
+        return clock.getAsLong() - contactNanos > MAX_AGE_NANOS;
+    }
+
+    /** Returns false while the client is connected, or is half-closed and has just accepted replies. */
+    boolean mayHaveLeft() {
+        return contactNanos != NONE && !(acceptsReplies && clock.getAsLong() - contactNanos < 3 * PROBE_NANOS);
+    }
+
+    /** Returns the lower of the current cluster time {@code nowMicros} and the contact time. */
+    long limitVersionTime(long nowMicros) {
+        detectPause();
+        if (contactNanos != NONE && contactMicros == NONE && nowMicros > 0) {
+            contactMicros = nowMicros - (clock.getAsLong() - contactNanos) / 1000;
+            ownTimestamps = new HashSet<>(ownTimestamps);
+            ownTimestamps.removeIf(timestamp -> timestamp <= contactMicros);
+        }
+        return Math.min(nowMicros, contactMicros);
+    }
+
+    void recordOwnWrite(Version version) {
+        if (contactNanos != NONE && (contactMicros == NONE || version.timestamp() > contactMicros)) {
+            ownTimestamps = ownTimestamps.isEmpty() ? new HashSet<>() : ownTimestamps;
+            ownTimestamps.add(version.timestamp());
+        }
+    }
+
+    /** Returns whether another connection wrote {@code version} after the contact time. */
+    boolean isLaterWrite(Version version, long nowMicros) {
+        return mayHaveLeft()
+                && version.timestamp() > limitVersionTime(nowMicros)
+                && !ownTimestamps.contains(version.timestamp());
+    }
+
+    private void limitContactTime(long maxNanos) {
+        if (maxNanos < contactNanos) {
+            setContactTime(maxNanos);
+        }
+    }
+
+    private void setContactTime(long newNanos) {
+        contactNanos = newNanos;
+        contactMicros = NONE;
+        probeNanos = NONE;
+        acceptsReplies = false;
+        ownTimestamps = newNanos == NONE ? Set.of() : ownTimestamps;
+    }
+}

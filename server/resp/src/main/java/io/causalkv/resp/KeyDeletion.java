@@ -1,0 +1,238 @@
+package io.causalkv.resp;
+
+import io.causalkv.client.engine.Callback;
+import io.causalkv.client.engine.SessionState;
+import io.causalkv.client.model.Failure;
+import io.causalkv.client.model.Mutation;
+import io.causalkv.client.model.ReadResult;
+import io.causalkv.client.model.ScanPage;
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.InvalidInputException;
+import io.causalkv.core.Key;
+import io.causalkv.core.KeyRange;
+import io.causalkv.core.context.Context;
+import io.causalkv.protocol.ProtocolNode;
+import io.causalkv.protocol.backup.PurgeHolds;
+import io.causalkv.protocol.message.PurgeHold;
+import io.causalkv.protocol.request.PartitionTombstones;
+import io.causalkv.server.security.Right;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One DEL. It scans its partitions page by page, and deletes the fields that the session can see, and the string even if
+ * it cannot: one may be on its way here.
+ *
+ * <p>It also writes each partition's {@link PartitionTombstones tombstone}, which stops an import's later fields. While
+ * an import is unfinished, a second pass deletes those that a replica admitted before the tombstone reached it.
+ */
+final class KeyDeletion {
+    private static final int MAX_ROUND_RANGES = 32;
+    private static final int MAX_ROUND_ITEMS = 4096;
+    private static final int BATCH_BYTES = 1 << 20;
+
+    /** An estimate of the heap for a key of a batch, beyond its bytes. */
+    private static final int KEY_OVERHEAD_BYTES = 128;
+
+    private static final long FRONTIER_POLL_MILLIS = 20;
+    private static final int FRONTIER_POLL_COUNT = 250;
+
+    private final Execution execution;
+    private final List<KeyRange> partitions;
+    private final ArrayDeque<KeyRange> ranges = new ArrayDeque<>();
+
+    /** The partitions whose scan was refused for a missing write, which the next batch may supersede. */
+    private final List<KeyRange> deferredRanges = new ArrayList<>();
+
+    private final Set<Key> batchKeys = new LinkedHashSet<>();
+
+    /** The string keys of the partitions whose string and tombstone have been added to a batch. */
+    private final Set<Key> startedPartitions = new HashSet<>();
+
+    private final Set<Key> existingPartitions = new HashSet<>();
+    private long batchBytes;
+
+    /** The highest version of the imports that were unfinished during the first pass, or 0. */
+    private long maxImportTimestamp;
+
+    /** In the second pass, a frontier that covers the imported items. */
+    private @Nullable Context importFrontier;
+
+    private KeyDeletion(Execution execution, List<KeyRange> partitions) {
+        this.execution = execution;
+        this.partitions = partitions;
+    }
+
+    static void runDel(Execution execution, List<byte[]> arguments) {
+        List<KeyRange> partitions =
+                ScanCommands.listPartitions(arguments).stream().distinct().toList();
+        for (KeyRange partition : partitions) {
+            execution.checkRight(partition.start(), Right.WRITE);
+            execution.checkRight(partition.start(), Right.READ);
+        }
+        var deletion = new KeyDeletion(execution, partitions);
+        deletion.detectImport(deletion::startPass);
+    }
+
+    private void detectImport(Runnable continuation) {
+        execution.queryProtocol(KeyDeletion::findMaxImportTimestamp, timestamp -> {
+            maxImportTimestamp = Math.max(maxImportTimestamp, timestamp);
+            continuation.run();
+        });
+    }
+
+    private static long findMaxImportTimestamp(ProtocolNode protocol) {
+        PurgeHolds holds = protocol.getPurgeHolds();
+        return holds.countActiveHolds() == 0
+                ? 0
+                : holds.listHolds().stream()
+                        .filter(PurgeHold::isActive)
+                        .mapToLong(PurgeHold::maxTimestamp)
+                        .max()
+                        .orElse(0);
+    }
+
+    private void startPass() {
+        ranges.addAll(partitions);
+        advancePass();
+    }
+
+    private void advancePass() {
+        if (!batchKeys.isEmpty() && (ranges.isEmpty() || batchBytes >= BATCH_BYTES)) {
+            writeBatch();
+        } else if (!ranges.isEmpty()) {
+            var round = new ArrayList<KeyRange>();
+            while (round.size() < MAX_ROUND_RANGES && !ranges.isEmpty()) {
+                round.add(ranges.remove());
+            }
+            execution.runInParallel(
+                    round,
+                    (range, onDone) -> scanPage(range, MAX_ROUND_ITEMS / round.size(), onDone),
+                    this::advancePass);
+        } else if (importFrontier == null) {
+            detectImport(this::finishFirstPass);
+        } else {
+            sendCount();
+        }
+    }
+
+    private void scanPage(KeyRange range, int limit, Runnable onDone) {
+        Callback<ScanPage> callback = Callback.of(
+                page -> execution.runStep(() -> {
+                    addPage(range, page);
+                    onDone.run();
+                }),
+                failure -> execution.runStep(() -> {
+                    handleRefusedScan(range, failure);
+                    onDone.run();
+                }));
+        SessionState reader = importFrontier == null ? execution.getSession() : new SessionState(importFrontier, 0);
+        execution.getEngine().scanRange(reader, range, limit, callback);
+    }
+
+    private void addPage(KeyRange range, ScanPage page) {
+        Key stringKey = toStringKey(range);
+        tryStartPartition(stringKey);
+        for (ReadResult item : page.items()) {
+            if (importFrontier == null || Objects.requireNonNull(item.version()).timestamp() <= maxImportTimestamp) {
+                existingPartitions.add(stringKey);
+                addKey(item.key());
+            }
+        }
+        if (page.remainingRange() != null) {
+            ranges.add(page.remainingRange());
+        }
+    }
+
+    private void handleRefusedScan(KeyRange range, Failure failure) {
+        Key stringKey = toStringKey(range);
+        if (failure.code() == ErrorCode.REPLICA_BEHIND && tryStartPartition(stringKey)) {
+            existingPartitions.add(stringKey);
+            deferredRanges.add(range);
+        } else {
+            execution.finishWithFailure(failure);
+        }
+    }
+
+    private boolean tryStartPartition(Key stringKey) {
+        if (!startedPartitions.add(stringKey)) {
+            return false;
+        }
+        addKey(stringKey);
+        addKey(PartitionTombstones.createKey(stringKey));
+        return true;
+    }
+
+    private void addKey(Key key) {
+        if (batchKeys.add(key)) {
+            long byteCount = (long) key.getEncoded().length + KEY_OVERHEAD_BYTES;
+            execution.reserveMemory(byteCount);
+            batchBytes += byteCount;
+        }
+    }
+
+    private void writeBatch() {
+        List<Mutation> deletes =
+                batchKeys.stream().map(key -> new Mutation(key, null)).toList();
+        batchKeys.clear();
+        MutationWriter.applyMutations(execution, deletes, () -> {
+            execution.releaseMemory(batchBytes);
+            batchBytes = 0;
+            ranges.addAll(deferredRanges);
+            deferredRanges.clear();
+            execution.submitStep(this::advancePass);
+        });
+    }
+
+    /** Waits until the replicas have the tombstones, and then until they have each other's writes from before that. */
+    private void finishFirstPass() {
+        if (maxImportTimestamp == 0) {
+            sendCount();
+            return;
+        }
+        awaitFrontier(
+                execution.getSession().getContext().getMaxPosition(),
+                FRONTIER_POLL_COUNT,
+                _ -> awaitFrontier(execution.getEngine().getClusterTimeMicros(), FRONTIER_POLL_COUNT, frontier -> {
+                    importFrontier = frontier;
+                    startPass();
+                }));
+    }
+
+    private void awaitFrontier(long minTimestamp, int pollCount, Consumer<Context> continuation) {
+        execution.queryProtocol(
+                protocol -> Optional.ofNullable(protocol.findCoveringFrontier(Context.EMPTY, minTimestamp)),
+                frontier -> {
+                    if (frontier.isPresent()) {
+                        continuation.accept(frontier.get());
+                    } else if (pollCount == 0) {
+                        throw new InvalidInputException(
+                                ErrorCode.TIMEOUT,
+                                "an import is unfinished, and the frontier has not shown which fields it wrote during the command");
+                    } else {
+                        execution
+                                .getServer()
+                                .scheduleTask(
+                                        () -> execution.runStep(
+                                                () -> awaitFrontier(minTimestamp, pollCount - 1, continuation)),
+                                        FRONTIER_POLL_MILLIS);
+                    }
+                });
+    }
+
+    private void sendCount() {
+        execution.finishWith(new RespValue.Numeric(existingPartitions.size()));
+    }
+
+    private static Key toStringKey(KeyRange range) {
+        return range.start().withSortKey(new byte[0]);
+    }
+}

@@ -1,0 +1,111 @@
+package io.causalkv.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.core.Version;
+import io.causalkv.server.admission.PauseDetector;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ClientPresenceTest {
+    private static final long TICK_MILLIS = 40;
+
+    private final PauseDetector pauses = new PauseDetector();
+    private long nowNanos;
+    private final ClientPresence presence = new ClientPresence(() -> nowNanos, () -> pauses.recordTime(nowNanos));
+
+    @BeforeEach
+    void connectClient() {
+        runLoop(1000);
+        presence.recordInput(true);
+    }
+
+    @Test
+    void neverLimitsAConnectedClient() {
+        runLoop(60_000);
+        pauseLoop(4000);
+
+        assertThat(presence.hasExpired()).isFalse();
+        assertThat(presence.limitVersionTime(getMicros())).isEqualTo(getMicros());
+    }
+
+    @Test
+    void keepsAHalfClosedClientForAsLongAsItAcceptsReplies() {
+        presence.recordEndOfInput();
+        for (int count = 0; count < 100; count++) {
+            runLoop(200);
+            presence.recordSentReply();
+            assertThat(presence.hasExpired()).isFalse();
+        }
+        assertThat(presence.mayHaveLeft()).isFalse();
+
+        runLoop(5000);
+
+        assertThat(presence.hasExpired()).isTrue();
+    }
+
+    @Test
+    void takesNoEvidenceFromRepliesThatPrecedeTheReset() {
+        presence.recordEndOfInput();
+        runLoop(4800);
+        presence.recordSentReply();
+        runLoop(40);
+        presence.recordSentReply();
+        runLoop(200);
+
+        assertThat(presence.hasExpired()).isTrue();
+    }
+
+    @Test
+    void datesAnEndOfInputAtTheStartOfThePauseBeforeIt() {
+        long pauseStartMicros = getMicros();
+        pauseLoop(3000);
+        runLoop(80);
+
+        presence.recordEndOfInput();
+
+        assertThat(presence.hasExpired()).isFalse();
+        assertThat(presence.limitVersionTime(getMicros())).isEqualTo(pauseStartMicros);
+    }
+
+    @Test
+    void distrustsInputAfterALongPauseUntilTheClientSendsANewCommand() {
+        pauseLoop(6000);
+        presence.recordInput(true);
+        runLoop(2000);
+        assertThat(presence.hasExpired()).isTrue();
+
+        presence.recordInput(true);
+
+        assertThat(presence.hasExpired()).isFalse();
+    }
+
+    @Test
+    void tellsLaterWritesFromEarlierAndOwnOnes() {
+        var earlier = new Version(getMicros() - 1, 0);
+        presence.recordClose();
+        runLoop(200);
+        var own = new Version(getMicros() - 1, 0);
+        presence.recordOwnWrite(own);
+
+        assertThat(presence.isLaterWrite(earlier, getMicros())).isFalse();
+        assertThat(presence.isLaterWrite(own, getMicros())).isFalse();
+        assertThat(presence.isLaterWrite(new Version(getMicros(), 0), getMicros()))
+                .isTrue();
+    }
+
+    private long getMicros() {
+        return nowNanos / 1000;
+    }
+
+    private void runLoop(long millis) {
+        for (long elapsed = 0; elapsed < millis; elapsed += TICK_MILLIS) {
+            pauseLoop(TICK_MILLIS);
+        }
+    }
+
+    private void pauseLoop(long millis) {
+        nowNanos += millis * 1_000_000;
+        pauses.recordTime(nowNanos);
+    }
+}

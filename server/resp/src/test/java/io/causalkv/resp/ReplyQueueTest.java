@@ -1,0 +1,127 @@
+package io.causalkv.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.client.transport.EventLoops;
+import io.causalkv.core.ErrorCode;
+import io.causalkv.server.admission.AdmissionControl;
+import io.causalkv.server.admission.MemoryAccount;
+import io.causalkv.server.config.ServerLimits;
+import io.causalkv.server.metrics.ServerMetrics;
+import io.causalkv.server.net.NodeLoop;
+import io.causalkv.server.security.Principal;
+import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Each command of a connection's input gets one reply, with the test as the connection. */
+class ReplyQueueTest implements ReplyQueue.Owner {
+    private static final RespValue.ErrorReply OVERLOADED = RespErrors.createError(ErrorCode.OVERLOADED, "no memory");
+
+    private final NodeLoop loop = new NodeLoop("unused", EventLoops.createHandlerFactory());
+    private final MemoryAccount memory = AdmissionControl.createControl(ServerLimits.DEFAULT, loop, new ServerMetrics())
+            .memory();
+    private final CommandInput input = new CommandInput((_, _) -> null);
+    private final ReplyQueue queue = new ReplyQueue(this, memory, memory.createCharge(_ -> {}));
+    private final List<RespValue> sentReplies = new ArrayList<>();
+    private final List<RuntimeException> abortCauses = new ArrayList<>();
+
+    @AfterEach
+    void stopLoop() {
+        loop.stopLoop();
+    }
+
+    @Test
+    void answersASplitGroupOnceAlthoughTheSessionRefusesItsResult() {
+        addInput("GET a\r\nGET b\r\n");
+        var grouper = new ReadGrouper(() -> Principal.UNRESTRICTED, input);
+        grouper.recordRead(true);
+        ReplyQueue.Slot groupSlot = queue.addSlot(2);
+        ReadGrouper.Group group = Objects.requireNonNull(grouper.collectGroup(removeCall(), groupSlot));
+
+        group.splitIfFailed(OVERLOADED);
+        startCommand().completeSlot(new RespValue.Numeric(1));
+        startCommand().completeSlot(new RespValue.Numeric(2));
+        groupSlot.completeSlot(group.repeatError(RespErrors.createError(ErrorCode.ISOLATED, "no majority")));
+
+        assertThat(sentReplies).containsExactly(new RespValue.Numeric(1), new RespValue.Numeric(2));
+        assertThat(abortCauses).isEmpty();
+    }
+
+    @Test
+    void sendsNothingOnceTheReplyCountIsWrong() {
+        addInput("GET a\r\nGET b\r\n");
+        ReplyQueue.Slot first = startCommand();
+        ReplyQueue.Slot second = startCommand();
+
+        first.completeSlot(new RespValue.Aggregate(RespValue.Kind.REPLIES, List.of(OVERLOADED, OVERLOADED)));
+        second.completeSlot(RespValue.Status.OK);
+
+        assertThat(sentReplies).isEmpty();
+        assertThat(abortCauses).hasSize(1);
+    }
+
+    @Test
+    void abortsAtTheSecondReplyToACommand() {
+        addInput("GET a\r\n");
+        ReplyQueue.Slot slot = startCommand();
+
+        slot.completeSlot(RespValue.Status.OK);
+        slot.completeSlot(OVERLOADED);
+
+        assertThat(sentReplies).containsExactly(RespValue.Status.OK);
+        assertThat(abortCauses).hasSize(1);
+    }
+
+    @Test
+    void endsTruncatedInputWithItsError() {
+        addInput("GET a\r\n*2\r\n$3\r\nGET\r\n$5\r\nab");
+
+        input.truncateInput(OVERLOADED);
+
+        assertThat(removeCall().name()).isEqualTo("GET");
+        assertThat(removeCall().command()).isEqualTo(new Command.Refused(OVERLOADED));
+        assertThat(input.peekCall()).isNull();
+    }
+
+    @Override
+    public long getCommandCount() {
+        return input.getRemovedCount();
+    }
+
+    @Override
+    public void sendReply(RespValue reply, int protocolVersion) {
+        if (reply instanceof RespValue.Aggregate aggregate) {
+            sentReplies.addAll(aggregate.elements());
+        } else {
+            sentReplies.add(reply);
+        }
+    }
+
+    @Override
+    public void handleProgress() {}
+
+    @Override
+    public void abortConnection(RuntimeException cause) {
+        abortCauses.add(cause);
+    }
+
+    private void addInput(String text) {
+        input.addChunk(Unpooled.copiedBuffer(text, StandardCharsets.US_ASCII));
+    }
+
+    private Call removeCall() {
+        assertThat(input.peekCall()).isNotNull();
+        return input.removeCall();
+    }
+
+    private ReplyQueue.Slot startCommand() {
+        ReplyQueue.Slot slot = queue.addSlot(2);
+        removeCall();
+        return slot;
+    }
+}
