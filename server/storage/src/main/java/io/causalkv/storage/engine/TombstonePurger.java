@@ -3,15 +3,20 @@ package io.causalkv.storage.engine;
 import io.causalkv.core.Key;
 import io.causalkv.protocol.host.VersionStore.PurgePolicy;
 import io.causalkv.protocol.message.Row;
+import io.causalkv.storage.table.BatchReader;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 
 /**
  * Cycles through the copies of the tombstones, and removes those that a policy accepts. It runs on the writer thread,
  * so no write comes between the check of a row and its removal.
+ *
+ * <p>A pass streams its deletions into one table. It holds one batch of keys, and one bit for each copy that it visits.
  */
 final class TombstonePurger {
     private static final EngineKeys.Range COPIES = EngineKeys.Range.TOMBSTONES;
@@ -30,44 +35,88 @@ final class TombstonePurger {
     int purgeTombstones(Database database, PurgePolicy policy) throws IOException {
         long budget = Math.min(MIN_BUDGET + 2 * addedCount, MAX_BUDGET);
         addedCount = 0;
-        List<Key> candidates =
+        byte[] startKey = resumeKey;
+        BitSet candidates =
                 database.iterateKeys(COPIES.getEndKey(), iterator -> findCandidates(iterator, policy, budget));
-        var rowKeys = new ArrayList<byte[]>();
-        var copyKeys = new ArrayList<byte[]>();
-        Map<Key, Row> tombstonesByKey = database.readRows(candidates, Row::isTombstone);
-        for (Key key : candidates) {
-            Row row = tombstonesByKey.get(key);
-            if (row != null) {
-                if (!policy.canPurge(row)) {
-                    continue;
-                }
-                rowKeys.add(key.getEncoded());
-            }
-            copyKeys.add(COPIES.addPrefix(key.getEncoded()));
-        }
-        if (copyKeys.isEmpty()) {
+        if (candidates.isEmpty()) {
             return 0;
         }
         return database.ingestTable(table -> {
-            for (List<byte[]> keys : List.of(rowKeys, copyKeys)) {
-                for (byte[] key : keys) {
-                    table.deleteEntry(key);
-                }
-            }
-            return rowKeys.size();
+            var pass = new Pass(database, policy, table);
+            pass.visitCopies(startKey, candidates, pass::addCandidate);
+            pass.deleteBatchRows();
+            // The seek key is no copy's key. Its deletion has no effect, but a table must have an entry.
+            table.deleteEntry(COPIES.getSeekKey(0));
+            pass.visitCopies(startKey, pass.obsoleteCopies, (_, copyKey) -> table.deleteEntry(copyKey));
+            return pass.removedRowCount;
         });
     }
 
-    private List<Key> findCandidates(RocksIterator iterator, PurgePolicy policy, long budget) {
-        var candidates = new ArrayList<Key>();
+    /** Returns the indexes, counted from {@link #resumeKey}, of the copies that {@code policy} accepts. */
+    private BitSet findCandidates(RocksIterator iterator, PurgePolicy policy, long budget) {
+        var candidates = new BitSet();
         iterator.seek(resumeKey);
-        for (long visitedCount = 0; visitedCount < budget && iterator.isValid(); visitedCount++, iterator.next()) {
-            Key key = COPIES.decodeKey(iterator.key());
-            if (policy.canPurge(RowCodec.readRow(key, iterator.value()))) {
-                candidates.add(key);
+        for (int index = 0; index < budget && iterator.isValid(); index++, iterator.next()) {
+            if (policy.canPurge(RowCodec.readRow(COPIES.decodeKey(iterator.key()), iterator.value()))) {
+                candidates.set(index);
             }
         }
         resumeKey = iterator.isValid() ? iterator.key() : COPIES.getSeekKey(0);
         return candidates;
+    }
+
+    private interface CopyVisitor {
+        void visitCopy(int index, byte[] copyKey) throws IOException, RocksDBException;
+    }
+
+    /** Writes one table of deletions. The rows come first, because they precede the copies in key order. */
+    private static final class Pass {
+        private final Database database;
+        private final PurgePolicy policy;
+        private final TableWriter table;
+        private final Map<Key, Integer> batchIndexByKey = new LinkedHashMap<>();
+        private final BitSet obsoleteCopies = new BitSet();
+        private int removedRowCount;
+
+        Pass(Database database, PurgePolicy policy, TableWriter table) {
+            this.database = database;
+            this.policy = policy;
+            this.table = table;
+        }
+
+        void visitCopies(byte[] startKey, BitSet indexes, CopyVisitor visitor) throws IOException {
+            database.iterateKeys(COPIES.getEndKey(), iterator -> {
+                iterator.seek(startKey);
+                for (int index = 0; index < indexes.length() && iterator.isValid(); index++, iterator.next()) {
+                    if (indexes.get(index)) {
+                        visitor.visitCopy(index, iterator.key());
+                    }
+                }
+                return indexes;
+            });
+        }
+
+        void addCandidate(int index, byte[] copyKey) throws IOException, RocksDBException {
+            batchIndexByKey.put(COPIES.decodeKey(copyKey), index);
+            if (batchIndexByKey.size() == BatchReader.MAX_BATCH_SIZE) {
+                deleteBatchRows();
+            }
+        }
+
+        void deleteBatchRows() throws IOException, RocksDBException {
+            Map<Key, Row> tombstonesByKey = database.readRows(List.copyOf(batchIndexByKey.keySet()), Row::isTombstone);
+            for (Map.Entry<Key, Integer> candidate : batchIndexByKey.entrySet()) {
+                Row tombstone = tombstonesByKey.get(candidate.getKey());
+                if (tombstone != null) {
+                    if (!policy.canPurge(tombstone)) {
+                        continue;
+                    }
+                    table.deleteEntry(candidate.getKey().getEncoded());
+                    removedRowCount++;
+                }
+                obsoleteCopies.set(candidate.getValue());
+            }
+            batchIndexByKey.clear();
+        }
     }
 }

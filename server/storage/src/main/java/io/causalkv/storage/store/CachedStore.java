@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * thread, so the engine sees them in the order of the event loop.
  */
 public final class CachedStore implements VersionStore, AutoCloseable {
+    /** While cached pages of this size await their callbacks, further scans pass through the bounded {@link ReadScheduler}. */
+    private static final int MAX_POSTED_PAGE_BYTES = 4 << 20;
+
     private final Engine engine;
     private final StorageRuntime runtime;
     private final Metrics metrics;
@@ -49,6 +52,7 @@ public final class CachedStore implements VersionStore, AutoCloseable {
     private @Nullable Consumer<Row> changeObserver;
     private long maxTrimPosition = Long.MAX_VALUE;
     private boolean flushInFlight;
+    private long postedPageBytes;
 
     public CachedStore(Engine engine, StorageConfig config, StorageRuntime runtime) {
         this.engine = engine;
@@ -94,12 +98,17 @@ public final class CachedStore implements VersionStore, AutoCloseable {
 
     @Override
     public void scanRows(KeyRange range, int limit, Consumer<RowPage> callback) {
-        RowPage page = buffer.findPage(range, limit);
+        RowPage page = postedPageBytes < MAX_POSTED_PAGE_BYTES ? buffer.findPage(range, limit) : null;
         metrics.addValue(page == null ? StorageMetric.CACHE_MISSES : StorageMetric.CACHE_HITS, 1);
         if (page == null) {
             reads.submitRead(new RangeRead(engine, buffer, range, limit, callback));
         } else {
-            runtime.postCallback(() -> callback.accept(page));
+            long pageBytes = page.rows().stream().mapToLong(Row::getByteCount).sum();
+            postedPageBytes += pageBytes;
+            runtime.postCallback(() -> {
+                postedPageBytes -= pageBytes;
+                callback.accept(page);
+            });
         }
     }
 
@@ -119,7 +128,7 @@ public final class CachedStore implements VersionStore, AutoCloseable {
     @Override
     public RowCursor openBackgroundCursor(LocatorSet locators) {
         List<EncodedRow> overlay = buffer.copyMutableRows(locators);
-        return overlay == null ? openSnapshotCursor(locators) : submitCursor(locators, -1, overlay);
+        return overlay == null ? openSnapshotCursor(locators) : submitCursor(locators, -1, overlay, false);
     }
 
     /** {@code overlay} has the unflushed rows of {@code locators}, or is null if they must be flushed first. */
@@ -128,7 +137,7 @@ public final class CachedStore implements VersionStore, AutoCloseable {
             writeGeneration(buffer.freezeRows(), () -> {}, () -> {});
         }
         expediteSubmittedTasks();
-        return submitCursor(locators, sincePosition, overlay == null ? List.of() : overlay);
+        return submitCursor(locators, sincePosition, overlay == null ? List.of() : overlay, false);
     }
 
     /**
@@ -137,11 +146,12 @@ public final class CachedStore implements VersionStore, AutoCloseable {
      */
     public RowCursor openSnapshotCursor(LocatorSet locators) {
         writeGeneration(buffer.freezeRows(), () -> {}, () -> {});
-        return submitCursor(locators, -1, List.of());
+        return submitCursor(locators, -1, List.of(), true);
     }
 
-    private RowCursor submitCursor(LocatorSet locators, long sincePosition, List<EncodedRow> overlay) {
-        var cursor = new StoreCursor(runtime, cursorWorker);
+    private RowCursor submitCursor(
+            LocatorSet locators, long sincePosition, List<EncodedRow> overlay, boolean readsAhead) {
+        var cursor = new StoreCursor(runtime, cursorWorker, readsAhead);
         writer.submitTask(() -> {
             EngineCursor engineCursor = engine.openCursor(locators, sincePosition, overlay);
             runtime.postCallback(() -> cursor.attachCursor(engineCursor));

@@ -9,12 +9,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drives an {@link EngineCursor} from the event loop, one chunk ahead of the consumer. A read may be requested before
- * the engine's cursor exists.
+ * Drives an {@link EngineCursor} from the event loop. A read may be requested before the engine's cursor exists.
  */
 final class StoreCursor implements VersionStore.RowCursor {
     private final StorageRuntime runtime;
     private final StorageRuntime.Worker worker;
+    private final boolean readsAhead;
     private @Nullable EngineCursor cursor;
     private @Nullable Consumer<List<Row>> waitingCallback;
     private @Nullable List<Row> readyRows;
@@ -24,7 +24,9 @@ final class StoreCursor implements VersionStore.RowCursor {
     private boolean running;
     private boolean closed;
 
-    StoreCursor(StorageRuntime runtime, StorageRuntime.Worker worker) {
+    /** With {@code readsAhead}, the cursor holds one chunk that its consumer has not requested or accounted for. */
+    StoreCursor(StorageRuntime runtime, StorageRuntime.Worker worker, boolean readsAhead) {
+        this.readsAhead = readsAhead;
         this.runtime = runtime;
         this.worker = worker;
     }
@@ -73,7 +75,7 @@ final class StoreCursor implements VersionStore.RowCursor {
         if (closed) {
             cursor = null;
             worker.submitTask(target::close);
-        } else if (maxBytes > 0 && readyRows == null) {
+        } else if (maxBytes > 0 && readyRows == null && (readsAhead || waitingCallback != null)) {
             running = true;
             worker.submitTask(() -> {
                 List<Row> rows = target.readRows(maxBytes);
