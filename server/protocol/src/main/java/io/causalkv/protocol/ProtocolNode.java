@@ -295,6 +295,7 @@ public final class ProtocolNode {
     public void handleTick() {
         node.router().sendProbes(getMap(), frontier.isConnected() ? frontier.getReportingNodes() : NodeSet.EMPTY);
         siteSession.handleTick();
+        scans.handleTick();
         parked.retryRequests();
         boolean busy = frontier.pollActivity();
         if (tickAwaitsCommit) {

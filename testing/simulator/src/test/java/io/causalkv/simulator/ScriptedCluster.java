@@ -68,13 +68,8 @@ final class ScriptedCluster {
     final Testbed testbed;
     private int sessionCount;
 
-    private ScriptedCluster(ClusterMap map, ProtocolConfig config) {
-        testbed = Testbed.startCluster(
-                new Environment(1, Trace.NONE),
-                map,
-                config,
-                HostProfile.DEFAULT,
-                Stream.concat(KEYS.stream(), PARTITION_KEYS.stream()).toList());
+    private ScriptedCluster(ClusterMap map, ProtocolConfig config, List<Key> keys) {
+        testbed = Testbed.startCluster(new Environment(1, Trace.NONE), map, config, HostProfile.DEFAULT, keys);
         testbed.awaitRecovery();
     }
 
@@ -83,7 +78,15 @@ final class ScriptedCluster {
     }
 
     static ScriptedCluster startCluster(ClusterMap map, ProtocolConfig config) {
-        return new ScriptedCluster(map, config);
+        return startCluster(
+                map,
+                config,
+                Stream.concat(KEYS.stream(), PARTITION_KEYS.stream()).toList());
+    }
+
+    /** Starts a cluster whose operations use only {@code keys}. */
+    static ScriptedCluster startCluster(ClusterMap map, ProtocolConfig config, List<Key> keys) {
+        return new ScriptedCluster(map, config, keys);
     }
 
     static ClusterMap createMap(List<List<Integer>> replicaSets) {

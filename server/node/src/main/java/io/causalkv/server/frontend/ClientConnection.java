@@ -296,6 +296,9 @@ final class ClientConnection
         if (reply instanceof Reply.Value value) {
             return value.value() == null ? 0 : value.value().length;
         }
+        if (reply instanceof Reply.SnapshotPage snapshot) {
+            return getPayloadBytes(snapshot.page());
+        }
         long byteCount = 0;
         if (reply instanceof Reply.Page page) {
             for (Reply.Item item : page.items()) {

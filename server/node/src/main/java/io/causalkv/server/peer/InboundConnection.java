@@ -49,6 +49,13 @@ final class InboundConnection implements ByteStream.Listener {
         return environment.loop().getNanos() - lastInputNanos <= environment.silenceTimeoutNanos();
     }
 
+    /** Returns whether a message is incomplete, and has grown within the interval of acknowledgments. */
+    boolean isReceivingMessage() {
+        return input.getByteCount() > 0
+                && environment.loop().getNanos() - lastInputNanos
+                        <= environment.silenceTimeoutNanos() / ACKNOWLEDGMENTS_PER_TIMEOUT;
+    }
+
     @Override
     public void handleChunk(ByteBuf chunk) {
         if (closed) {

@@ -62,6 +62,13 @@ public final class PeerTransport implements PeerNetwork {
         submitMessage(nodeId, message, true);
     }
 
+    @Override
+    public boolean isReceivingMessage(int nodeId, Lane lane) {
+        Peer peer = peers.get(nodeId);
+        InboundConnection connection = peer == null ? null : peer.inbound.get(lane);
+        return connection != null && connection.isReceivingMessage();
+    }
+
     private void submitMessage(int nodeId, PeerMessage message, boolean deferrable) {
         OutboundLink link = findLink(nodeId, Lane.selectFor(message));
         boolean sent = link != null && link.sendMessage(message, deferrable);

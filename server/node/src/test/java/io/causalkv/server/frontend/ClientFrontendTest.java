@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.fail;
 
 import io.causalkv.client.transport.EventLoops;
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.Frames;
 import io.causalkv.core.wire.Reply;
@@ -138,6 +139,23 @@ class ClientFrontendTest {
         Thread.sleep(5);
         runIteration();
         assertThat(client.replies).hasSize(2);
+    }
+
+    @Test
+    void refusesPagesOfSnapshotsWhileTheMemoryIsExhausted() {
+        var item = new Reply.Item(new byte[0], new Version(1, 0), new byte[1 << 20]);
+        replyFactory = id -> new Reply.SnapshotPage(2, new Reply.Page(id, Context.EMPTY, List.of(item), null, null));
+        var client = new TestClient();
+        admission.memory().createCharge(_ -> {}).addBytes(Integer.MAX_VALUE);
+
+        client.sendRequests(1, ClientFrontendTest::createRequest);
+        runIteration();
+
+        assertThat(client.replies)
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.OVERLOADED));
     }
 
     private static Request createRequest(long id) {

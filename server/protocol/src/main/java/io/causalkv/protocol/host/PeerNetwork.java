@@ -29,4 +29,9 @@ public interface PeerNetwork {
     default void sendDeferrableMessage(int nodeId, PeerMessage message) {
         sendMessage(nodeId, message);
     }
+
+    /** Returns whether part of a message from {@code nodeId} has just arrived. A large message takes long on a slow link. */
+    default boolean isReceivingMessage(int nodeId, Lane lane) {
+        return false;
+    }
 }

@@ -7,6 +7,7 @@ import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.protocol.host.Host;
+import io.causalkv.protocol.host.Lane;
 import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.PeerMessage;
 import java.util.BitSet;
@@ -99,6 +100,16 @@ public final class PeerRouter {
     /** Returns the peers that this node reaches only through a relay. */
     public NodeSet getRelayedPeerIds() {
         return NodeSet.copyOf(relayedPeerIds);
+    }
+
+    /** Returns whether a message that may be from {@code peerId} is arriving, directly or from its relay. */
+    public boolean isReceivingMessage(int peerId, Lane lane) {
+        Route route = routesByPeerId.get(peerId);
+        return host.network().isReceivingMessage(peerId, lane)
+                || (route != null
+                        && route.inboundRelayId > DIRECT
+                        && isHeardThroughRelay(route)
+                        && host.network().isReceivingMessage(route.inboundRelayId, lane));
     }
 
     void setPeerIds(Set<Integer> peerIds) {

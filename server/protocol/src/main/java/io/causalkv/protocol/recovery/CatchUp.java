@@ -1,5 +1,6 @@
 package io.causalkv.protocol.recovery;
 
+import io.causalkv.core.Limits;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.Member;
 import io.causalkv.protocol.frontier.FrontierTracker;
@@ -78,7 +79,12 @@ public final class CatchUp {
                 .mapToLong(IncomingTransfer::getRequestedAtMicros)
                 .findFirst()
                 .orElse(Long.MIN_VALUE);
-        streamTransfers().forEach(transfer -> transfer.handleChunk(senderId, chunk, requestedAtMicros));
+        // Each source bounds only what it sends itself.
+        boolean hasMemory = streamTransfers()
+                        .mapToLong(IncomingTransfer::getUnconfirmedBytes)
+                        .sum()
+                < Math.max(node.config().maxUnsettledBytes(), Limits.MAX_VALUE_BYTES);
+        streamTransfers().forEach(transfer -> transfer.handleChunk(senderId, chunk, requestedAtMicros, hasMemory));
     }
 
     private Stream<IncomingTransfer> streamTransfers() {

@@ -33,9 +33,22 @@ public final class ChangedPartitions {
     /** The row size for which it is estimated whether the rows of a list fit in one window of a transfer. */
     private static final int ASSUMED_ROW_BYTES = 1024;
 
-    /** @param startBounds the replica's settled bounds when the recording began */
-    private record Recording(
-            Replica replica, List<SettledBound> startBounds, Long2LongOpenHashMap positionByPartition) {}
+    private static final class Recording {
+        private final Replica replica;
+
+        /** The replica's settled bounds when the recording began. */
+        private final List<SettledBound> startBounds;
+
+        private final Long2LongOpenHashMap positionByPartition = new Long2LongOpenHashMap();
+
+        /** The size of all merged rows, including those that have been overwritten. */
+        private long rowBytes;
+
+        Recording(Replica replica) {
+            this.replica = replica;
+            startBounds = replica.listSettledBounds();
+        }
+    }
 
     private final LocalNode node;
     private final PeerMonitor peers;
@@ -56,9 +69,7 @@ public final class ChangedPartitions {
         for (Replica replica : node.state().getReplicas()) {
             if (replica.listPeers().stream()
                     .anyMatch(peer -> liveNodes.contains(peer.nodeId()) && !newLiveNodes.contains(peer.nodeId()))) {
-                recordingsByShardId.putIfAbsent(
-                        replica.getShard().id(),
-                        new Recording(replica, replica.listSettledBounds(), new Long2LongOpenHashMap()));
+                recordingsByShardId.putIfAbsent(replica.getShard().id(), new Recording(replica));
             }
         }
         liveNodes = newLiveNodes;
@@ -83,6 +94,7 @@ public final class ChangedPartitions {
         if (recording == null) {
             return;
         }
+        recording.rowBytes += row.getByteCount();
         Long2LongOpenHashMap positions = recording.positionByPartition;
         int previousCount = positions.size();
         positions.mergeLong(Locator.toPartition(row.key().getLocator()), row.position(), Math::max);
@@ -95,7 +107,7 @@ public final class ChangedPartitions {
 
     /**
      * Returns the partitions of the settled writes above {@code completeByOrigin}. The result is empty if they are not
-     * all recorded, or are so few that sending their rows is as fast.
+     * all recorded, or are so few and small that sending their rows is as fast.
      */
     LocatorRanges listPartitions(Replica replica, Map<Integer, Long> completeByOrigin) {
         Recording recording = recordingsByShardId.get(replica.getShard().id());
@@ -121,7 +133,7 @@ public final class ChangedPartitions {
         });
         long windowBytes =
                 (long) node.config().transferChunkBytes() * node.config().transferWindowChunks();
-        return partitions.size() > windowBytes / ASSUMED_ROW_BYTES
+        return partitions.size() > windowBytes / ASSUMED_ROW_BYTES || recording.rowBytes > windowBytes
                 ? LocatorRanges.ofPartitions(partitions.longStream())
                 : LocatorRanges.EMPTY;
     }

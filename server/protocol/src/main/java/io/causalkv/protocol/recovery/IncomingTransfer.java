@@ -3,6 +3,7 @@ package io.causalkv.protocol.recovery;
 import static io.causalkv.core.Invariants.checkInvariant;
 
 import io.causalkv.core.map.Shard;
+import io.causalkv.protocol.host.Lane;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.state.Replica;
@@ -27,12 +28,16 @@ abstract class IncomingTransfer {
     private boolean accepted;
     private boolean unknownToSource;
 
+    private long receivedBytes;
+    private long durableBytes;
+    private long confirmedBytes;
     private long rowCount;
     private boolean endReceived;
     private boolean resendRequested;
     private boolean finished;
     private long lastProgressMicros;
     private long lastRetryMicros;
+    private long resendRequestedAtMicros;
     private long lastChunkMicros;
     private long irreplaceableAtMicros;
 
@@ -64,6 +69,11 @@ abstract class IncomingTransfer {
 
     long getRowCount() {
         return rowCount;
+    }
+
+    /** Returns the size of the chunks that await the log, or room in the store. */
+    long getUnconfirmedBytes() {
+        return receivedBytes - confirmedBytes;
     }
 
     /** Returns whether the source has confirmed that it is sending rows. */
@@ -113,8 +123,11 @@ abstract class IncomingTransfer {
         lastProgressMicros = node.getMonotonicMicros();
     }
 
-    /** Handles a chunk of any transfer, which this node requested at {@code chunkRequestedAtMicros}. */
-    void handleChunk(int senderId, PeerMessage.TransferChunk chunk, long chunkRequestedAtMicros) {
+    /**
+     * Handles a chunk of any transfer, which this node requested at {@code chunkRequestedAtMicros}. Without {@code
+     * hasMemory}, a large chunk is dropped, and is requested again once there is memory.
+     */
+    void handleChunk(int senderId, PeerMessage.TransferChunk chunk, long chunkRequestedAtMicros, boolean hasMemory) {
         // Transfers from one peer share a connection, so on a slow link this one is queued rather than lost. It cannot
         // be queued behind a transfer that was requested well after its own last chunk.
         if (senderId == sourceId
@@ -131,10 +144,16 @@ abstract class IncomingTransfer {
                 || isObsolete()) {
             return;
         }
+        long byteCount = TransferBudget.countBytes(chunk);
+        if (!hasMemory && (chunk.sequence() > receivedCount || byteCount >= TransferBudget.SMALL_CHUNK_BYTES)) {
+            recordProgress();
+            return;
+        }
         if (chunk.sequence() > receivedCount) {
             // Chunks arrive in order, so an earlier one was lost.
             if (!resendRequested) {
                 resendRequested = true;
+                resendRequestedAtMicros = node.getMonotonicMicros();
                 node.sendMessage(sourceId, createAcknowledgment(true));
             }
             return;
@@ -142,12 +161,14 @@ abstract class IncomingTransfer {
         recordProgress();
         lastChunkMicros = lastProgressMicros;
         receivedCount++;
+        receivedBytes += byteCount;
         rowCount += chunk.getRows().size();
         endReceived = chunk.end() != null;
         acceptChunk(chunk);
     }
 
     void confirmAfterCommit(PeerMessage.TransferChunk chunk) {
+        long byteCount = TransferBudget.countBytes(chunk);
         node.commits().runAfterCommit(() -> {
             checkInvariant(
                     chunk.sequence() == durableCount,
@@ -155,6 +176,7 @@ abstract class IncomingTransfer {
                     chunk.sequence(),
                     durableCount);
             durableCount++;
+            durableBytes += byteCount;
             finished = chunk.end() != null;
             confirmChunks();
         });
@@ -164,11 +186,20 @@ abstract class IncomingTransfer {
     void handleTick() {
         confirmChunks();
         long nowMicros = node.getMonotonicMicros();
-        if (confirmedCount < receivedCount) {
-            recordProgress(); // This node delays the confirmation, so the source is not stalled.
-        } else if (nowMicros - Math.max(lastProgressMicros, lastRetryMicros) > node.getTimeoutMicros() / 2) {
+        boolean isDelayedHere = confirmedCount < receivedCount;
+        boolean isReceiving = node.router().isReceivingMessage(sourceId, Lane.TRANSFER);
+        if (isDelayedHere || isReceiving) {
+            recordProgress();
+        }
+        // A node whose store stays full lets the source end the transfer, and so release its memory.
+        if (nowMicros - Math.max(lastChunkMicros, lastRetryMicros) > node.getTimeoutMicros() / 2
+                && !(isDelayedHere
+                        && nowMicros - lastChunkMicros
+                                > OutgoingTransfer.MAX_SILENT_TIMEOUTS * node.getTimeoutMicros())) {
             lastRetryMicros = nowMicros;
-            resendRequested = false;
+            // On a slow link, the chunks that were sent again may be queued behind others.
+            resendRequested &=
+                    isReceiving && nowMicros - resendRequestedAtMicros < MAX_QUEUED_TIMEOUTS * node.getTimeoutMicros();
             // The request is never repeated: a source that has restarted would answer it from a second snapshot,
             // whose chunks would continue those of the first.
             node.sendMessage(sourceId, createAcknowledgment(false));
@@ -178,6 +209,8 @@ abstract class IncomingTransfer {
     private void confirmChunks() {
         if (confirmedCount < durableCount && (finished || !node.host().store().isFull())) {
             confirmedCount = durableCount;
+            confirmedBytes = durableBytes;
+            lastRetryMicros = node.getMonotonicMicros();
             node.sendMessage(sourceId, createAcknowledgment(false));
         }
     }

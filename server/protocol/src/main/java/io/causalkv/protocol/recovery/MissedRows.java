@@ -20,14 +20,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class MissedRows implements VersionStore.RowCursor {
     private static final long NO_SCAN = Long.MAX_VALUE;
-    /** Rows are read before their sizes are known, so this bounds the memory for large values. */
     private static final int MAX_CONCURRENT_READS = 16;
 
     private final VersionStore store;
     private final ArrayDeque<Key> remainingKeys;
-    private final ArrayDeque<Row> readyRows = new ArrayDeque<>();
     private final VersionStore.@Nullable RowCursor scan;
+    private List<Row> readyRows = new ArrayList<>();
     private long readyBytes;
+
+    /** Rows are read before their sizes are known, so the concurrency follows the size of the last one. */
+    private int maxReadCount = 1;
+
     private int pendingReadCount;
     private @Nullable Runnable onReadsFinished;
     private boolean closed;
@@ -67,12 +70,10 @@ final class MissedRows implements VersionStore.RowCursor {
     @Override
     public void readRows(int maxBytes, Consumer<List<Row>> callback) {
         onReadsFinished = null;
-        while (!closed
-                && readyBytes < maxBytes
-                && !remainingKeys.isEmpty()
-                && pendingReadCount < MAX_CONCURRENT_READS) {
+        while (!closed && readyBytes < maxBytes && !remainingKeys.isEmpty() && pendingReadCount < maxReadCount) {
             pendingReadCount++;
-            store.readRow(remainingKeys.removeFirst(), this::handleLookup);
+            Key key = remainingKeys.removeFirst();
+            store.readRow(key, lookup -> handleLookup(key, lookup.row(), maxBytes));
         }
         if (closed) {
             return;
@@ -82,7 +83,10 @@ final class MissedRows implements VersionStore.RowCursor {
         } else if (readyRows.isEmpty() && scan != null) {
             scan.readRows(maxBytes, callback);
         } else {
-            callback.accept(takeRows(maxBytes));
+            List<Row> rows = readyRows;
+            readyRows = new ArrayList<>();
+            readyBytes = 0;
+            callback.accept(rows);
         }
     }
 
@@ -94,25 +98,18 @@ final class MissedRows implements VersionStore.RowCursor {
         }
     }
 
-    private void handleLookup(VersionStore.Lookup lookup) {
-        Row row = lookup.row();
-        if (row != null) {
+    /** A row past {@code maxBytes} is not kept, and is read again for a later chunk. */
+    private void handleLookup(Key key, @Nullable Row row, int maxBytes) {
+        if (row != null && readyBytes >= maxBytes) {
+            remainingKeys.addFirst(key);
+        } else if (row != null) {
             readyRows.add(row);
             readyBytes += row.getByteCount();
         }
+        maxReadCount =
+                Math.clamp(row == null ? MAX_CONCURRENT_READS : maxBytes / row.getByteCount(), 1, MAX_CONCURRENT_READS);
         if (--pendingReadCount == 0 && onReadsFinished != null) {
             onReadsFinished.run();
         }
-    }
-
-    private List<Row> takeRows(int maxBytes) {
-        var rows = new ArrayList<Row>();
-        for (long byteCount = 0; byteCount < maxBytes && !readyRows.isEmpty(); ) {
-            Row row = readyRows.removeFirst();
-            rows.add(row);
-            byteCount += row.getByteCount();
-            readyBytes -= row.getByteCount();
-        }
-        return rows;
     }
 }

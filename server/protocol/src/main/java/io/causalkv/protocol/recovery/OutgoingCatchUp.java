@@ -38,8 +38,13 @@ final class OutgoingCatchUp extends OutgoingTransfer {
     private final long damageCount;
 
     OutgoingCatchUp(
-            LocalNode node, Replica replica, int peerId, PeerMessage.TransferRequest request, MissingRows deferred) {
-        super(node, replica, peerId, request.transferId());
+            LocalNode node,
+            TransferBudget budget,
+            Replica replica,
+            int peerId,
+            PeerMessage.TransferRequest request,
+            MissingRows deferred) {
+        super(node, budget, replica, peerId, request.transferId());
         this.deferred = deferred;
         GapMerge merge = replica.hasAllRows() || !request.initialized()
                 ? GapMerge.planTransfer(replica, request.watermarks())

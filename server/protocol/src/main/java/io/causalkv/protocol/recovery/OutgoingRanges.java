@@ -32,11 +32,12 @@ final class OutgoingRanges extends OutgoingTransfer {
     /** {@code pendingRanges} are those of {@link RangeRepair#getPendingRanges}. */
     OutgoingRanges(
             LocalNode node,
+            TransferBudget budget,
             Replica replica,
             int peerId,
             PeerMessage.RangeRequest request,
             LocatorRanges pendingRanges) {
-        super(node, replica, peerId, request.transferId());
+        super(node, budget, replica, peerId, request.transferId());
         offer = createOffer(node, replica, peerId, request, pendingRanges);
         damageCount = node.state().getDamageCount();
     }

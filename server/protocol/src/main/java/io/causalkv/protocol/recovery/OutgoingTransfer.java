@@ -1,5 +1,6 @@
 package io.causalkv.protocol.recovery;
 
+import io.causalkv.core.Limits;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.message.HeldEntry;
@@ -17,10 +18,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a peer a sequence of chunks of one shard, within a window. Chunks are kept until they are confirmed, so a
- * transfer continues after a broken connection.
+ * transfer continues after a broken connection. All transfers of a node share one {@link TransferBudget}.
  */
 abstract class OutgoingTransfer {
+    /** For how many failure timeouts a transfer outlasts the last acknowledgment. */
+    static final int MAX_SILENT_TIMEOUTS = 30;
+
+    /** The same while other transfers wait for memory. */
+    private static final int MAX_CONTENDED_SILENT_TIMEOUTS = 5;
+
     private static final int INITIAL_WINDOW_CHUNKS = 3;
+
+    /** A transfer may be this many times as fast as the shard's new writes, whatever the configured window. */
+    private static final int WRITE_RATE_FACTOR = 3;
+
+    /** @param writtenBytes the total of the shard's writes when the chunk was sent */
+    private record SentChunk(PeerMessage.TransferChunk chunk, long byteCount, long writtenBytes) {}
 
     /** The fields of a {@link PeerMessage.TransferChunk} that depend on the kind of transfer. */
     record Contents(
@@ -37,16 +50,25 @@ abstract class OutgoingTransfer {
 
     private final int peerId;
     private final long transferId;
-    private final ArrayDeque<PeerMessage.TransferChunk> unconfirmedChunks = new ArrayDeque<>();
+    private final TransferBudget budget;
+    private final Runnable windowFiller = this::fillWindow;
+    private final ArrayDeque<SentChunk> unconfirmedChunks = new ArrayDeque<>();
     private VersionStore.@Nullable RowCursor cursor;
     private int nextSequence;
     private int confirmedCount;
+    private long unconfirmedBytes;
+
+    /** The shard's new writes during the round trip of the last confirmed chunk. */
+    private long roundTripWriteBytes;
+
     private boolean readInFlight;
+    private boolean filling;
     private boolean endSent;
     private long lastHeardMicros;
 
-    OutgoingTransfer(LocalNode node, Replica replica, int peerId, long transferId) {
+    OutgoingTransfer(LocalNode node, TransferBudget budget, Replica replica, int peerId, long transferId) {
         this.node = node;
+        this.budget = budget;
         this.replica = replica;
         this.peerId = peerId;
         this.transferId = transferId;
@@ -75,60 +97,127 @@ abstract class OutgoingTransfer {
     }
 
     boolean isObsolete() {
+        int maxSilentTimeouts = unconfirmedBytes >= TransferBudget.SMALL_CHUNK_BYTES && budget.hasWaitingTransfers()
+                ? MAX_CONTENDED_SILENT_TIMEOUTS
+                : MAX_SILENT_TIMEOUTS;
         return replica.isReplaced()
                 || (endSent && unconfirmedChunks.isEmpty())
-                || node.getMonotonicMicros() - lastHeardMicros > 30 * node.getTimeoutMicros();
+                || node.getMonotonicMicros() - lastHeardMicros > maxSilentTimeouts * node.getTimeoutMicros();
     }
 
     void close() {
         endSent = true;
+        endRead();
+        while (!unconfirmedChunks.isEmpty()) {
+            removeFirstChunk();
+        }
         if (cursor != null) {
             cursor.close();
         }
     }
 
     /**
-     * A repeated acknowledgment means that the peer receives nothing. The chunks may only be queued, so only the last is
-     * sent again. If others were lost, the peer sees the gap and sets {@code resend}.
+     * A repeated acknowledgment means that the peer has received nothing. The chunks may only be queued, so they are sent
+     * again only if the peer sees a gap before a small chunk, and sets {@code resend}.
      */
     void handleAcknowledgment(int newConfirmedCount, boolean resend) {
         lastHeardMicros = node.getMonotonicMicros();
         boolean repeated = newConfirmedCount <= confirmedCount;
         confirmedCount = Math.max(confirmedCount, newConfirmedCount);
-        while (!unconfirmedChunks.isEmpty() && unconfirmedChunks.getFirst().sequence() < confirmedCount) {
-            unconfirmedChunks.removeFirst();
+        while (!unconfirmedChunks.isEmpty()
+                && unconfirmedChunks.getFirst().chunk.sequence() < confirmedCount) {
+            roundTripWriteBytes = replica.getTable().getAddedBytes() - removeFirstChunk().writtenBytes;
         }
         if (resend) {
-            unconfirmedChunks.forEach(chunk -> node.sendMessage(peerId, chunk));
-        } else if (repeated && !unconfirmedChunks.isEmpty()) {
-            node.sendMessage(peerId, unconfirmedChunks.getLast());
+            unconfirmedChunks.forEach(sent -> node.sendMessage(peerId, sent.chunk));
         }
-        if (repeated && unconfirmedChunks.isEmpty() && !endSent) {
-            sendChunk(List.of(), List.of(), false); // Tells the peer that a slow cursor is still running.
+        if (repeated && (!resend || unconfirmedChunks.isEmpty())) {
+            sendProbe();
         }
+        budget.resumeTransfers();
         fillWindow();
     }
 
-    /** The window starts small, so that a short transfer does not queue behind the first chunks of long ones. */
+    /** Sends a small chunk that follows all others. It also tells the peer that a slow transfer is still running. */
+    private void sendProbe() {
+        SentChunk last = unconfirmedChunks.peekLast();
+        if (last != null && last.byteCount < TransferBudget.SMALL_CHUNK_BYTES) {
+            node.sendMessage(peerId, last.chunk);
+        } else if (!endSent) {
+            sendChunk(List.of(), List.of(), false);
+        } else if (last != null) {
+            // The peer never accepts a chunk after the end: it ignores it if it has the end, and otherwise sees a gap.
+            node.sendMessage(
+                    peerId,
+                    new PeerMessage.TransferChunk(
+                            last.chunk.shardId(),
+                            last.chunk.rangeEpoch(),
+                            transferId,
+                            nextSequence,
+                            null,
+                            null,
+                            List.of(),
+                            MissingRows.NONE,
+                            null));
+        }
+    }
+
     private void fillWindow() {
-        int windowChunks = Math.min(node.config().transferWindowChunks(), INITIAL_WINDOW_CHUNKS + confirmedCount);
-        while (!endSent && !replica.isReplaced() && !readInFlight && unconfirmedChunks.size() < windowChunks) {
+        if (filling) {
+            return; // A read has completed within its call.
+        }
+        filling = true;
+        while (!endSent && !replica.isReplaced() && !readInFlight && hasWindow() && tryAdmitChunk()) {
             if (cursor == null || !entryBatches.isEmpty()) {
                 List<HeldEntry> entries = entryBatches.isEmpty() ? List.of() : entryBatches.removeFirst();
                 sendChunk(List.of(), entries, cursor == null && entryBatches.isEmpty());
             } else {
                 readInFlight = true;
+                budget.addBytes(peerId, budget.getReadBytes());
                 cursor.readRows(node.config().transferChunkBytes(), this::handleRows);
             }
         }
+        filling = false;
+    }
+
+    /** The window starts small, so that a short transfer does not queue behind the first chunks of long ones. */
+    private boolean hasWindow() {
+        int maxChunkCount = node.config().transferWindowChunks();
+        // Twice the configured size leaves room for the overhead of small rows, but not for many large values.
+        long maxBytes = Math.max(2L * maxChunkCount * node.config().transferChunkBytes(), Limits.MAX_VALUE_BYTES);
+        return (unconfirmedChunks.size() < Math.min(maxChunkCount, INITIAL_WINDOW_CHUNKS + confirmedCount)
+                        && unconfirmedBytes < maxBytes)
+                || unconfirmedBytes < WRITE_RATE_FACTOR * roundTripWriteBytes;
+    }
+
+    private boolean tryAdmitChunk() {
+        boolean isSmall = entryBatches.isEmpty()
+                ? cursor == null
+                : TransferBudget.countBytes(entryBatches.getFirst()) < TransferBudget.SMALL_CHUNK_BYTES;
+        return isSmall || budget.tryAdmitChunk(peerId, windowFiller);
     }
 
     private void handleRows(List<Row> rows) {
-        readInFlight = false;
+        endRead();
         if (!endSent && !replica.isReplaced()) {
             sendChunk(rows, List.of(), rows.isEmpty());
-            fillWindow();
         }
+        budget.resumeTransfers();
+        fillWindow();
+    }
+
+    private void endRead() {
+        if (readInFlight) {
+            readInFlight = false;
+            budget.addBytes(peerId, -budget.getReadBytes());
+        }
+    }
+
+    private SentChunk removeFirstChunk() {
+        SentChunk sent = unconfirmedChunks.removeFirst();
+        unconfirmedBytes -= sent.byteCount;
+        budget.addBytes(peerId, -sent.byteCount);
+        return sent;
     }
 
     private void sendChunk(List<Row> rows, List<HeldEntry> entries, boolean isLast) {
@@ -148,7 +237,10 @@ abstract class OutgoingTransfer {
                 contents.omitted(),
                 contents.end());
         nextSequence++;
-        unconfirmedChunks.add(chunk);
+        long byteCount = TransferBudget.countBytes(chunk);
+        unconfirmedChunks.add(new SentChunk(chunk, byteCount, replica.getTable().getAddedBytes()));
+        unconfirmedBytes += byteCount;
+        budget.addBytes(peerId, byteCount);
         node.sendMessage(peerId, chunk);
     }
 }

@@ -25,6 +25,7 @@ public final class TransferSource {
     private final PeerMonitor peers;
     private final CatchUp catchUp;
     private final ChangedPartitions changes;
+    private final TransferBudget budget;
     private final Map<Destination, OutgoingTransfer> transfers = new LinkedHashMap<>();
 
     public TransferSource(LocalNode node, PeerMonitor peers, CatchUp catchUp, ChangedPartitions changes) {
@@ -32,6 +33,7 @@ public final class TransferSource {
         this.catchUp = catchUp;
         this.changes = changes;
         this.node = node;
+        budget = new TransferBudget(node.config());
     }
 
     public void handleRequest(Replica replica, int senderId, PeerMessage.TransferRequest request) {
@@ -39,7 +41,7 @@ public final class TransferSource {
             startTransfer(
                     new Destination(senderId, request.shardId(), false),
                     new OutgoingCatchUp(
-                            node, replica, senderId, request, selectDeferredRows(replica, senderId, request)),
+                            node, budget, replica, senderId, request, selectDeferredRows(replica, senderId, request)),
                     !request.initialized());
         }
     }
@@ -49,7 +51,7 @@ public final class TransferSource {
         if (request.epoch() == node.getMap().getEpoch()) {
             startTransfer(
                     new Destination(senderId, request.shardId(), true),
-                    new OutgoingRanges(node, replica, senderId, request, pendingRanges),
+                    new OutgoingRanges(node, budget, replica, senderId, request, pendingRanges),
                     false);
         }
     }
@@ -140,5 +142,6 @@ public final class TransferSource {
             }
             return obsolete;
         });
+        budget.resumeTransfers();
     }
 }

@@ -36,7 +36,7 @@ final class Gate {
     /** Returns the version to show unless the stored row is newer, or null. */
     @Nullable
     UnsettledWrite selectWrite(Key key, boolean showsOptional) {
-        VersionList versions = replica.getTable().findVersions(key.getLocator());
+        VersionList versions = replica.getTable().findVersions(key);
         UnsettledWrite newest = versions == null ? null : findNewestVisible(versions, key, showsOptional);
         for (int index = 0; index < context.getDotCount(); index++) {
             Dot dot = context.getDot(index);
@@ -57,7 +57,7 @@ final class Gate {
 
     /** Returns a position up to which the replica has no version of the key that is newer than {@code selected}. */
     long findNewestUntil(Key key, @Nullable UnsettledWrite selected) {
-        VersionList versions = replica.getTable().findVersions(key.getLocator());
+        VersionList versions = replica.getTable().findVersions(key);
         int index = versions == null || selected == null ? 0 : versions.findFirstAbove(selected.getTimestamp() - 1);
         for (; versions != null && index < versions.size(); index++) {
             UnsettledWrite write = versions.get(index);

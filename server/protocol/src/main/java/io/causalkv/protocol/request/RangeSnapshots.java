@@ -9,11 +9,16 @@ import io.causalkv.protocol.node.LocalNode;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
-/** Holds the results of whole-range reads until their clients have fetched all pages, and bounds their memory. */
+/**
+ * Holds the results of whole-range reads until their clients have fetched all pages, and bounds their memory together
+ * with that of the reads in progress. When memory is short, the snapshots of slow clients are evicted.
+ */
 final class RangeSnapshots {
     /** For how many failure timeouts a snapshot waits for the request of its next page. */
     private static final int IDLE_TIMEOUTS = 5;
@@ -21,7 +26,25 @@ final class RangeSnapshots {
     private static final Comparator<Reply.Item> ITEM_ORDER =
             Comparator.comparing(Reply.Item::sortKey, Arrays::compareUnsigned);
 
-    private record Snapshot(Key start, Reply.Page result, long byteCount, long usedMicros) {}
+    private static final class Snapshot {
+        private final Key start;
+        private final Reply.Page result;
+        private final long byteCount;
+
+        /** The number of leading items that have been sent or skipped. */
+        private int sentCount;
+
+        private long advancedAtMicros;
+
+        /** One failure timeout after the start, and one more for each {@link ScanService#MAX_PAGE_BYTES} of new items sent. */
+        private long evictableAtMicros;
+
+        Snapshot(Key start, Reply.Page result, long byteCount) {
+            this.start = start;
+            this.result = result;
+            this.byteCount = byteCount;
+        }
+    }
 
     private final LocalNode node;
     private final Map<Long, Snapshot> snapshots = new LinkedHashMap<>();
@@ -33,35 +56,30 @@ final class RangeSnapshots {
         this.node = node;
     }
 
-    /** Reserves {@code byteCount} for a read that has {@code reservedBytes}. The only read is never refused. */
+    /** Changes the reservation of a read from {@code reservedBytes} to {@code byteCount}. The only read is never refused. */
     boolean tryReserve(long byteCount, long reservedBytes) {
-        if (!hasMemoryFor(byteCount, reservedBytes)) {
+        if (byteCount > reservedBytes && !makeRoom(byteCount - reservedBytes, reservedBytes)) {
             return false;
         }
-        usedBytes += byteCount;
+        usedBytes += byteCount - reservedBytes;
         return true;
-    }
-
-    void releaseBytes(long byteCount) {
-        usedBytes -= byteCount;
     }
 
     /** Returns the first page of {@code result}, and keeps the rest. */
     Reply openSnapshot(Request.Scan request, Reply.Page result) {
-        long byteCount = 0;
-        for (Reply.Item item : result.items()) {
-            byteCount += Limits.computeItemBytes(item.sortKey().length, item.value().length);
-        }
+        long byteCount = countBytes(result.items());
         if (byteCount > Limits.MAX_RANGE_BYTES) {
             return refuseForSize().toReply(request);
         }
         if ((byteCount > ScanService.MAX_PAGE_BYTES || result.items().size() > request.limit())
-                && !hasMemoryFor(byteCount, 0)) {
+                && !makeRoom(byteCount, 0)) {
             return refuseForMemory().toReply(request);
         }
         // A random id is not reused by another node, or after a restart.
         long snapshotId = node.host().random().nextLong(Request.Scan.NEW_SNAPSHOT + 1, Long.MAX_VALUE);
-        return takePage(request, snapshotId, new Snapshot(request.range().start(), result, byteCount, 0), 0);
+        var snapshot = new Snapshot(request.range().start(), result, byteCount);
+        snapshot.evictableAtMicros = node.getMonotonicMicros() + node.getTimeoutMicros();
+        return takePage(request, snapshotId, snapshot, 0);
     }
 
     /** Returns the page of an open snapshot that begins at the start of the request's range. */
@@ -83,12 +101,8 @@ final class RangeSnapshots {
     }
 
     void removeIdleSnapshots() {
-        long minUsedMicros = node.getMonotonicMicros() - IDLE_TIMEOUTS * node.getTimeoutMicros();
-        snapshots.values().removeIf(snapshot -> {
-            boolean idle = snapshot.usedMicros < minUsedMicros;
-            usedBytes -= idle ? snapshot.byteCount : 0;
-            return idle;
-        });
+        long minAdvancedMicros = node.getMonotonicMicros() - IDLE_TIMEOUTS * node.getTimeoutMicros();
+        removeSnapshots(snapshot -> snapshot.advancedAtMicros < minAdvancedMicros);
     }
 
     Refusal refuseForMemory() {
@@ -101,9 +115,36 @@ final class RangeSnapshots {
                 "the range has more than " + Limits.MAX_RANGE_BYTES + " bytes; read it page by page");
     }
 
+    /** Evicts snapshots until {@code byteCount} more fits, and returns whether it does. */
+    private boolean makeRoom(long byteCount, long reservedBytes) {
+        if (!hasMemoryFor(byteCount, reservedBytes)) {
+            removeSnapshots(snapshot ->
+                    snapshot.evictableAtMicros < node.getMonotonicMicros() && !hasMemoryFor(byteCount, reservedBytes));
+        }
+        return hasMemoryFor(byteCount, reservedBytes);
+    }
+
+    private void removeSnapshots(Predicate<Snapshot> filter) {
+        for (Iterator<Snapshot> iterator = snapshots.values().iterator(); iterator.hasNext(); ) {
+            Snapshot snapshot = iterator.next();
+            if (filter.test(snapshot)) {
+                iterator.remove();
+                usedBytes -= snapshot.byteCount;
+            }
+        }
+    }
+
     private boolean hasMemoryFor(long byteCount, long reservedBytes) {
         return usedBytes == reservedBytes
                 || usedBytes + byteCount <= node.config().maxUnsettledBytes() / 2;
+    }
+
+    private static long countBytes(List<Reply.Item> items) {
+        long byteCount = 0;
+        for (Reply.Item item : items) {
+            byteCount += Limits.computeItemBytes(item.sortKey().length, item.value().length);
+        }
+        return byteCount;
     }
 
     private Reply takePage(Request.Scan request, long snapshotId, Snapshot snapshot, int startIndex) {
@@ -117,10 +158,14 @@ final class RangeSnapshots {
             pageBytes +=
                     items.get(endIndex).sortKey().length + items.get(endIndex).value().length;
         }
+        if (endIndex > snapshot.sentCount) {
+            long newBytes = countBytes(items.subList(Math.max(startIndex, snapshot.sentCount), endIndex));
+            snapshot.evictableAtMicros += node.getTimeoutMicros() * newBytes / ScanService.MAX_PAGE_BYTES;
+            snapshot.advancedAtMicros = node.getMonotonicMicros();
+            snapshot.sentCount = endIndex;
+        }
         if (endIndex < items.size()) {
-            snapshots.put(
-                    snapshotId,
-                    new Snapshot(snapshot.start, snapshot.result, snapshot.byteCount, node.getMonotonicMicros()));
+            snapshots.put(snapshotId, snapshot);
             usedBytes += snapshot.byteCount;
         }
         return new Reply.SnapshotPage(

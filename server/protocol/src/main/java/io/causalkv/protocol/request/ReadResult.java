@@ -8,6 +8,7 @@ import io.causalkv.protocol.outage.ContextCompactor;
 import io.causalkv.protocol.state.DurableState;
 import io.causalkv.protocol.state.Replica;
 import io.causalkv.protocol.state.UnsettledWrite;
+import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** Accumulates what a session comes to depend on through the versions that one reply returns. */
@@ -31,24 +32,34 @@ final class ReadResult {
     /** Takes the newer of a key's selected unsettled write and its stored row as the current version and value. */
     void observeKey(Replica replica, @Nullable UnsettledWrite write, @Nullable Row row) {
         if (write != null && (row == null || write.getEntry().version().isNewerThan(row.version()))) {
-            Context dependencies = state.addGapDots(write.getEntry().dependencies());
-            context = context.uniteWith(dependencies).addDot(write.toDot());
-            if (inherited != null) {
-                inherited = inherited.uniteWith(dependencies).addDot(write.toDot());
-            }
-            version = write.getEntry().version();
-            value = write.getEntry().value();
+            observeWrite(write);
         } else if (row != null) {
-            settledPosition = Math.max(settledPosition, row.position());
-            if (!row.residualDots().isEmpty()) {
-                Dot[] residualDots = row.residualDots().toArray(Dot[]::new);
-                context = context.addDots(residualDots);
-                inherited = inherited == null ? null : inherited.addDots(residualDots);
-            }
+            observeSettled(row.position(), row.residualDots());
             version = row.version();
             value = row.value();
         } else {
             observeAbsence(replica);
+        }
+    }
+
+    /** Takes {@code write} as the current version and value. */
+    void observeWrite(UnsettledWrite write) {
+        Context dependencies = state.addGapDots(write.getEntry().dependencies());
+        context = context.uniteWith(dependencies).addDot(write.toDot());
+        if (inherited != null) {
+            inherited = inherited.uniteWith(dependencies).addDot(write.toDot());
+        }
+        version = write.getEntry().version();
+        value = write.getEntry().value();
+    }
+
+    /** Adds the dependencies of settled versions whose highest position is {@code position}. */
+    void observeSettled(long position, Collection<Dot> residualDots) {
+        settledPosition = Math.max(settledPosition, position);
+        if (!residualDots.isEmpty()) {
+            Dot[] dots = residualDots.toArray(Dot[]::new);
+            context = context.addDots(dots);
+            inherited = inherited == null ? null : inherited.addDots(dots);
         }
     }
 

@@ -16,15 +16,11 @@ import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.outage.ContextCompactor;
 import io.causalkv.protocol.state.Replica;
 import io.causalkv.protocol.state.UnsettledWrite;
-import io.causalkv.protocol.state.VersionList;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,10 +40,25 @@ public final class ScanService {
     /** Bounds the pages of the store that one scan reads to find the key of a missing write. */
     private static final int MAX_KEY_PAGE_COUNT = 16;
 
+    /** A whole range keeps this share of {@code maxUnsettledBytes} of its tombstones. */
+    private static final int TOMBSTONE_SHARE_DIVISOR = 64;
+
+    /** Bounds the tombstones and keys that concurrent writes make a whole range keep beyond that share. */
+    private static final int MAX_METADATA_BYTES = Limits.MAX_RANGE_BYTES / 4;
+
+    /** The cost, as in {@link UnsettledRange.Bounds}, after which only cheap scans run until the next tick. */
+    static final int MAX_COST_PER_TICK = 16_384;
+
+    private static final int MAX_CHEAP_COST = 512;
+
+    /** This many comparisons of a key with a missing write take as long as the gate takes for a key. */
+    private static final int COMPARISONS_PER_COST_UNIT = 64;
+
     private final LocalNode node;
     private final ReadAdmission admission;
     private final ContextCompactor compactor;
     private final RangeSnapshots snapshots;
+    private long tickCost;
 
     public ScanService(LocalNode node, ReadAdmission admission, ContextCompactor compactor) {
         this.node = node;
@@ -68,6 +79,10 @@ public final class ScanService {
         }
     }
 
+    public void handleTick() {
+        tickCost = 0;
+    }
+
     public void removeIdleSnapshots() {
         snapshots.removeIdleSnapshots();
     }
@@ -78,20 +93,24 @@ public final class ScanService {
         private final long partition;
         private final boolean wholeRange;
         private final long deadlineMicros = admission.computeDeadline();
-        private final TreeMap<Key, UnsettledWrite> selected = new TreeMap<>();
         private Context context;
         private long damageCount;
-        private long newestUntil;
         private int round;
+        private int rereadCount;
         private long reservedBytes;
-        private long storedItemBytes;
 
-        /** The partition's first stored keys. They are read only if the range does not account for a missing write. */
-        private @Nullable List<Key> partitionKeys;
+        /** The stored keys of missing writes. They are read only if the range does not account for such a write. */
+        private final List<Key> partitionKeys = new ArrayList<>();
+
+        private long partitionKeyBytes;
+        private int partitionKeysRound = -1;
 
         Attempt(Request.Scan request, Consumer<Reply> onReply) {
             this.request = request;
-            this.onReply = onReply;
+            this.onReply = reply -> {
+                tryReserve(0);
+                onReply.accept(reply);
+            };
             partition = Locator.toPartition(request.range().start().getLocator());
             wholeRange = request.snapshotId() == Request.Scan.NEW_SNAPSHOT;
             context = request.context();
@@ -107,19 +126,24 @@ public final class ScanService {
                 admission.parkOrRefuse(refusal, request, onReply, deadlineMicros, this);
             } else if (replica != null) {
                 damageCount = node.state().getDamageCount();
-                var stored = new StoredRange(request.range());
+                var stored = new StoredRange(
+                        request.range(),
+                        Math.min(node.config().maxUnsettledBytes() / TOMBSTONE_SHARE_DIVISOR, MAX_METADATA_BYTES / 4));
                 node.state().getRowWatchers().addWatcher(stored);
-                readPage(replica, stored, request.range());
+                readPage(replica, stored);
             }
         }
 
-        private void readPage(Replica replica, StoredRange stored, KeyRange range) {
-            Refusal refusal = admission.beginDiskRead(request);
+        private void readPage(Replica replica, StoredRange stored) {
+            Refusal refusal = reserveMemory(stored);
+            refusal = refusal != null ? refusal : admission.beginDiskRead(request);
             if (refusal != null) {
-                endRead(stored);
-                onReply.accept(refusal.toReply(request));
+                refuseRead(stored, refusal);
                 return;
             }
+            var range = new KeyRange(
+                    Objects.requireNonNull(stored.findPageStart()),
+                    request.range().end());
             node.host().store().scanRows(range, wholeRange ? Limits.MAX_SCAN_ITEMS : request.limit(), page -> {
                 admission.endDiskRead(request);
                 handlePage(replica, stored, page);
@@ -127,53 +151,52 @@ public final class ScanService {
         }
 
         private void handlePage(Replica replica, StoredRange stored, VersionStore.RowPage page) {
-            stored.addPage(page);
-            Refusal refusal = wholeRange ? reserveMemory(page) : null;
-            if (refusal == null && wholeRange && page.nextKey() != null) {
-                readPage(
-                        replica,
-                        stored,
-                        new KeyRange(page.nextKey(), request.range().end()));
-                return;
-            }
-            endRead(stored);
-            if (refusal != null) {
-                onReply.accept(refusal.toReply(request));
-            } else if (replica.isReplaced()
+            if (replica.isReplaced()
                     || node.state().getDamageCount() != damageCount
                     || replica.getMissingRows().ranges().contains(partition)) {
+                endRead(stored);
                 run();
+                return;
+            }
+            // The last page is released within this event, so a range of one page never lacks memory.
+            stored.addPage(page, wholeRange && page.nextKey() != null ? createDiscardFilter(replica) : _ -> false);
+            if (wholeRange && stored.findPageStart() != null) {
+                readPage(replica, stored);
             } else {
-                takeSnapshot(replica, new VersionStore.RowPage(stored.listRows(), stored.getNextKey()));
+                takeSnapshot(replica, stored);
             }
         }
 
-        private @Nullable Refusal reserveMemory(VersionStore.RowPage page) {
-            long pageBytes = 0;
-            for (Row row : page.rows()) {
-                pageBytes += row.getByteCount();
-                if (row.value() != null) {
-                    storedItemBytes += Limits.computeItemBytes(row.key().getSortKey().length, row.value().length);
-                }
-            }
-            if (storedItemBytes > Limits.MAX_RANGE_BYTES) {
+        /** Keeps the tombstones that may supersede a missing write. */
+        private Predicate<Key> createDiscardFilter(Replica replica) {
+            MissingWrites missing = findMissingWrites(replica);
+            return key -> missing == null || !missing.removeKey(key);
+        }
+
+        private @Nullable Refusal reserveMemory(StoredRange stored) {
+            if (stored.getItemBytes() > Limits.MAX_RANGE_BYTES) {
                 return RangeSnapshots.refuseForSize();
             }
-            // The last page is released within this event, so a range of one page never lacks memory.
-            if (page.nextKey() != null) {
-                if (!snapshots.tryReserve(pageBytes, reservedBytes)) {
-                    return snapshots.refuseForMemory();
-                }
-                reservedBytes += pageBytes;
-            }
-            return null;
+            return stored.getMetadataBytes() <= MAX_METADATA_BYTES
+                            && tryReserve(partitionKeyBytes + stored.getHeapBytes())
+                    ? null
+                    : snapshots.refuseForMemory();
+        }
+
+        private boolean tryReserve(long byteCount) {
+            boolean reserved = snapshots.tryReserve(byteCount, reservedBytes);
+            reservedBytes = reserved ? byteCount : reservedBytes;
+            return reserved;
         }
 
         private void endRead(StoredRange stored) {
             node.state().getRowWatchers().removeWatcher(stored);
-            snapshots.releaseBytes(reservedBytes);
-            reservedBytes = 0;
-            storedItemBytes = 0;
+            tryReserve(partitionKeyBytes);
+        }
+
+        private void refuseRead(StoredRange stored, Refusal refusal) {
+            endRead(stored);
+            admission.parkOrRefuse(refusal, request, onReply, deadlineMicros, this);
         }
 
         private @Nullable Refusal checkGuard(Replica replica) {
@@ -202,172 +225,159 @@ public final class ScanService {
 
         /** Refuses the page unless each missing write is superseded in it, or is to a key outside it. */
         private @Nullable Refusal checkMissingWrites(
-                MissingWrites missing, Set<Key> unsettledKeys, VersionStore.RowPage stored) {
-            selected.forEach((key, write) ->
-                    missing.removeSuperseded(key, write.getEntry().version()));
-            stored.rows().forEach(row -> missing.removeSuperseded(row.key(), row.version()));
-            KeyRange pageRange = stored.nextKey() == null
-                    ? request.range()
-                    : new KeyRange(request.range().start(), stored.nextKey());
-            Stream.concat(unsettledKeys.stream(), partitionKeys == null ? Stream.empty() : partitionKeys.stream())
+                MissingWrites missing, UnsettledRange unsettled, StoredRange stored, KeyRange pageRange) {
+            for (UnsettledWrite write : unsettled.getSelectedWrites()) {
+                missing.removeSuperseded(write.getKey(), write.getEntry().version());
+            }
+            stored.getVersionsBySortKey().forEach((sortKey, row) -> {
+                Key key = pageRange.start().withSortKey(sortKey);
+                if (pageRange.containsKey(key)) {
+                    missing.removeSuperseded(key, row.version());
+                } else {
+                    missing.removeKey(key);
+                }
+            });
+            Stream.concat(unsettled.streamKeys(), partitionKeys.stream())
                     .filter(key -> key.isInSamePartition(pageRange.start()) && !pageRange.containsKey(key))
                     .forEach(missing::removeKey);
+            tickCost += missing.getComparisonCount() / COMPARISONS_PER_COST_UNIT;
             return missing.toRefusal(node);
         }
 
-        /** Reads {@link #partitionKeys} and starts again. Returns false if that cannot help. */
-        private boolean tryReadPartitionKeys(VersionStore.RowPage stored) {
+        /** Reads the keys of {@code missing} into {@link #partitionKeys} and starts again. Returns false if that cannot help. */
+        private boolean tryReadPartitionKeys(MissingWrites missing, KeyRange pageRange) {
             var whole = new KeyRange(request.range().start().withSortKey(new byte[0]), null);
-            if (partitionKeys != null
-                    || (whole.equals(request.range()) && stored.nextKey() == null)
-                    || admission.beginDiskRead(request) != null) {
+            if (partitionKeysRound == round || whole.equals(pageRange) || admission.beginDiskRead(request) != null) {
                 return false;
             }
-            readPartitionKeys(whole, new ArrayList<>(), MAX_KEY_PAGE_COUNT);
+            partitionKeysRound = round;
+            readPartitionKeys(missing, whole, Limits.MAX_SCAN_ITEMS, MAX_KEY_PAGE_COUNT);
             return true;
         }
 
-        private void readPartitionKeys(KeyRange range, List<Key> keys, int maxPageCount) {
-            node.host().store().scanRows(range, Limits.MAX_SCAN_ITEMS - keys.size(), page -> {
-                page.rows().forEach(row -> keys.add(row.key()));
+        private void readPartitionKeys(MissingWrites missing, KeyRange range, int maxKeyCount, int maxPageCount) {
+            node.host().store().scanRows(range, maxKeyCount, page -> {
+                for (Row row : page.rows()) {
+                    int keyBytes = StoredRange.ENTRY_BYTES + row.key().getEncoded().length;
+                    if (missing.removeKey(row.key()) && tryReserve(partitionKeyBytes + keyBytes)) {
+                        partitionKeys.add(row.key());
+                        partitionKeyBytes += keyBytes;
+                    }
+                }
                 Key nextKey = page.nextKey();
-                if (nextKey != null && maxPageCount > 1 && keys.size() < Limits.MAX_SCAN_ITEMS) {
-                    readPartitionKeys(new KeyRange(nextKey, null), keys, maxPageCount - 1);
+                int remainingCount = maxKeyCount - page.rows().size();
+                if (nextKey != null && maxPageCount > 1 && remainingCount > 0) {
+                    readPartitionKeys(missing, new KeyRange(nextKey, null), remainingCount, maxPageCount - 1);
                     return;
                 }
                 admission.endDiskRead(request);
-                partitionKeys = keys;
                 run();
             });
         }
 
-        /** Runs the gate for those of {@code unsettledKeys} that are in the range. */
-        private void selectWrites(Gate gate, Set<Key> unsettledKeys) {
-            selected.clear();
-            newestUntil = Long.MAX_VALUE;
-            int optionalCount =
-                    round == 0 && !request.stable() ? node.config().shortContextDots() - context.getDotCount() : 0;
-            for (Key key : unsettledKeys) {
-                if (!request.range().containsKey(key)) {
-                    continue;
-                }
-                UnsettledWrite write = gate.selectWrite(key, optionalCount > 0);
-                newestUntil = Math.min(newestUntil, gate.findNewestUntil(key, write));
-                if (write != null) {
-                    selected.put(key, write);
-                    optionalCount -=
-                            write.getPosition() > node.state().getFrontier().getTimestamp() ? 1 : 0;
-                }
-            }
+        /** Runs the gate up to the end of the page, or returns null if the scan must wait for the next tick. */
+        private @Nullable UnsettledRange selectWrites(Replica replica, StoredRange stored, boolean hasMissingWrites) {
+            boolean mustBeCheap = round == 0 && tickCost >= MAX_COST_PER_TICK;
+            // The search for the keys of missing writes visits the whole partition.
+            int searchCost = hasMissingWrites
+                    ? replica.getTable().getVersionsByKey(partition).size()
+                    : 0;
+            boolean showsOptional = round == 0 && !request.stable() && !stored.hasDiscardedTombstones();
+            var unsettled =
+                    new UnsettledRange(replica, partition, context, node.state().getFrontier());
+            unsettled.selectWrites(
+                    truncateRange(request.range(), stored.getNextKey()),
+                    new UnsettledRange.Bounds(
+                            wholeRange ? Integer.MAX_VALUE : request.limit(),
+                            mustBeCheap ? MAX_CHEAP_COST : wholeRange ? Long.MAX_VALUE : Limits.MAX_SCAN_ITEMS),
+                    showsOptional ? node.config().shortContextDots() - context.getDotCount() : 0);
+            tickCost += searchCost + unsettled.getCost();
+            return mustBeCheap && searchCost + unsettled.getCost() >= MAX_CHEAP_COST ? null : unsettled;
         }
 
-        private Set<Key> listUnsettledKeys(Replica replica, Gate gate) {
-            var keys = new TreeSet<Key>();
-            for (int sortHash = 0; sortHash < Locator.SORT_HASH_COUNT; sortHash++) {
-                VersionList versions = replica.getTable().findVersions(partition | sortHash);
-                for (int index = 0; versions != null && index < versions.size(); index++) {
-                    keys.add(versions.get(index).getEntry().key());
-                }
+        /** Reads the keys again whose writes may have lost to a discarded tombstone. Returns false if none is selected. */
+        private boolean tryRereadKeys(Replica replica, StoredRange stored, UnsettledRange unsettled) {
+            if (!stored.hasDiscardedTombstones()
+                    || unsettled.getSelectedWrites().stream()
+                            .noneMatch(write -> stored.maySupersede(write.getKey(), write.getTimestamp()))) {
+                return false;
             }
-            for (Dot dot : context.getDots()) {
-                UnsettledWrite named =
-                        Locator.toPartition(dot.locator()) == partition ? gate.findNamedWrite(dot) : null;
-                if (named != null) {
-                    keys.add(named.getEntry().key());
-                }
+            if (++rereadCount == ReadAdmission.MAX_SNAPSHOT_ROUNDS) {
+                refuseRead(stored, Refusal.forContendedSnapshot());
+                return true;
             }
-            return keys;
+            unsettled
+                    .streamKeys()
+                    .filter(key -> request.range().containsKey(key)
+                            && stored.maySupersede(key, unsettled.getMinTimestamp(key)))
+                    .forEach(stored::requestReread);
+            readPage(replica, stored);
+            return true;
         }
 
-        private void takeSnapshot(Replica replica, VersionStore.RowPage stored) {
+        private void takeSnapshot(Replica replica, StoredRange stored) {
             Refusal refusal = checkGuard(replica);
             if (refusal != null) {
-                admission.parkOrRefuse(refusal, request, onReply, deadlineMicros, this);
+                refuseRead(stored, refusal);
                 return;
             }
             MissingWrites missing = findMissingWrites(replica);
-            var gate = new Gate(replica, context, node.state().getFrontier());
-            Set<Key> unsettledKeys = listUnsettledKeys(replica, gate);
-            selectWrites(gate, unsettledKeys);
-            refusal = missing == null ? null : checkMissingWrites(missing, unsettledKeys, stored);
-            if (refusal == null) {
-                finishRound(replica, stored);
-            } else if (refusal.imminent() || !tryReadPartitionKeys(stored)) {
+            UnsettledRange unsettled = selectWrites(replica, stored, missing != null);
+            if (unsettled == null) {
+                refuseRead(
+                        stored,
+                        new Refusal(
+                                ErrorCode.OVERLOADED,
+                                "node " + node.id() + " is busy with scans of partitions that have many recent writes",
+                                true));
+                return;
+            }
+            if (tryRereadKeys(replica, stored, unsettled)) {
+                return;
+            }
+            Key pageEnd = unsettled.getNextKey() != null ? unsettled.getNextKey() : stored.getNextKey();
+            KeyRange pageRange = truncateRange(request.range(), pageEnd);
+            refusal = missing == null ? null : checkMissingWrites(missing, unsettled, stored, pageRange);
+            if (missing == null || refusal == null) {
+                finishRound(replica, stored, unsettled, pageEnd);
+                return;
+            }
+            endRead(stored);
+            if (refusal.imminent() || !tryReadPartitionKeys(missing, pageRange)) {
                 admission.parkOrRefuse(refusal, request, onReply, deadlineMicros, this);
             }
         }
 
-        private void finishRound(Replica replica, VersionStore.RowPage stored) {
+        private void finishRound(Replica replica, StoredRange stored, UnsettledRange unsettled, @Nullable Key pageEnd) {
             var result = new ReadResult(node.state(), context, request.stable());
             result.observeAbsence(replica);
-            var items = new ArrayList<Reply.Item>();
-            var shownDots = new ArrayList<Dot>();
-            Key nextKey = mergePage(replica, stored, result, items, shownDots);
+            result.observeSettled(stored.getMaxDiscardedPosition(), stored.getDiscardedDots());
+            var merger = new PageMerger(result, compactor, context.getDotCount());
+            byte[] nextSortKey = merger.mergePage(
+                    unsettled.getSelectedWrites(),
+                    stored.getVersionsBySortKey(),
+                    pageEnd == null ? null : pageEnd.getSortKey(),
+                    wholeRange ? PageMerger.NO_LIMIT : request.limit(),
+                    request.range().start().getSortKeyOffset());
             Context united = result.toContext(compactor);
-            ReadValidity validity = ValidityBounds.computeBounds(node.state(), replica, newestUntil)
-                    .toValidity(context.addDots(shownDots.toArray(Dot[]::new)));
+            ReadValidity validity = ValidityBounds.computeBounds(node.state(), replica, unsettled.getNewestUntil())
+                    .toValidity(context.addDots(merger.getShownDots().toArray(Dot[]::new)));
             if (validity.holdsUnder(united, locator -> Locator.toPartition(locator) == partition)) {
+                node.state().getRowWatchers().removeWatcher(stored);
+                tryReserve(0);
                 var page = new Reply.Page(
-                        request.id(),
-                        united,
-                        items,
-                        nextKey == null ? null : nextKey.getSortKey(),
-                        result.toInherited(compactor));
+                        request.id(), united, merger.getItems(), nextSortKey, result.toInherited(compactor));
                 onReply.accept(wholeRange ? snapshots.openSnapshot(request, page) : page);
             } else if (++round < ReadAdmission.MAX_SNAPSHOT_ROUNDS) {
                 context = united.uniteWith(node.state().getFrontier());
                 takeSnapshot(replica, stored);
             } else {
-                onReply.accept(Refusal.forContendedSnapshot().toReply(request));
+                refuseRead(stored, Refusal.forContendedSnapshot());
             }
         }
+    }
 
-        /**
-         * Merges the selected writes with the stored rows in key order, and returns the first key left out, or null.
-         */
-        private @Nullable Key mergePage(
-                Replica replica,
-                VersionStore.RowPage stored,
-                ReadResult result,
-                List<Reply.Item> items,
-                List<Dot> shownDots) {
-            Key storedEnd = stored.nextKey();
-            var writes = new ArrayDeque<>((storedEnd == null ? selected : selected.headMap(storedEnd)).values());
-            var rows = new ArrayDeque<>(stored.rows());
-            long byteCount = 0;
-            int maxDotCount = context.getDotCount() + Limits.MAX_WRITE_DOTS;
-            while (!writes.isEmpty() || !rows.isEmpty()) {
-                int order = writes.isEmpty()
-                        ? 1
-                        : rows.isEmpty()
-                                ? -1
-                                : writes.getFirst()
-                                        .getEntry()
-                                        .key()
-                                        .compareTo(rows.getFirst().key());
-                Key key = order <= 0
-                        ? writes.getFirst().getEntry().key()
-                        : rows.getFirst().key();
-                boolean hasManyDots = result.getDotCount() >= maxDotCount;
-                if (!wholeRange && (items.size() == request.limit() || byteCount >= MAX_PAGE_BYTES || hasManyDots)) {
-                    return key;
-                }
-                if (hasManyDots) {
-                    result.compactDots(compactor);
-                    maxDotCount = result.getDotCount() + Limits.MAX_WRITE_DOTS;
-                }
-                UnsettledWrite write = order <= 0 ? writes.removeFirst() : null;
-                result.observeKey(replica, write, order >= 0 ? rows.removeFirst() : null);
-                if (write != null) {
-                    shownDots.add(write.toDot());
-                }
-                byte[] value = result.getValue();
-                if (value != null) {
-                    items.add(new Reply.Item(key.getSortKey(), Objects.requireNonNull(result.getVersion()), value));
-                    byteCount += key.getEncoded().length + value.length;
-                }
-            }
-            return storedEnd;
-        }
+    private static KeyRange truncateRange(KeyRange range, @Nullable Key end) {
+        return end == null ? range : new KeyRange(range.start(), end);
     }
 }

@@ -22,6 +22,10 @@ public final class VersionList {
         return key.equals(commonKey != null ? commonKey : get(index).getKey());
     }
 
+    boolean hasOneKey() {
+        return commonKey != null;
+    }
+
     /** Returns the first index whose version has a timestamp above {@code timestamp}, or the size. */
     public int findFirstAbove(long timestamp) {
         return writes.findFirstAbove(timestamp);

@@ -24,6 +24,12 @@ final class Codecs {
         return copyValue(message, PeerMessageCodec::writeMessage, PeerMessageCodec::readMessage);
     }
 
+    static int countBytes(PeerMessage message) {
+        ByteBuf buffer = BUFFER.get().clear();
+        PeerMessageCodec.writeMessage(buffer, message);
+        return buffer.readableBytes();
+    }
+
     static LogRecord copyRecord(LogRecord record) {
         return copyValue(record, LogRecordCodec::writeRecord, LogRecordCodec::readRecord);
     }

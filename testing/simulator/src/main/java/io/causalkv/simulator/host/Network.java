@@ -4,6 +4,8 @@ import io.causalkv.core.map.Site;
 import io.causalkv.protocol.host.Lane;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.simulator.runtime.Environment;
+import io.causalkv.simulator.runtime.EventQueue;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -16,6 +18,7 @@ public final class Network {
     private final long jitterMicros;
     private final IntFunction<Site> sitesById;
     private final List<LinkFault> activeFaults = new ArrayList<>();
+    private long bytesPerSecond;
 
     Network(Environment environment, long jitterMicros, IntFunction<Site> sitesById) {
         this.environment = environment;
@@ -28,6 +31,11 @@ public final class Network {
         environment.events().scheduleAt(fault.endMicros(), () -> activeFaults.remove(fault));
     }
 
+    /** Limits each lane of each link between nodes. 0 means no limit. */
+    public void setBandwidth(long newBytesPerSecond) {
+        bytesPerSecond = newBytesPerSecond;
+    }
+
     Link openLink(Endpoint sender, Endpoint receiver) {
         long delayMicros = sender.siteId() == receiver.siteId()
                 ? LOCAL_DELAY_MICROS
@@ -35,12 +43,16 @@ public final class Network {
         return new Link(sender, receiver, delayMicros);
     }
 
+    /** The time from the arrival of a message's first byte to that of its last. */
+    private record Reception(Lane lane, long startMicros, long endMicros) {}
+
     /** One direction between two endpoints. */
     final class Link {
         private final Endpoint sender;
         private final Endpoint receiver;
         private final long delayMicros;
         private final long[] earliestArrivalByLane = new long[Lane.values().length];
+        private final ArrayDeque<Reception> receptions = new ArrayDeque<>();
 
         private Link(Endpoint sender, Endpoint receiver, long delayMicros) {
             this.sender = sender;
@@ -73,9 +85,23 @@ public final class Network {
             long arrivalMicros = Math.max(
                     departureMicros + delayMicros + environment.random().drawBetween(0, jitterMicros),
                     earliestArrivalByLane[lane.ordinal()]);
+            if (bytesPerSecond > 0 && message instanceof PeerMessage peerMessage) {
+                long durationMicros = Codecs.countBytes(peerMessage) * EventQueue.SECOND / bytesPerSecond;
+                receptions.removeIf(reception -> reception.endMicros < environment.getNowMicros());
+                receptions.add(new Reception(lane, arrivalMicros, arrivalMicros + durationMicros));
+                arrivalMicros += durationMicros;
+            }
             earliestArrivalByLane[lane.ordinal()] = arrivalMicros;
             environment.events().scheduleAt(arrivalMicros, onArrival);
             return true;
+        }
+
+        boolean isReceivingMessage(Lane lane) {
+            long nowMicros = environment.getNowMicros();
+            return receptions.stream()
+                    .anyMatch(reception -> reception.lane == lane
+                            && reception.startMicros <= nowMicros
+                            && nowMicros < reception.endMicros);
         }
     }
 }

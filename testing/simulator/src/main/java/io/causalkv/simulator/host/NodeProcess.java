@@ -7,6 +7,7 @@ import io.causalkv.protocol.host.BatchCounter;
 import io.causalkv.protocol.host.Host;
 import io.causalkv.protocol.host.HostRecord;
 import io.causalkv.protocol.host.HostRecordStore;
+import io.causalkv.protocol.host.Lane;
 import io.causalkv.protocol.host.PeerNetwork;
 import io.causalkv.protocol.host.SitePastMirror;
 import io.causalkv.protocol.message.PeerMessage;
@@ -92,6 +93,11 @@ final class NodeProcess {
             @Override
             public void sendMessage(int nodeId, PeerMessage message) {
                 node.sendMessage(nodeId, message, 0);
+            }
+
+            @Override
+            public boolean isReceivingMessage(int nodeId, Lane lane) {
+                return node.isReceivingMessage(nodeId, lane);
             }
 
             @Override

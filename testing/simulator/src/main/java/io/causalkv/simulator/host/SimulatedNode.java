@@ -10,6 +10,7 @@ import io.causalkv.protocol.NodeDiagnostics;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.host.BatchCounter;
 import io.causalkv.protocol.host.HostRecord;
+import io.causalkv.protocol.host.Lane;
 import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.message.LogRecord;
@@ -409,6 +410,11 @@ public final class SimulatedNode {
         linksByPeerId
                 .computeIfAbsent(peerId, _ -> cluster.getNetwork().openLink(getEndpoint(), peer.getEndpoint()))
                 .transmitMessage(message, deferralMicros, () -> peer.receiveMessage(this, senderStart, message));
+    }
+
+    boolean isReceivingMessage(int senderId, Lane lane) {
+        Network.Link link = cluster.getNode(senderId).linksByPeerId.get(getId());
+        return link != null && link.isReceivingMessage(lane);
     }
 
     private void receiveMessage(SimulatedNode sender, int senderStart, PeerMessage message) {

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** The version store of one start of a node. Wherever {@link VersionStore} allows a choice, it draws one at random. */
 final class SimulatedStore implements VersionStore {
     private static final int FLUSH_CHANGE_COUNT = 64;
+    private static final int MAX_PAGE_BYTES = 1 << 20;
 
     private final Environment environment;
     private final SeededRandom random;
@@ -287,14 +288,16 @@ final class SimulatedStore implements VersionStore {
         int maxRowCount = random.drawChance(0.2) ? random.nextInt(1, 4) : Integer.MAX_VALUE;
         var page = new ArrayList<Row>();
         int valueCount = 0;
+        long byteCount = 0;
         for (Row row : rows.tailMap(range.start(), true).values()) {
             if (!range.containsKey(row.key())) {
                 break;
             }
-            if (valueCount == limit || page.size() == maxRowCount) {
+            if (valueCount == limit || page.size() == maxRowCount || byteCount >= MAX_PAGE_BYTES) {
                 return new RowPage(page, row.key());
             }
             page.add(row);
+            byteCount += row.getByteCount();
             valueCount += row.isTombstone() ? 0 : 1;
         }
         return new RowPage(page, null);

@@ -1,0 +1,155 @@
+package io.causalkv.simulator;
+
+import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.client.engine.Callback;
+import io.causalkv.core.Key;
+import io.causalkv.core.Version;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.Row;
+import io.causalkv.simulator.host.MessageFilter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Node 2 returns from an outage, and is sent many bytes. */
+final class LargeTransferTest {
+    private static final int MIB = 1 << 20;
+    private static final ClusterMap ONE_SHARD = ScriptedCluster.createMap(List.of(List.of(0, 1, 2)));
+
+    private final ChunkRecorder recorder = new ChunkRecorder();
+    private ScriptedCluster cluster;
+
+    @Test
+    void boundsTheUnconfirmedBytesOfAllTransfersOfASource() {
+        // Node 0 is the only source for node 2 in all four shards.
+        var map = ScriptedCluster.createMap(
+                List.of(List.of(0, 1, 2), List.of(0, 1, 2), List.of(0, 1, 2), List.of(0, 1, 2)));
+        startCluster(map, ProtocolConfig.DEFAULT.withMaxUnsettledBytes(32 * MIB));
+        List<Key> keys = ScriptedCluster.KEYS.subList(0, 60);
+        writeDuringOutage(keys, MIB);
+        cluster.getNode(1).killNode();
+
+        cluster.getNode(2).startNode();
+        waitForRows(keys, 10 * SECOND);
+
+        assertThat(recorder.maxUnconfirmedBytes).isBetween(2L * MIB, 10L * MIB);
+    }
+
+    @Test
+    void sendsEachValueOnceOverALinkThatTakesLongerForOneThanAnyTimeout() {
+        startCluster(ONE_SHARD, ProtocolConfig.DEFAULT);
+        List<Key> keys = ScriptedCluster.KEYS.subList(0, 6);
+        writeDuringOutage(keys, 2 * MIB);
+        cluster.getCluster().getNetwork().setBandwidth(MIB / 4);
+
+        cluster.getNode(2).startNode();
+        waitForRows(keys, 54 * SECOND);
+
+        assertThat(recorder.sentRowCount).isEqualTo(keys.size());
+    }
+
+    @Test
+    void resendsALostLastChunkThatIsLarge() {
+        startCluster(ONE_SHARD, ProtocolConfig.DEFAULT);
+        List<Key> keys = ScriptedCluster.KEYS.subList(0, 1);
+        writeDuringOutage(keys, MIB);
+        recorder.dropsChunks = true;
+        cluster.getNode(2).startNode();
+        cluster.runUntil(() -> recorder.sentRowCount == 1, 5 * SECOND);
+        cluster.runFor(100 * MILLISECOND);
+
+        recorder.dropsChunks = false;
+        waitForRows(keys, SECOND);
+
+        assertThat(recorder.sizesByTransferId).hasSize(1);
+    }
+
+    @Test
+    void defersTheRowsOfFewPartitionsIfTheyAreLarge() {
+        startCluster(ONE_SHARD, ProtocolConfig.DEFAULT);
+        List<Key> keys = ScriptedCluster.KEYS.subList(0, 10);
+        writeDuringOutage(keys, MIB);
+
+        cluster.getNode(2).startNode();
+        waitForRows(keys, 10 * SECOND);
+
+        assertThat(cluster.getCount("event.rows_deferred")).isEqualTo(1);
+    }
+
+    private void startCluster(ClusterMap map, ProtocolConfig config) {
+        cluster = ScriptedCluster.startCluster(map, config);
+        cluster.getCluster().setFilter(recorder);
+    }
+
+    private void writeDuringOutage(List<Key> keys, int valueBytes) {
+        cluster.getNode(2).killNode();
+        cluster.runFor(3 * SECOND);
+        ScriptedCluster.Session session = cluster.openSession(0);
+        for (Key key : keys) {
+            var versions = new ArrayList<Version>();
+            session.checked.putValue(
+                    key,
+                    valueBytes,
+                    Callback.of(versions::add, failure -> assertThat(failure).isNull()));
+            cluster.runUntil(() -> !versions.isEmpty(), 5 * SECOND);
+        }
+        cluster.runFor(3 * SECOND);
+    }
+
+    private void waitForRows(List<Key> keys, long timeoutMicros) {
+        cluster.runUntil(() -> cluster.getNode(2).getRows().size() == keys.size(), timeoutMicros);
+    }
+
+    /** Follows the chunks for node 2 and their acknowledgments. */
+    private static final class ChunkRecorder implements MessageFilter {
+        private final Map<Long, TreeMap<Integer, Long>> sizesByTransferId = new HashMap<>();
+        private long maxUnconfirmedBytes;
+        private int sentRowCount;
+        private boolean dropsChunks;
+
+        @Override
+        public @Nullable PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
+            if (receiverId == 2 && message instanceof PeerMessage.TransferChunk chunk) {
+                if (!chunk.getRows().isEmpty()) {
+                    recordRows(chunk);
+                }
+                return dropsChunks ? null : message;
+            }
+            if (senderId == 2
+                    && message instanceof PeerMessage.TransferAcknowledge acknowledge
+                    && sizesByTransferId.containsKey(acknowledge.transferId())) {
+                sizesByTransferId
+                        .get(acknowledge.transferId())
+                        .headMap(acknowledge.nextSequence())
+                        .clear();
+            }
+            return message;
+        }
+
+        private void recordRows(PeerMessage.TransferChunk chunk) {
+            sentRowCount += chunk.getRows().size();
+            sizesByTransferId
+                    .computeIfAbsent(chunk.transferId(), _ -> new TreeMap<>())
+                    .put(
+                            chunk.sequence(),
+                            chunk.getRows().stream()
+                                    .mapToLong(Row::getByteCount)
+                                    .sum());
+            maxUnconfirmedBytes = Math.max(
+                    maxUnconfirmedBytes,
+                    sizesByTransferId.values().stream()
+                            .flatMap(sizes -> sizes.values().stream())
+                            .mapToLong(Long::longValue)
+                            .sum());
+        }
+    }
+}

@@ -1,0 +1,195 @@
+package io.causalkv.simulator;
+
+import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
+import io.causalkv.core.KeyRange;
+import io.causalkv.core.Limits;
+import io.causalkv.core.Version;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.ProtocolConfig;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The memory and the time that scans of one wide partition take at node 0. */
+final class ScanBoundsTest {
+    private static final int KEY_COUNT = 4000;
+    private static final Key START = Key.of("k", "queue");
+    private static final List<Key> KEYS = IntStream.range(0, KEY_COUNT)
+            .mapToObj(index ->
+                    START.withSortKey(ByteBuffer.allocate(1000).putInt(index).array()))
+            .toList();
+
+    /** Snapshots have 1 MiB, which is a quarter of the partition's keys. */
+    private static final ProtocolConfig SMALL_CONFIG = ProtocolConfig.DEFAULT.withMaxUnsettledBytes(2 << 20);
+
+    private ScriptedCluster cluster;
+    private long versionCount;
+
+    @Test
+    void servesConcurrentReadsOfARangeWhoseTombstonesExceedTheMemory() {
+        startCluster(SMALL_CONFIG);
+        settleWrites(KEYS.subList(0, KEY_COUNT - 1), true);
+        settleWrites(List.of(KEYS.getLast()), false);
+
+        List<Reply> replies = sendRequests(Collections.nCopies(4, createRangeRead(Context.EMPTY, 10)));
+
+        assertThat(replies)
+                .allSatisfy(reply -> assertThat(getPage(reply).items())
+                        .extracting(Reply.Item::sortKey)
+                        .containsExactly(KEYS.getLast().getSortKey()));
+    }
+
+    @Test
+    void makesTheReaderDependOnTheDiscardedTombstones() {
+        startCluster(SMALL_CONFIG);
+        settleWrites(KEYS.reversed().subList(0, KEY_COUNT - 500), true);
+        settleWrites(KEYS.subList(0, 499), true);
+        settleWrites(List.of(KEYS.get(499)), true);
+
+        Reply reply = cluster.sendRequest(0, createRangeRead(Context.EMPTY, 10));
+
+        assertThat(getPage(reply).context().getTimestamp())
+                .isGreaterThanOrEqualTo(
+                        cluster.getNode(0).findRow(KEYS.get(499)).position());
+    }
+
+    @Test
+    void hidesALateWriteOnlyIfItLostToADiscardedTombstone() {
+        startCluster(SMALL_CONFIG);
+        Key deletedKey = KEYS.get(500);
+        Key unusedKey = KEYS.get(1500);
+        long oldTimestamp = cluster.getCluster().getTrueTimeMicros();
+        settleWrites(KEYS.stream().filter(key -> !key.equals(unusedKey)).toList(), true);
+        delaySettling();
+        Context context = Context.EMPTY;
+        for (Key key : List.of(deletedKey, unusedKey)) {
+            Reply reply = cluster.sendRequest(0, cluster.createWrite(key, false, createVersion(oldTimestamp)));
+            context = context.uniteWith(((Reply.Done) reply).context());
+        }
+
+        Reply reply = cluster.sendRequest(0, createRangeRead(context, 10));
+
+        assertThat(cluster.getNode(0).findRow(unusedKey)).isNull();
+        assertThat(getPage(reply).items()).extracting(Reply.Item::sortKey).containsExactly(unusedKey.getSortKey());
+    }
+
+    @Test
+    void examinesOnlyTheUnsettledWritesOfItsPage() {
+        startWithUnsettledPartition();
+        var scan = new Request.Scan(0, new KeyRange(START, null), 10, Context.EMPTY, true);
+        cluster.sendRequest(0, scan);
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        List<Reply> replies = sendRequests(Collections.nCopies(100, scan));
+
+        // A scan that visits every key allocates at least one entry of a set for each.
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(100L * KEY_COUNT * 40);
+        assertThat(replies)
+                .allSatisfy(reply -> assertThat(((Reply.Page) reply).items())
+                        .extracting(item -> START.withSortKey(item.sortKey()))
+                        .isEqualTo(KEYS.subList(0, 10)));
+    }
+
+    @Test
+    void shedsCostlyScansButServesCheapOnesAndALoneOne() {
+        startWithUnsettledPartition();
+        var requests = new ArrayList<Request>(Collections.nCopies(
+                100, new Request.Scan(0, new KeyRange(START, null), Limits.MAX_SCAN_ITEMS, Context.EMPTY, true)));
+        requests.add(new Request.Scan(1, new KeyRange(START, null), 10, Context.EMPTY, true));
+
+        List<Reply> replies = sendRequests(requests);
+
+        assertThat(replies)
+                .filteredOn(Reply.Failure.class::isInstance)
+                .hasSizeBetween(50, 99)
+                .allMatch(reply -> reply.id() == 0 && ((Reply.Failure) reply).code() == ErrorCode.OVERLOADED);
+        assertThat(cluster.sendRequest(0, requests.getFirst())).isInstanceOf(Reply.Page.class);
+    }
+
+    @Test
+    void evictsASnapshotWhoseClientReadsSlowlyOnlyWhenMemoryIsShort() {
+        startCluster(SMALL_CONFIG);
+        settleWrites(KEYS.subList(0, 800), false);
+        long snapshotId = ((Reply.SnapshotPage) cluster.sendRequest(0, createRangeRead(Context.EMPTY, 1))).snapshotId();
+        assertThat(cluster.sendRequest(0, createRangeRead(Context.EMPTY, 1))).isInstanceOf(Reply.Failure.class);
+        for (int index = 1; index <= 8; index++) {
+            cluster.runFor(SECOND);
+            assertThat(readItem(snapshotId, index)).isInstanceOf(Reply.SnapshotPage.class);
+        }
+
+        assertThat(cluster.sendRequest(0, createRangeRead(Context.EMPTY, 1))).isInstanceOf(Reply.SnapshotPage.class);
+
+        assertThat(((Reply.Failure) readItem(snapshotId, 9)).code()).isEqualTo(ErrorCode.SNAPSHOT_CONTENDED);
+    }
+
+    private void startCluster(ProtocolConfig config) {
+        cluster = ScriptedCluster.startCluster(ScriptedCluster.createMap(List.of(List.of(0, 1, 2))), config, KEYS);
+    }
+
+    private void startWithUnsettledPartition() {
+        startCluster(ProtocolConfig.DEFAULT);
+        delaySettling();
+        sendWrites(KEYS, false);
+        cluster.runFor(400 * MILLISECOND);
+        assertThat(cluster.getNode(0).getRows()).isEmpty();
+    }
+
+    /** A node that has served a multi-get settles one second later. */
+    private void delaySettling() {
+        cluster.sendGet(0, KEYS.getFirst(), Context.EMPTY, Request.ReadMode.SNAPSHOT_REPEAT);
+    }
+
+    private void settleWrites(List<Key> keys, boolean isDelete) {
+        for (int start = 0; start < keys.size(); start += 150) {
+            sendWrites(keys.subList(start, Math.min(keys.size(), start + 150)), isDelete);
+            cluster.runUntil(() -> cluster.getDiagnostics(0).getUnsettledBytes() == 0, 2 * SECOND);
+        }
+    }
+
+    private void sendWrites(List<Key> keys, boolean isDelete) {
+        long timestamp = cluster.getCluster().getTrueTimeMicros();
+        assertThat(sendRequests(keys.stream()
+                        .map(key -> cluster.createWrite(key, isDelete, createVersion(timestamp)))
+                        .toList()))
+                .hasOnlyElementsOfType(Reply.Done.class);
+    }
+
+    private Version createVersion(long timestamp) {
+        return new Version(timestamp, ++versionCount);
+    }
+
+    private List<Reply> sendRequests(List<? extends Request> requests) {
+        var replies = new ArrayList<Reply>();
+        cluster.getNode(0)
+                .runAction(protocol -> requests.forEach(request -> protocol.handleRequest(request, replies::add)));
+        cluster.runUntil(() -> replies.size() == requests.size(), 5 * SECOND);
+        return replies;
+    }
+
+    private Reply readItem(long snapshotId, int index) {
+        return cluster.sendRequest(
+                0, new Request.Scan(0, new KeyRange(KEYS.get(index), null), 1, Context.EMPTY, true, false, snapshotId));
+    }
+
+    private static Request createRangeRead(Context context, int limit) {
+        return new Request.Scan(0, new KeyRange(START, null), limit, context, true, false, Request.Scan.NEW_SNAPSHOT);
+    }
+
+    private static Reply.Page getPage(Reply reply) {
+        assertThat(reply).isInstanceOf(Reply.SnapshotPage.class);
+        return ((Reply.SnapshotPage) reply).page();
+    }
+}
