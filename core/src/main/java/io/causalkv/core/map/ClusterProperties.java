@@ -51,6 +51,14 @@ public record ClusterProperties(
         return resets.stream().anyMatch(reset -> reset.baseEpoch() < epoch && epoch < reset.firstEpoch());
     }
 
+    /**
+     * Returns whether {@code member} may have coordinated or acknowledged a write. A JOINING member may have, if an
+     * abandoned map activated it.
+     */
+    public boolean mayHoldAcknowledgedWrites(Member member) {
+        return member.hasStream() || member.joinEpoch() < getMinGeneration();
+    }
+
     public ClusterProperties withFeatureLevel(int newFeatureLevel) {
         return new ClusterProperties(newFeatureLevel, nextNodeId, nextIndexes, resets, registrarTerms, deadNodeIds);
     }

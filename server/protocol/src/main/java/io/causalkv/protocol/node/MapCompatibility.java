@@ -31,10 +31,14 @@ public final class MapCompatibility {
 
     /**
      * Throws if a reset has abandoned {@code current}, and the node's own shards differ in {@code next}. Its replicas may
-     * then have taken steps, such as a split or the start of a stream, that {@code next} would undo.
+     * then have taken steps, such as a split or the start of a stream, that {@code next} would undo. A node that has been
+     * removed as dead keeps no replica, and must go on to return its rows.
      */
     static void checkSuccession(int nodeId, ClusterMap current, ClusterMap next) {
+        boolean isRemovedAsDead = next.findNode(nodeId) == null
+                && next.getProperties().deadNodeIds().contains(nodeId);
         if (next.getProperties().isAbandoned(current.getEpoch())
+                && !isRemovedAsDead
                 && !(Objects.equals(current.findNode(nodeId), next.findNode(nodeId))
                         && listShards(current, nodeId).equals(listShards(next, nodeId)))) {
             throw new IncompatibleMapException("node " + nodeId + " has the map of epoch " + current.getEpoch()

@@ -504,12 +504,15 @@ public final class DurableState {
         }
         var successors = new @Nullable Replica[newMap.getShards().size()];
         var discardedShardIds = new BitSet();
+        var keptShardIds = new BitSet();
         for (Shard shard : newMap.getShards()) {
             Member self = shard.findMember(nodeId);
             int ancestorId = findAncestorId(newMap, shard);
             Member oldSelf = mapLogged ? map.getShards().get(ancestorId).findMember(nodeId) : null;
             Replica old = findReplica(ancestorId);
-            if (oldSelf != null && (self == null ? mayDeleteCopies(newMap) : self.joinEpoch() != oldSelf.joinEpoch())) {
+            if (oldSelf != null
+                    && mayDeleteCopies(newMap)
+                    && (self == null || self.joinEpoch() != oldSelf.joinEpoch())) {
                 // A replica that has reopened since a damaged log has had its membership confirmed by all its peers.
                 if (!salvage.isActive() || (!salvage.isReplaying() && old != null && !old.isCollecting())) {
                     discardedShardIds.set(shard.id());
@@ -532,9 +535,13 @@ public final class DurableState {
                     replica.changePhase(ReplicaPhase.NEW);
                 }
                 successors[shard.id()] = replica;
-            } else if (old != null) {
-                storeUnsettledWrites(old, newMap.getLocators(id -> id == shard.id()));
+            } else if (self != null || !mayDeleteCopies(newMap)) {
+                keptShardIds.set(shard.id());
             }
+        }
+        if (!keptShardIds.isEmpty()) {
+            LocatorSet keptLocators = newMap.getLocators(keptShardIds::get);
+            replicas.forEach(replica -> storeUnsettledWrites(replica, keptLocators));
         }
         if (!discardedShardIds.isEmpty()) {
             deleteDroppedCopies(newMap, discardedShardIds::get);

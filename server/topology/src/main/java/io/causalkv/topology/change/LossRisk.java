@@ -34,7 +34,9 @@ public record LossRisk(int shardId, List<Integer> nodeIds, boolean recoverable) 
             return Optional.empty();
         }
         List<Integer> lostNodeIds = shard.members().stream()
-                .filter(member -> member.hasStream()
+                .filter(member -> (member.hasStream()
+                                || (deadNodes.contains(member.nodeId())
+                                        && map.getProperties().mayHoldAcknowledgedWrites(member)))
                         && !isCollected(shard, member, reports)
                         && (!member.isParticipant()
                                 || deadNodes.contains(member.nodeId())

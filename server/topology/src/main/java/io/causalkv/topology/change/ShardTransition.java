@@ -54,7 +54,8 @@ final class ShardTransition {
     /** Returns the first change that is possible now, or else the first reason to wait. */
     Outcome computeOutcome() {
         // It has no stream to seal, and its copy is already lost.
-        Predicate<Member> isDeadJoiner = member -> member.role() == Role.JOINING && isDead(member);
+        Predicate<Member> isDeadJoiner =
+                member -> isDead(member) && !context.map().getProperties().mayHoldAcknowledgedWrites(member);
         if (findMember(isDeadJoiner).isPresent()) {
             return new Changed(listMembers(isDeadJoiner.negate()));
         }
@@ -89,8 +90,23 @@ final class ShardTransition {
         if (risk.isPresent() && !risk.get().isAcceptedBy(context.target())) {
             return new Blocked(firstDead.nodeId(), Condition.FORCE);
         }
-        return findSealedDeathBlocker()
-                .orElseGet(() -> updateMembers(this::isDead, member -> changeRole(member, Role.DEAD)));
+        return findSealedDeathBlocker().orElseGet(() -> updateMembers(this::isDead, this::markDead));
+    }
+
+    /** A JOINING member gets a stream, so that the others count its copy as lost until they have sealed that. */
+    private Member markDead(Member member) {
+        return new Member(
+                member.nodeId(),
+                Role.DEAD,
+                member.joinEpoch(),
+                member.hasStream() ? member.startPosition() : computeStartPosition());
+    }
+
+    /** Replicas have promised readers that no write appears below their watermarks; see MultiGet. */
+    private long computeStartPosition() {
+        return listMembers(member -> member.isParticipant() && findReplica(member) != null).stream()
+                .mapToLong(member -> getReplica(member).maxReceived())
+                .reduce(context.nowMicros() + STREAM_START_DELAY_MICROS, Math::max);
     }
 
     /**
@@ -124,10 +140,7 @@ final class ShardTransition {
         if (findMember(isReady).isEmpty()) {
             return findBlocker(this::isArriving, Condition.COPY);
         }
-        // Replicas have promised readers that no write appears below their watermarks; see MultiGet.
-        long startPosition = listMembers(Member::isParticipant).stream()
-                .mapToLong(member -> getReplica(member).maxReceived())
-                .reduce(context.nowMicros() + STREAM_START_DELAY_MICROS, Math::max);
+        long startPosition = computeStartPosition();
         return Optional.of(updateMembers(
                 isReady, member -> new Member(member.nodeId(), Role.ACTIVE, member.joinEpoch(), startPosition)));
     }
@@ -173,6 +186,14 @@ final class ShardTransition {
             return Optional.empty();
         }
         Handover handover = updateHandover();
+        // Members that are dropped together need no checkpoint from each other, which a full disk would prevent.
+        Shard staying = new Shard(
+                shard.id(), shard.parentId(), shard.rangeEpoch(), listMembers(member -> !isDeparting(member)));
+        if (hasAllReplacements(staying)
+                && listMembers(this::isDeparting).stream()
+                        .allMatch(departing -> handover.canDropMember(context.map(), staying, departing))) {
+            return Optional.of(new Changed(staying.members()));
+        }
         Shard remaining = shard;
         for (Member departing : listMembers(this::isDeparting)) {
             if ((!departing.hasStream() || hasAllReplacements(remaining))

@@ -64,6 +64,53 @@ class ChangeStepperTest {
     }
 
     @Test
+    void countsTheCopyOfAJoiningMemberThatAnAbandonedMapMayHaveActivated() {
+        replaceUntil(3, Role.JOINING);
+        cluster.map = cluster.map.createResetSuccessor(4096);
+        cluster.downNodeIds.addAll(List.of(1, 3));
+        cluster.target = cluster.createPlanner()
+                .replaceNode(1, NONE)
+                .replaceNode(3, NONE)
+                .markDead(1)
+                .markDead(3)
+                .createTarget();
+
+        assertThat(LossRisk.findRisks(cluster.map, cluster.target, cluster.createReports()))
+                .containsExactly(new LossRisk(0, List.of(1, 3), true));
+
+        cluster.target = cluster.createPlanner().setForced(true).createTarget();
+        while (findMember(1).getFirst().role() != Role.DEAD) {
+            cluster.runStep();
+        }
+        assertThat(findMember(3)).extracting(Member::role).containsExactly(Role.DEAD);
+        cluster.runToCompletion();
+    }
+
+    @Test
+    void dropsLeavingMembersTogetherAlthoughTheyCannotWriteACheckpoint() {
+        cluster.target = cluster.createPlanner()
+                .replaceNode(0, NONE)
+                .replaceNode(1, NONE)
+                .createTarget();
+        while (findMember(0).getFirst().role() != Role.LEAVING) {
+            cluster.runStep();
+        }
+        Map<Integer, NodeProgress> reports = cluster.createReports();
+        for (int nodeId : List.of(0, 1)) {
+            reports.get(nodeId)
+                    .replicas()
+                    .replaceAll((_, replica) -> new ReplicaProgress(
+                            true, false, replica.maxReceived(), true, false, replica.completeByOrigin()));
+        }
+
+        cluster.runStep(reports);
+
+        assertThat(cluster.map.getShards().getFirst().members())
+                .extracting(Member::nodeId)
+                .containsExactly(2, 3, 4);
+    }
+
+    @Test
     void removesARegistrarOnlyAfterItHasLearnedThatItsTermHasEnded() {
         replaceUntil(0, Role.LEAVING);
         while (!findMember(0).isEmpty()) {

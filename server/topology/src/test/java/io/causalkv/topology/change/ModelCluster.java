@@ -155,7 +155,9 @@ final class ModelCluster {
             if (old == null) {
                 assertThat(member).isEqualTo(new Member(member.nodeId(), Role.JOINING, epoch, 0));
             } else if (old.role() == Role.JOINING && member.role() != Role.JOINING) {
-                assertThat(member.role()).isEqualTo(Role.ACTIVE);
+                boolean diedAfterReset = target.deadNodes().contains(member.nodeId())
+                        && old.joinEpoch() < map.getProperties().getMinGeneration();
+                assertThat(member.role()).isEqualTo(diedAfterReset ? Role.DEAD : Role.ACTIVE);
                 assertThat(member.startPosition()).isGreaterThan(nowMicros);
             } else {
                 assertThat(member.role()).isGreaterThanOrEqualTo(old.role());
