@@ -9,6 +9,7 @@ import io.causalkv.backup.file.Manifest;
 import io.causalkv.backup.hold.ClusterHolds;
 import io.causalkv.backup.load.BlockSource;
 import io.causalkv.backup.load.BulkLoader;
+import io.causalkv.backup.load.CheckedSource;
 import io.causalkv.backup.load.LoadState;
 import io.causalkv.backup.load.LoadTarget;
 import io.causalkv.core.Version;
@@ -20,7 +21,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies a backup, and writes it into a new cluster. That cluster has another id, so it refuses the tokens of the old
@@ -37,18 +37,18 @@ public record BackupRestorer(LoadTarget target) {
 
     /** Reads every item, and throws {@link IOException} if anything is missing or damaged. */
     public static Manifest verifyBackup(BackupDirectory directory, Progress progress) throws IOException {
-        return verifyBackup(directory, progress, _ -> {});
+        Manifest manifest = directory.readManifest();
+        directory.readItems(manifest, reportItems(manifest, progress, _ -> {}));
+        return manifest;
     }
 
-    static Manifest verifyBackup(BackupDirectory directory, Progress progress, ItemConsumer visitor)
-            throws IOException {
-        Manifest manifest = directory.readManifest();
+    /** Returns a consumer that passes each item to {@code visitor}, and reports it as verified. */
+    static ItemConsumer reportItems(Manifest manifest, Progress progress, ItemConsumer visitor) {
         var itemCount = new AtomicLong();
-        directory.readItems(manifest, item -> {
+        return item -> {
             visitor.acceptItem(item);
             progress.reportProgress("Verifying", itemCount.incrementAndGet(), manifest.itemCount());
-        });
-        return manifest;
+        };
     }
 
     /**
@@ -62,19 +62,27 @@ public record BackupRestorer(LoadTarget target) {
         checkCompatible(manifest);
         String namePrefix = HOLD_PREFIX + manifest.formatBackupId() + ".";
         try (ClusterHolds holds = target.connectToHolds()) {
-            PurgeHold earlier = findEarlierRestore(holds, namePrefix, resume);
-            PurgeHold hold = earlier != null ? earlier : beginRestore(holds, namePrefix);
+            List<PurgeHold> earlierHolds =
+                    holds.listHolds().stream().filter(BackupRestorer::isRestore).toList();
+            earlierHolds.forEach(hold -> checkResumable(hold, namePrefix, resume));
+            String newName = ClusterHolds.createUniqueName(namePrefix);
+            PurgeHold hold = earlierHolds.isEmpty() ? beginRestore(holds, newName) : earlierHolds.getFirst();
+            boolean isNew = hold.name().equals(newName);
+            if (!isNew) {
+                checkResumable(hold, namePrefix, resume);
+            }
             LoadState state = target.readState("restore").bindToHold(hold);
-            if (hold.isActive()) {
+            if (!hold.isFinished()) {
+                CheckedSource source;
                 try {
-                    checkBackup(directory, state);
+                    source = checkBackup(directory, manifest, hold);
                 } catch (IOException | IllegalArgumentException e) {
-                    if (earlier == null) {
+                    if (isNew) {
                         holds.cancelHold(hold);
                     }
                     throw e;
                 }
-                new BulkLoader(target, holds, hold, state).loadPart(openSource(directory, manifest, hold), 0);
+                new BulkLoader(target, holds, hold, 0, source, state).loadPart();
             }
             state.deleteState();
         }
@@ -99,27 +107,23 @@ public record BackupRestorer(LoadTarget target) {
         Residency.checkRestrictions(manifest.regionsByKeyspace(), target.map(), target.relocatableKeyspaces());
     }
 
-    /** Returns the restore to continue, or null if the cluster has had none but cancelled ones. */
-    private static @Nullable PurgeHold findEarlierRestore(ClusterHolds holds, String namePrefix, boolean resume)
-            throws IOException {
-        PurgeHold earlier = null;
-        for (PurgeHold hold : holds.listHolds()) {
-            if (hold.name().startsWith(HOLD_PREFIX) && (hold.isActive() || hold.isFinished())) {
-                if (!hold.name().startsWith(namePrefix)) {
-                    throw new IllegalArgumentException("the cluster is not empty: it has a restore of another backup ("
-                            + hold.name() + "). Restore this one into a new cluster");
-                }
-                earlier = hold;
-            }
-        }
-        if (earlier != null && !resume) {
-            throw new IllegalArgumentException("the cluster is not empty: a restore of this backup "
-                    + (earlier.isActive() ? "has begun. To continue it, add --resume" : "has finished"));
-        }
-        return earlier;
+    private static boolean isRestore(PurgeHold hold) {
+        return hold.name().startsWith(HOLD_PREFIX) && (hold.isActive() || hold.isFinished());
     }
 
-    private PurgeHold beginRestore(ClusterHolds holds, String namePrefix) throws IOException {
+    private static void checkResumable(PurgeHold restore, String namePrefix, boolean resume) {
+        if (!restore.name().startsWith(namePrefix)) {
+            throw new IllegalArgumentException("the cluster is not empty: it has a restore of another backup ("
+                    + restore.name() + "). Restore this one into a new cluster");
+        }
+        if (!resume) {
+            throw new IllegalArgumentException("the cluster is not empty: a restore of this backup "
+                    + (restore.isActive() ? "has begun. To continue it, add --resume" : "has finished"));
+        }
+    }
+
+    /** Returns the new hold {@code name}, or that of a restore that began at the same time and takes precedence. */
+    private PurgeHold beginRestore(ClusterHolds holds, String name) throws IOException {
         long timestamp = holds.findTimestampBefore(target.startNanos());
         List<Integer> lostShardIds = new LostShards(target.map(), target.connector()).listShardIds();
         if (!lostShardIds.isEmpty()) {
@@ -129,7 +133,7 @@ public record BackupRestorer(LoadTarget target) {
                 .<Callable<Node>>map(node -> () -> checkNodeIsEmpty(node))
                 .toList();
         ParallelTasks.runTasks(checks, MAX_CONCURRENT_NODES);
-        return holds.createHold(ClusterHolds.createUniqueName(namePrefix), timestamp, timestamp, 1);
+        return holds.resolveConflict(holds.createHold(name, timestamp, timestamp, 1), BackupRestorer::isRestore);
     }
 
     private Node checkNodeIsEmpty(Node node) throws IOException {
@@ -145,21 +149,15 @@ public record BackupRestorer(LoadTarget target) {
         return node;
     }
 
-    private void checkBackup(BackupDirectory directory, LoadState state) throws IOException {
-        if (!state.hasWritingBegun()) {
-            Manifest manifest = verifyBackup(directory, target.progress(), item -> target.checkKey(item.key()));
-            state.setCheck(LoadState.Check.forItemCount(manifest.itemCount()));
-        }
-    }
-
-    private static BlockSource openSource(BackupDirectory directory, Manifest manifest, PurgeHold hold)
-            throws IOException {
-        var blocks = new BackupBlocks(directory, manifest);
-        return new BlockSource(
+    private CheckedSource checkBackup(BackupDirectory directory, Manifest manifest, PurgeHold hold) throws IOException {
+        BackupBlocks blocks = BackupBlocks.verifyBlocks(
+                directory, manifest, reportItems(manifest, target.progress(), item -> target.checkKey(item.key())));
+        var source = new BlockSource(
                 blocks.getBlockCount(),
                 index -> blocks.readBlock(index).stream()
                         .map(item -> item.toValue(
                                 new Version(hold.minTimestamp(), item.version().id())))
                         .toList());
+        return new CheckedSource(source, manifest.computePartsDigest(), manifest.itemCount());
     }
 }

@@ -1,26 +1,25 @@
 package io.causalkv.backup;
 
 import io.causalkv.backup.hold.ClusterHolds;
-import io.causalkv.backup.load.BlockSource;
 import io.causalkv.backup.load.BulkLoader;
+import io.causalkv.backup.load.CheckedSource;
 import io.causalkv.backup.load.LoadState;
 import io.causalkv.backup.load.LoadTarget;
+import io.causalkv.backup.load.PartFinishedException;
 import io.causalkv.protocol.message.PurgeHold;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Imports a file of {@link JsonLines}. All items get versions from just before the import first began, so they lose to
- * every later write and delete. The cluster keeps that time in a {@link PurgeHold}, where a later run finds it.
+ * every later write and delete. The cluster keeps that time in a {@link PurgeHold}, with a digest of the file, where a later run finds both.
  */
 public record Importer(LoadTarget target) {
-    private static final int BLOCKS_PER_SAVE = 256;
-
     /**
      * One of the files of an import that the operator has named.
      *
@@ -50,40 +49,61 @@ public record Importer(LoadTarget target) {
             String fingerprint = "file-" + file.computeFingerprint();
             int partIndex = part == null ? 0 : part.index;
             LoadState state = target.readState(part == null ? fingerprint : part.importName + "." + partIndex);
-            PurgeHold sharedHold =
-                    part == null ? findUnnamedHold(holds, fingerprint, state) : openNamedHold(holds, part, state);
-            PurgeHold hold = sharedHold != null
-                    ? sharedHold
-                    : createHold(holds, ClusterHolds.createUniqueName(fingerprint + "-"), 1);
+            String newName = ClusterHolds.createUniqueName(fingerprint + "-");
+            PurgeHold hold = part == null
+                    ? openUnnamedHold(holds, fingerprint + "-", newName, state)
+                    : openNamedHold(holds, part, state);
             state = state.bindToHold(hold);
-            BlockSource source = file.toBlocks(hold.minTimestamp());
+            CheckedSource source;
             try {
-                checkSource(source, fingerprint + " " + Files.getLastModifiedTime(path), state);
-            } catch (IllegalArgumentException e) {
+                source = CheckedSource.checkSource(
+                        file.toBlocks(hold.minTimestamp()),
+                        path.toString(),
+                        itemCount -> target.progress().reportProgress("Checking", itemCount, Progress.UNKNOWN_TOTAL));
+            } catch (IllegalArgumentException | IOException e) {
                 // The corrected file would be another import, and nothing would end this one.
-                if (sharedHold == null) {
+                if (hold.name().equals(newName)) {
                     holds.cancelHold(hold);
-                    state.deleteState();
                 }
                 throw e;
             }
-            if (!hold.finishedParts().get(partIndex)) {
-                new BulkLoader(target, holds, hold, state).loadPart(source, partIndex);
-            }
-            onFinished.accept(state.getCheck().itemCount());
+            writePart(holds, hold, partIndex, source, state);
+            onFinished.accept(source.getItemCount());
             state.deleteState();
         }
     }
 
-    private static @Nullable PurgeHold findUnnamedHold(ClusterHolds holds, String fingerprint, LoadState state)
+    private void writePart(ClusterHolds holds, PurgeHold hold, int partIndex, CheckedSource source, LoadState state)
             throws IOException {
-        for (PurgeHold hold : holds.listHolds()) {
-            boolean isUnreported = hold.isFinished() && hold.name().equals(state.getHoldName());
-            if (hold.name().startsWith(fingerprint + "-") && (hold.isActive() || isUnreported)) {
-                return hold;
+        if (!state.hasUnreportedResult(hold, partIndex)) {
+            try {
+                new BulkLoader(target, holds, hold, partIndex, source, state).loadPart();
+            } catch (PartFinishedException _) {
+                // The other process has stored the same items at the same versions, and has waited until they are
+                // visible.
             }
+        } else if (!state.matchesSource(source)) {
+            state.deleteState();
+            throw new IllegalArgumentException("the file has changed since import " + hold.name()
+                    + " finished, and nothing was written. Import it again, with a new name if it has one");
         }
-        return null;
+    }
+
+    /** Returns the file's unfinished or unreported import, or else begins one as {@code newName}. */
+    private PurgeHold openUnnamedHold(ClusterHolds holds, String namePrefix, String newName, LoadState state)
+            throws IOException {
+        Predicate<PurgeHold> isUnfinished = hold -> hold.name().startsWith(namePrefix) && hold.isActive();
+        List<PurgeHold> earlierHolds = holds.listHolds().stream()
+                .filter(hold -> hold.name().startsWith(namePrefix) && (hold.isActive() || hold.isFinished()))
+                .toList();
+        if (!earlierHolds.isEmpty() && state.hasUnreportedResult(earlierHolds.getLast(), 0)) {
+            return earlierHolds.getLast();
+        }
+        Optional<PurgeHold> unfinished =
+                earlierHolds.stream().filter(isUnfinished).findFirst();
+        return unfinished.isPresent()
+                ? unfinished.get()
+                : holds.resolveConflict(createHold(holds, newName, 1), isUnfinished);
     }
 
     private PurgeHold openNamedHold(ClusterHolds holds, Part part, LoadState state) throws IOException {
@@ -96,7 +116,7 @@ public record Importer(LoadTarget target) {
                     "import " + hold.name() + " has " + hold.partCount() + " parts, not " + part.count);
         }
         boolean isPartFinished = hold.finishedParts().get(part.index);
-        if (isPartFinished ? !state.hasWritingBegun() : !hold.isActive()) {
+        if (!hold.isPartActive(part.index) && !state.hasUnreportedResult(hold, part.index)) {
             throw new IllegalArgumentException("part %s/%s of import %s is already %s; a new import needs a new name"
                     .formatted(part.index + 1, part.count, hold.name(), isPartFinished ? "finished" : "cancelled"));
         }
@@ -106,35 +126,5 @@ public record Importer(LoadTarget target) {
     private PurgeHold createHold(ClusterHolds holds, String name, int partCount) throws IOException {
         long maxTimestamp = holds.findTimestampBefore(target.startNanos());
         return holds.createHold(name, maxTimestamp - JsonLinesFile.TIMESTAMP_COUNT, maxTimestamp, partCount);
-    }
-
-    /** Parses every block that no earlier run has checked. */
-    private void checkSource(BlockSource source, String sourceId, LoadState state) {
-        LoadState.Check previous = state.getCheck();
-        LoadState.Check check = previous.sourceId().equals(sourceId) ? previous : LoadState.Check.createEmpty(sourceId);
-        int[] blockIndexes =
-                IntStream.range(check.blockCount(), source.blockCount()).toArray();
-        for (BlockSource.Block block : source.readBlocks(blockIndexes)) {
-            long blockChecksum = block.items().stream()
-                    .mapToLong(item -> item.version().id())
-                    .sum();
-            check = new LoadState.Check(
-                    sourceId,
-                    block.index() + 1,
-                    check.itemCount() + block.items().size(),
-                    check.checksum() + blockChecksum);
-            if (!state.hasWritingBegun() && check.blockCount() % BLOCKS_PER_SAVE == 0) {
-                state.setCheck(check);
-                state.saveState();
-            }
-            target.progress().reportProgress("Checking", check.itemCount(), Progress.UNKNOWN_TOTAL);
-        }
-        // A changed line could lose to the version of the same key that an earlier run wrote.
-        if (state.hasWritingBegun() && check.checksum() != previous.checksum()) {
-            throw new IllegalArgumentException("the file has changed since import " + state.getHoldName()
-                    + " began to write it. Supply the original, or run 'causalkv imports cancel "
-                    + state.getHoldName() + "'");
-        }
-        state.setCheck(check);
     }
 }

@@ -72,6 +72,9 @@ final class JsonLinesFile implements Closeable {
     }
 
     private List<VersionedValue> readBlock(int blockIndex, long baseTimestamp) throws IOException {
+        if (channel.size() != byteCount) {
+            throw new IOException(path + " has changed during the import");
+        }
         long nominalStart = (long) blockIndex * BLOCK_BYTES;
         long nominalEnd = Math.min(byteCount, nominalStart + BLOCK_BYTES);
         long start = blockIndex == 0 ? 0 : findBoundary(nominalStart);

@@ -6,6 +6,7 @@ import io.causalkv.backup.file.Manifest;
 import io.causalkv.backup.hold.ClusterHolds;
 import io.causalkv.backup.load.BlockSource;
 import io.causalkv.backup.load.BulkLoader;
+import io.causalkv.backup.load.CheckedSource;
 import io.causalkv.backup.load.LoadState;
 import io.causalkv.backup.load.LoadTarget;
 import io.causalkv.protocol.LossExtent;
@@ -62,7 +63,8 @@ public record LostShardRestorer(LoadTarget target) {
                                             .truncatedTo(ChronoUnit.SECONDS),
                                     CONSEQUENCES));
         }
-        BackupRestorer.verifyBackup(directory, target.progress());
+        BackupBlocks blocks = BackupBlocks.verifyBlocks(
+                directory, manifest, BackupRestorer.reportItems(manifest, target.progress(), _ -> {}));
         try (var members = new ShardMembers(target)) {
             // A shard that has lost only key ranges is writable, and keeps serving its other keys.
             lostShards.reopenShards(members.fetchExtents(shardIds).values().stream()
@@ -70,7 +72,7 @@ public record LostShardRestorer(LoadTarget target) {
                     .map(LossExtent::shardId)
                     .toList());
             Map<Integer, LossExtent> extents = waitForStableExtents(members, shardIds);
-            writeItems(directory, manifest, new LostItems(target.map(), extents, members::fetchEntries));
+            writeItems(blocks, manifest, new LostItems(target.map(), extents, members::fetchEntries));
             if (!includesLosses(extents, members.fetchExtents(shardIds))) {
                 throw new IOException("shards " + shardIds + " may have lost more data during the restore, so they stay"
                         + " refused; run the command again");
@@ -98,8 +100,7 @@ public record LostShardRestorer(LoadTarget target) {
                 .allMatch(extent -> extent.includesLoss(Objects.requireNonNull(later.get(extent.shardId()))));
     }
 
-    private void writeItems(BackupDirectory directory, Manifest manifest, LostItems lostItems) throws IOException {
-        var blocks = new BackupBlocks(directory, manifest);
+    private void writeItems(BackupBlocks blocks, Manifest manifest, LostItems lostItems) throws IOException {
         var source = new BlockSource(blocks.getBlockCount(), index -> lostItems.selectValues(blocks.readBlock(index)));
         long maxTimestamp = lostItems.extentsByShardId().values().stream()
                 .mapToLong(extent -> extent.purgeHorizon() + 1)
@@ -109,7 +110,8 @@ public record LostShardRestorer(LoadTarget target) {
             // What an earlier run wrote may have been lost again, so its progress does not count.
             target.readState(hold.name()).deleteState();
             LoadState state = target.readState(hold.name());
-            new BulkLoader(target, holds, hold, state).loadPart(source, 0);
+            var checked = new CheckedSource(source, manifest.computePartsDigest(), 0);
+            new BulkLoader(target, holds, hold, 0, checked, state).loadPart();
             state.deleteState();
         }
     }

@@ -25,6 +25,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.FutureTask;
+import java.util.function.Function;
 
 /** Local clusters that purge tombstones after a few seconds, and the clients of such clusters. */
 final class BackupFixtures {
@@ -60,6 +62,31 @@ final class BackupFixtures {
                 0,
                 Set.of(relocatableKeyspaces),
                 progress);
+    }
+
+    static LoadTarget copyTarget(LoadTarget target, Function<Node, NodeConnection> connector, long maxItemsPerSecond) {
+        return new LoadTarget(
+                target.map(),
+                target.client(),
+                connector,
+                target.user(),
+                target.startNanos(),
+                target.stateDirectory(),
+                target.retryTimeout(),
+                maxItemsPerSecond,
+                target.relocatableKeyspaces(),
+                target.progress());
+    }
+
+    /** Returns a progress listener that runs {@code action} at the first report of {@code expectedPhase}. */
+    static Progress runAtPhase(String expectedPhase, Callable<?> action) {
+        var task = new FutureTask<>(action);
+        return (phase, _, _) -> {
+            if (phase.equals(expectedPhase)) {
+                task.run();
+                assertThat(task).succeedsWithin(Duration.ZERO);
+            }
+        };
     }
 
     static BackupDirectory takeBackup(LocalCluster cluster, Path directory) throws IOException {

@@ -2,7 +2,9 @@ package io.causalkv.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causalkv.backup.file.BackupDirectory;
@@ -18,11 +20,15 @@ import io.causalkv.cluster.LocalCluster;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -112,6 +118,74 @@ class RestoreTest {
                         .readManifest()
                         .regionsByKeyspace())
                 .isEqualTo(Map.of("orders", List.of("eu")));
+    }
+
+    @Test
+    void refusesAPartThatIsDamagedOrReplacedBeforeOrDuringAResumedRestore() throws IOException {
+        BackupDirectory backup = writeBackup(1, KEYS, Map.of());
+        Path part = backup.path().resolve("part-00000.bin");
+        byte[] intact = Files.readAllBytes(part);
+        byte[] other = Files.readAllBytes(
+                writeBackup(2, KEYS.subList(1, KEYS.size()), Map.of()).path().resolve("part-00000.bin"));
+        byte[] zeroed = intact.clone();
+        int secondBlockOffset = 16 + ByteBuffer.wrap(intact).getInt(8);
+        Arrays.fill(zeroed, secondBlockOffset, secondBlockOffset + 4096, (byte) 0);
+        assertThatThrownBy(() ->
+                        new BackupRestorer(createTarget(BackupFixtures.INTERRUPT_WRITING)).restoreBackup(backup, false))
+                .isInstanceOf(CancellationException.class);
+
+        for (byte[] damaged : List.of(zeroed, other)) {
+            Files.write(part, damaged);
+            assertThatIOException()
+                    .isThrownBy(() -> restoreBackup(backup, true))
+                    .withMessageContaining("part-00000.bin is damaged");
+            Files.write(part, intact);
+            Progress replacer = (phase, itemCount, totalCount) -> {
+                if (phase.equals("Verifying") && itemCount == totalCount) {
+                    assertThatNoException().isThrownBy(() -> Files.write(part, damaged));
+                }
+            };
+            assertThatIOException()
+                    .isThrownBy(() -> new BackupRestorer(createTarget(replacer)).restoreBackup(backup, true))
+                    .withMessageContaining("part-00000.bin is damaged");
+        }
+        Files.write(part, intact);
+        restoreBackup(backup, true);
+
+        assertThat(client.openSession().getValues(KEYS))
+                .extracting(ReadResult::getText)
+                .containsOnly(VALUE);
+    }
+
+    @Test
+    void refusesARestoreIfAnotherBeginsWhileItChecksThatTheClusterIsEmpty() throws IOException {
+        BackupDirectory backup = writeBackup(1, KEYS.subList(0, 1), Map.of());
+        BackupDirectory otherBackup = writeBackup(2, KEYS.subList(1, 2), Map.of());
+        var otherRestorer = new BackupRestorer(createTarget((_, _, _) -> {
+            throw new CancellationException();
+        }));
+        var connectionCount = new AtomicInteger();
+        // The first connection to each node lists the holds.
+        int firstCheckNumber = cluster.getMap().getNodes().size() + 1;
+        var restorer = new BackupRestorer(BackupFixtures.copyTarget(
+                createTarget(Progress.IGNORED),
+                node -> {
+                    if (connectionCount.incrementAndGet() == firstCheckNumber) {
+                        assertThatThrownBy(() -> otherRestorer.restoreBackup(otherBackup, false))
+                                .isInstanceOf(CancellationException.class);
+                    }
+                    return BackupFixtures.connectToNode(node);
+                },
+                0));
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> restorer.restoreBackup(backup, false))
+                .withMessageContaining("another backup");
+
+        restoreBackup(otherBackup, true);
+        assertThat(client.openSession().getValues(KEYS.subList(0, 2)))
+                .extracting(ReadResult::getText)
+                .containsExactly(null, VALUE);
     }
 
     private void restoreBackup(BackupDirectory backup, boolean resume) throws IOException {

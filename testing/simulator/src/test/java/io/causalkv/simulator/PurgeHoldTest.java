@@ -3,8 +3,10 @@ package io.causalkv.simulator;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.map.LocatorRanges;
@@ -19,6 +21,11 @@ import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.Scope;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -219,6 +226,78 @@ class PurgeHoldTest {
         sendHold(0, hold.withFinishedPart(0));
         cluster.runFor(PURGE_MICROS);
         assertThat(listRows(KEY)).containsOnlyNulls();
+    }
+
+    @Test
+    void remembersAFinishedImportAfterEveryNodeHasLostItsDiskInTurn() {
+        sendHold(0, hold.withFinishedPart(0));
+        cluster.runFor(PURGE_MICROS);
+
+        // Node 5 has no replica, and so no peer.
+        for (int nodeId = 0; nodeId < 5; nodeId++) {
+            cluster.injectFault(NodeAction.WIPE, MILLISECOND, nodeId);
+            cluster.runFor(5 * SECOND);
+            assertThat(cluster.getNode(nodeId).getProtocol().getPurgeHolds().listHolds())
+                    .as("node %d", nodeId)
+                    .singleElement()
+                    .matches(PurgeHold::isFinished);
+        }
+    }
+
+    @Test
+    void countsRequestsThatAreNotDurableTowardTheLimitOfUnfinishedImports() {
+        assertThat(countAcceptedHolds(
+                        100, index -> PurgeHold.createActive("import" + index, "", startTimestamp, startTimestamp, 1)))
+                .isEqualTo(64);
+    }
+
+    @Test
+    void limitsTheEndedHoldsThatTheHorizonHasNotPassed() {
+        assertThat(countAcceptedHolds(
+                        5000,
+                        index -> PurgeHold.createActive("import" + index, "", startTimestamp, startTimestamp, 1)
+                                .withEnd(0)))
+                .isEqualTo(4096);
+    }
+
+    @Test
+    void limitsTheDigestsThatStatusesCarry() {
+        Map<Integer, Long> digests =
+                IntStream.range(0, 2000).boxed().collect(Collectors.toMap(index -> index, _ -> 1L));
+
+        assertThat(countAcceptedHolds(
+                        3,
+                        index -> PurgeHold.createActive("import" + index, "", startTimestamp, startTimestamp, 2000)
+                                .withAbsentDigests(digests)))
+                .isEqualTo(2);
+    }
+
+    @Test
+    void keepsTheFirstOfTwoDigestsThatArriveInOneBatch() {
+        countAcceptedHolds(2, index -> hold.withAbsentDigests(Map.of(0, 7L + index)));
+        cluster.runFor(SECOND);
+
+        assertThat(cluster.getNode(1)
+                        .getProtocol()
+                        .getPurgeHolds()
+                        .findHold(hold.name())
+                        .digestsByPart())
+                .isEqualTo(Map.of(0, 7L));
+    }
+
+    /** Sends all requests to node 0 before its next commit. */
+    private int countAcceptedHolds(int requestCount, IntFunction<PurgeHold> createHold) {
+        var acceptedCount = new AtomicInteger();
+        cluster.getNode(0)
+                .runAction(protocol -> IntStream.range(0, requestCount).forEach(index -> {
+                    if (catchThrowableOfType(
+                                    InvalidInputException.class,
+                                    () -> protocol.getPurgeHolds().changeHold(createHold.apply(index), true, () -> {}))
+                            == null) {
+                        acceptedCount.incrementAndGet();
+                    }
+                }));
+        return acceptedCount.get();
     }
 
     private void hideHoldsFromNode2() {

@@ -18,9 +18,11 @@ final class ItemFileReader implements Closeable {
     /** The size of the file's header, and of each block's. */
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
+    record BlockHeader(long offset, int length, int checksum) {}
+
     private final Path file;
     private final FileChannel channel;
-    private @Nullable Iterator<Long> blockOffsets;
+    private @Nullable Iterator<BlockHeader> blockHeaders;
     private Iterator<Item> block = Collections.emptyIterator();
 
     ItemFileReader(Path file) throws IOException {
@@ -31,32 +33,39 @@ final class ItemFileReader implements Closeable {
     /** Returns the next item, or null at the end of the file. */
     @Nullable
     Item readItem() throws IOException {
-        if (blockOffsets == null) {
-            blockOffsets = listBlockOffsets().iterator();
+        if (blockHeaders == null) {
+            blockHeaders = listBlockHeaders().iterator();
         }
-        while (!block.hasNext() && blockOffsets.hasNext()) {
-            block = readBlock(blockOffsets.next()).iterator();
+        while (!block.hasNext() && blockHeaders.hasNext()) {
+            block = readBlock(blockHeaders.next()).iterator();
         }
         return block.hasNext() ? block.next() : null;
     }
 
-    List<Long> listBlockOffsets() throws IOException {
+    List<BlockHeader> listBlockHeaders() throws IOException {
         ByteBuffer header = readBytes(0, HEADER_BYTES);
         if (header.getInt() != ItemFileWriter.MAGIC || header.getInt() != ItemFileWriter.FORMAT_VERSION) {
             throw createDamaged("it is not a backup file of format version " + ItemFileWriter.FORMAT_VERSION);
         }
-        var offsets = new ArrayList<Long>();
+        var headers = new ArrayList<BlockHeader>();
         long offset = HEADER_BYTES;
         for (int length = readLength(offset); length > 0; length = readLength(offset)) {
-            offsets.add(offset);
+            headers.add(new BlockHeader(
+                    offset,
+                    length,
+                    readBytes(offset + Integer.BYTES, Integer.BYTES).getInt()));
             offset += HEADER_BYTES + length;
         }
-        return offsets;
+        if (offset + Integer.BYTES != channel.size()) {
+            throw createDamaged("the end marker at offset " + offset + " is not at the end of the file");
+        }
+        return headers;
     }
 
-    List<Item> readBlock(long offset) throws IOException {
-        byte[] bytes = readBytes(offset + HEADER_BYTES, readLength(offset)).array();
-        if (readBytes(offset + Integer.BYTES, Integer.BYTES).getInt() != ItemFileWriter.computeChecksum(bytes)) {
+    List<Item> readBlock(BlockHeader header) throws IOException {
+        long offset = header.offset;
+        byte[] bytes = readBytes(offset + HEADER_BYTES, header.length).array();
+        if (header.checksum != ItemFileWriter.computeChecksum(bytes)) {
             throw createDamaged("the block at offset " + offset + " has a wrong checksum");
         }
         try {

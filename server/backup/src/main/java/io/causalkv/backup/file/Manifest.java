@@ -1,5 +1,7 @@
 package io.causalkv.backup.file;
 
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -45,6 +47,13 @@ public record Manifest(
     /** Returns a text that no other backup has. */
     public String formatBackupId() {
         return clusterId + "." + cutPosition;
+    }
+
+    /** Returns a digest of the contents of all parts, in order. */
+    public long computePartsDigest() {
+        MessageDigest digest = Sha256.createDigest();
+        parts.forEach(part -> digest.update(part.sha256.getBytes(StandardCharsets.UTF_8)));
+        return Sha256.finishAsLong(digest);
     }
 
     static long sumItemCounts(List<Part> parts) {

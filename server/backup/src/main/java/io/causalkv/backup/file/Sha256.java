@@ -1,5 +1,6 @@
 package io.causalkv.backup.file;
 
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
@@ -13,5 +14,10 @@ public final class Sha256 {
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("every Java platform has SHA-256", e);
         }
+    }
+
+    /** Returns the first 64 bits of the result. */
+    public static long finishAsLong(MessageDigest digest) {
+        return ByteBuffer.wrap(digest.digest()).getLong();
     }
 }

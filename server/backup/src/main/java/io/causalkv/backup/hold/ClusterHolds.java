@@ -7,6 +7,7 @@ import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
 import io.causalkv.protocol.message.PurgeHold;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -23,6 +24,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -37,7 +39,17 @@ public final class ClusterHolds implements AutoCloseable {
     private static final Duration VISIBILITY_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+    /** How long a new hold waits for a concurrent one with a higher timestamp to be cancelled. */
+    private static final Duration CONFLICT_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final Comparator<PurgeHold> ORDER =
+            Comparator.comparingLong(PurgeHold::maxTimestamp).thenComparing(PurgeHold::name);
+
+    /** A report, and the {@link System#nanoTime} at which it arrived. */
+    record Response(HoldReport report, long arrivalNanos) {}
+
     private final List<Node> nodes;
+    private final boolean recordsDigests;
     private final Function<Node, NodeConnection> connector;
     private final String user;
     private final Map<Node, NodeConnection> connections = new HashMap<>();
@@ -46,6 +58,7 @@ public final class ClusterHolds implements AutoCloseable {
     public ClusterHolds(ClusterMap map, Function<Node, NodeConnection> connector, String user) {
         this.connector = connector;
         this.user = user;
+        recordsDigests = map.getProperties().featureLevel() >= PurgeHold.DIGEST_FEATURE_LEVEL;
         nodes = map.getShards().stream()
                 .flatMap(shard -> shard.members().stream())
                 .filter(Member::isParticipant)
@@ -60,27 +73,60 @@ public final class ClusterHolds implements AutoCloseable {
         return prefix + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
     }
 
-    /** Returns the active and the recently ended holds, oldest first. */
+    /** Returns the active and the recently ended holds, oldest first and without their digests. */
     public List<PurgeHold> listHolds() throws IOException {
         return mergeReports(fetchReports().values());
     }
 
     /** Returns a timestamp below the version of every write that began after {@code nanoTime} of this process. */
     public long findTimestampBefore(long nanoTime) throws IOException {
-        long[] timestamps = fetchReports().values().stream()
-                .mapToLong(report ->
-                        Math.min(report.timeMicros() - report.maxClockErrorMicros(), report.frontierTimestamp()))
+        return computeTimestampBefore(fetchReports().values(), nanoTime);
+    }
+
+    /** Returns the median of the nodes' lowest possible cluster times at {@code nanoTime}. */
+    static long computeTimestampBefore(Collection<Response> responses, long nanoTime) {
+        long[] timestamps = responses.stream()
+                .mapToLong(response -> response.report.timeMicros()
+                        - response.report.maxClockErrorMicros()
+                        - TimeUnit.NANOSECONDS.toMicros(response.arrivalNanos - nanoTime))
                 .sorted()
                 .toArray();
-        return timestamps[(timestamps.length - 1) / 2] - TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - nanoTime);
+        return timestamps[(timestamps.length - 1) / 2];
     }
 
     /** Begins an import, or returns the one that another process has just begun under {@code name}. */
     public PurgeHold createHold(String name, long minTimestamp, long maxTimestamp, int partCount) throws IOException {
-        PurgeHold hold = PurgeHold.createActive(name, user, minTimestamp, maxTimestamp, partCount);
-        // All processes ask the same node first, so that they agree on the timestamps.
-        Node firstNode = fetchReports().firstEntry().getKey();
-        return publishHold(sendHold(List.of(firstNode), hold, true));
+        return publishIfAbsent(PurgeHold.createActive(name, user, minTimestamp, maxTimestamp, partCount));
+    }
+
+    /**
+     * Returns the newly created {@code hold} if no other one satisfies {@code isConflicting}. Otherwise it cancels
+     * {@code hold}, and returns the other. Each process lists the holds after it has published its own, so of two
+     * concurrent ones at least one sees the conflict. If both do, the hold with the lower timestamp stays.
+     */
+    public PurgeHold resolveConflict(PurgeHold hold, Predicate<PurgeHold> isConflicting) throws IOException {
+        long deadlineNanos = System.nanoTime() + CONFLICT_TIMEOUT.toNanos();
+        while (true) {
+            PurgeHold other = listHolds().stream()
+                    .filter(listed -> !listed.name().equals(hold.name()) && isConflicting.test(listed))
+                    .findFirst()
+                    .orElse(null);
+            if (other == null) {
+                return hold;
+            }
+            if (ORDER.compare(other, hold) < 0 || !other.isActive() || System.nanoTime() - deadlineNanos > 0) {
+                cancelHold(hold);
+                return other;
+            }
+            waitForPollInterval();
+        }
+    }
+
+    /** Records the input of a part unless it has one, and returns the hold with the digests that the cluster has. Below {@link PurgeHold#DIGEST_FEATURE_LEVEL} it has none. */
+    public PurgeHold recordDigest(PurgeHold hold, int partIndex, long digest) throws IOException {
+        PurgeHold known = publishHold(hold);
+        PurgeHold changed = known.withAbsentDigests(Map.of(partIndex, digest));
+        return recordsDigests && !changed.equals(known) ? publishIfAbsent(changed) : known;
     }
 
     /** Merges {@code hold} into the nodes' state, and returns the result. */
@@ -97,10 +143,12 @@ public final class ClusterHolds implements AutoCloseable {
     public void waitUntilWritesAreVisible() throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + VISIBILITY_TIMEOUT.toNanos();
         long maxPosition = fetchReports().values().stream()
+                .map(Response::report)
                 .mapToLong(report -> report.timeMicros() + report.maxClockErrorMicros())
                 .max()
                 .orElseThrow();
-        while (fetchReports().values().stream().anyMatch(report -> report.frontierTimestamp() < maxPosition)) {
+        while (fetchReports().values().stream()
+                .anyMatch(response -> response.report.frontierTimestamp() < maxPosition)) {
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new IOException("all items are saved, but some nodes do not show them after "
                         + VISIBILITY_TIMEOUT.toSeconds() + " s. Run the command again to finish");
@@ -114,6 +162,12 @@ public final class ClusterHolds implements AutoCloseable {
         connections.values().forEach(NodeConnection::close);
     }
 
+    /** All processes ask the same node first, so that they agree on the timestamps and the digests. */
+    private PurgeHold publishIfAbsent(PurgeHold hold) throws IOException {
+        Node firstNode = fetchReports().firstEntry().getKey();
+        return publishHold(sendHold(List.of(firstNode), hold, true));
+    }
+
     private PurgeHold sendHold(List<Node> targets, PurgeHold hold, boolean onlyIfAbsent) throws IOException {
         var request = new HoldRequest(user, onlyIfAbsent, List.of(hold));
         return mergeReports(callNodes(targets, request).values()).stream()
@@ -122,21 +176,21 @@ public final class ClusterHolds implements AutoCloseable {
                 .orElse(hold);
     }
 
-    private SequencedMap<Node, HoldReport> fetchReports() throws IOException {
+    private SequencedMap<Node, Response> fetchReports() throws IOException {
         return callNodes(nodes, new HoldRequest(user, false, List.of()));
     }
 
     /** Returns the reports of the available nodes, of which there is at least one, in the order of {@code targets}. */
-    private SequencedMap<Node, HoldReport> callNodes(List<Node> targets, HoldRequest request) throws IOException {
+    private SequencedMap<Node, Response> callNodes(List<Node> targets, HoldRequest request) throws IOException {
         long deadlineNanos = System.nanoTime() + AVAILABILITY_TIMEOUT.toNanos();
         while (true) {
-            var reports = new LinkedHashMap<Node, HoldReport>();
+            var reports = new LinkedHashMap<Node, Response>();
             var errors = new ArrayList<Throwable>();
             sendRequests(targets, request).forEach((node, call) -> {
                 if (call.isCompletedExceptionally()) {
                     errors.add(call.exceptionNow());
                 } else if (call.state() == Future.State.SUCCESS
-                        && call.resultNow().available()) {
+                        && call.resultNow().report.available()) {
                     reports.put(node, call.resultNow());
                 }
             });
@@ -153,26 +207,33 @@ public final class ClusterHolds implements AutoCloseable {
                 throw new IOException("no node has been serving for " + AVAILABILITY_TIMEOUT.toSeconds() + " s"
                         + (errors.isEmpty() ? "" : "; " + errors.getFirst().getMessage()));
             }
-            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            waitForPollInterval();
+        }
+    }
+
+    private static void waitForPollInterval() throws InterruptedIOException {
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        if (Thread.currentThread().isInterrupted()) {
+            throw new InterruptedIOException("interrupted while waiting for the nodes' holds");
         }
     }
 
     /** Returns when all calls have ended, or {@link #STRAGGLER_TIMEOUT} after an available node has answered. */
-    private Map<Node, CompletableFuture<HoldReport>> sendRequests(List<Node> targets, HoldRequest request) {
+    private Map<Node, CompletableFuture<Response>> sendRequests(List<Node> targets, HoldRequest request) {
         var timeout = new CompletableFuture<Boolean>();
-        var calls = new LinkedHashMap<Node, CompletableFuture<HoldReport>>();
+        var calls = new LinkedHashMap<Node, CompletableFuture<Response>>();
         for (Node node : targets) {
             calls.put(
                     node,
                     getConnection(node)
                             .runAdminCommand(HoldRequest.COMMAND, request.toBytes())
                             .thenApply(bytes -> {
-                                HoldReport report = HoldReport.fromBytes(bytes);
-                                if (report.available()) {
+                                var response = new Response(HoldReport.fromBytes(bytes), System.nanoTime());
+                                if (response.report.available()) {
                                     var _ = timeout.completeOnTimeout(
                                             true, STRAGGLER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
                                 }
-                                return report;
+                                return response;
                             }));
         }
         CompletableFuture<?> allCalls = CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new));
@@ -184,12 +245,10 @@ public final class ClusterHolds implements AutoCloseable {
         return connections.compute(node, (_, open) -> open == null || open.isClosed() ? connector.apply(node) : open);
     }
 
-    private static List<PurgeHold> mergeReports(Collection<HoldReport> reports) {
-        Map<String, PurgeHold> holdsByName = reports.stream()
-                .flatMap(report -> report.holds().stream())
+    private static List<PurgeHold> mergeReports(Collection<Response> responses) {
+        Map<String, PurgeHold> holdsByName = responses.stream()
+                .flatMap(response -> response.report.holds().stream())
                 .collect(Collectors.toMap(PurgeHold::name, hold -> hold, PurgeHold::mergeWith));
-        return holdsByName.values().stream()
-                .sorted(Comparator.comparingLong(PurgeHold::maxTimestamp))
-                .toList();
+        return holdsByName.values().stream().sorted(ORDER).toList();
     }
 }

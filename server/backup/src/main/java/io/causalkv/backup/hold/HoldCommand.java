@@ -15,8 +15,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Executes {@link HoldRequest}s. A user who may write changes the own holds, and an admin of all keyspaces any. */
 public final class HoldCommand implements AdminCommand {
-    /** Every status between two nodes carries the active holds. */
-    private static final int MAX_ACTIVE_HOLDS = 64;
+    private static final int MAX_OWNER_LENGTH = 256;
 
     private final NodeContext node;
 
@@ -46,24 +45,24 @@ public final class HoldCommand implements AdminCommand {
     }
 
     private CompletableFuture<byte[]> handleRequest(ProtocolNode protocol, HoldRequest request) {
-        var result = new CompletableFuture<byte[]>();
-        Runnable sendReport = () -> result.complete(createReport(protocol).toBytes());
-        if (request.holds().isEmpty()) {
-            sendReport.run();
-            return result;
-        }
         PurgeHolds holds = protocol.getPurgeHolds();
-        PurgeHold hold = request.holds().getFirst();
-        checkHold(hold, holds.listHolds(), protocol.getDiagnostics().timeMicros());
-        if (request.onlyIfAbsent()) {
-            holds.createHold(hold, sendReport);
-        } else {
-            holds.mergeHold(hold, sendReport);
+        if (request.holds().isEmpty()) {
+            return CompletableFuture.completedFuture(encodeReport(
+                    protocol,
+                    holds.listHolds().stream().map(PurgeHold::withoutDigests).toList()));
         }
+        PurgeHold hold = request.holds().getFirst();
+        checkHold(hold, protocol);
+        var result = new CompletableFuture<byte[]>();
+        holds.changeHold(hold, request.onlyIfAbsent(), () -> {
+            PurgeHold changed = holds.findHold(hold.name());
+            result.complete(encodeReport(protocol, changed == null ? List.of() : List.of(changed)));
+        });
         return result;
     }
 
-    private void checkHold(PurgeHold hold, List<PurgeHold> knownHolds, long timeMicros) {
+    private void checkHold(PurgeHold hold, ProtocolNode protocol) {
+        long timeMicros = protocol.getDiagnostics().timeMicros();
         // An end position in the future would hold the horizon with no active import that an operator could cancel.
         if (Math.max(hold.maxTimestamp(), hold.endPosition())
                 > timeMicros + node.getConfig().protocol().maxVersionAgeMicros()) {
@@ -71,25 +70,24 @@ public final class HoldCommand implements AdminCommand {
                     timeMicros == 0 ? ErrorCode.RECOVERING : ErrorCode.INVALID_REQUEST,
                     "the times of import " + hold.name() + " are ahead of the cluster's time");
         }
-        List<PurgeHold> sameName = knownHolds.stream()
-                .filter(known -> known.name().equals(hold.name()))
-                .toList();
-        if (sameName.stream().anyMatch(known -> !known.owner().equals(hold.owner()))) {
-            throw new InvalidInputException(ErrorCode.FORBIDDEN, "import " + hold.name() + " belongs to another user");
+        if (hold.owner().length() > MAX_OWNER_LENGTH) {
+            throw Fields.createMalformed("the owner of an import exceeds " + MAX_OWNER_LENGTH + " characters");
         }
-        if (sameName.isEmpty()
-                && knownHolds.stream().filter(PurgeHold::isActive).count() >= MAX_ACTIVE_HOLDS) {
-            throw Fields.createMalformed(MAX_ACTIVE_HOLDS + " imports are unfinished; finish or cancel one first");
+        if (!hold.digestsByPart().isEmpty()
+                && protocol.getMap().getProperties().featureLevel() < PurgeHold.DIGEST_FEATURE_LEVEL) {
+            throw new InvalidInputException(
+                    ErrorCode.RECOVERING, "the node's map is below feature level " + PurgeHold.DIGEST_FEATURE_LEVEL);
         }
     }
 
-    private HoldReport createReport(ProtocolNode protocol) {
+    private byte[] encodeReport(ProtocolNode protocol, List<PurgeHold> holds) {
         NodeDiagnostics diagnostics = protocol.getDiagnostics();
         return new HoldReport(
-                diagnostics.available(),
-                diagnostics.timeMicros(),
-                node.getConfig().protocol().maxClockAheadMicros(),
-                diagnostics.frontier().getTimestamp(),
-                protocol.getPurgeHolds().listHolds());
+                        diagnostics.available(),
+                        diagnostics.timeMicros(),
+                        node.getConfig().protocol().maxClockAheadMicros(),
+                        diagnostics.frontier().getTimestamp(),
+                        holds)
+                .toBytes();
     }
 }

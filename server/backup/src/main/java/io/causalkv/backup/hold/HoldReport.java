@@ -13,6 +13,7 @@ import java.util.List;
  * @param available whether the node takes part in the frontier; the times are meaningful only then
  * @param timeMicros cluster time
  * @param maxClockErrorMicros the bound on the error of any node's or client's cluster time
+ * @param holds the hold that the request changed, or else all recent holds without their digests
  */
 record HoldReport(
         boolean available, long timeMicros, long maxClockErrorMicros, long frontierTimestamp, List<PurgeHold> holds) {

@@ -11,7 +11,7 @@ import java.util.List;
  * The payload of the command {@code purge-holds}. Its result is a {@link HoldReport}.
  *
  * @param user the sender's name
- * @param onlyIfAbsent whether a hold whose name is in use is ignored instead of merged
+ * @param onlyIfAbsent whether a hold whose name is in use adds only the digests that the node lacks, instead of being merged
  * @param holds the holds to log before the report is made
  */
 record HoldRequest(String user, boolean onlyIfAbsent, List<PurgeHold> holds) {

@@ -21,6 +21,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Gatherers;
 
 /**
  * Writes one part of an import under its purge hold. A <em>pass</em> sends every pending block once. The items of a
@@ -35,8 +37,15 @@ public final class BulkLoader {
     private static final int MAX_OVERLOAD_RETRIES = 5;
     private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(50);
 
+    /** Under a rate limit, a block is sent in slices of at most this share of a second's items. */
+    private static final int SLICES_PER_SECOND = 10;
+
     /** The pending items of one block, and the shards whose items it leaves to a later pass. */
-    private record Task(int blockIndex, List<VersionedValue> items, Set<Integer> deferredShardIds) {}
+    private record Task(
+            int blockIndex,
+            List<VersionedValue> items,
+            Set<Integer> deferredShardIds,
+            AtomicInteger pendingSliceCount) {}
 
     private record Attempt(
             Task task,
@@ -48,6 +57,8 @@ public final class BulkLoader {
     private final LoadTarget target;
     private final ClusterHolds holds;
     private final PurgeHold hold;
+    private final CheckedSource source;
+    private final PartMonitor monitor;
     private final LoadState state;
 
     /** Pending blocks below this index were in flight at an interruption, so most of their items are saved. */
@@ -62,62 +73,79 @@ public final class BulkLoader {
     private final Map<Integer, Failure> failuresByShard = new HashMap<>();
     private long nextSendNanos = System.nanoTime();
     private long nextSaveNanos = System.nanoTime();
-    private long nextHoldCheckNanos = System.nanoTime();
 
-    /** {@code state} must be bound to {@code hold}, and have the check of the whole source. */
-    public BulkLoader(LoadTarget target, ClusterHolds holds, PurgeHold hold, LoadState state) {
+    /** {@code state} must be bound to {@code hold}. */
+    public BulkLoader(
+            LoadTarget target,
+            ClusterHolds holds,
+            PurgeHold hold,
+            int partIndex,
+            CheckedSource source,
+            LoadState state) {
         this.target = target;
         this.holds = holds;
         this.hold = hold;
+        this.source = source;
         this.state = state;
+        monitor = new PartMonitor(holds, hold, partIndex, source.getDigest());
         earlierSendLimit = state.getSendLimit();
     }
 
-    /** Returns when every item is saved and visible to new sessions, and the hold lists the part as finished. */
-    public void loadPart(BlockSource source, int partIndex) throws IOException {
+    /**
+     * Returns when every item is saved and visible to new sessions, and the hold lists the part as finished.
+     *
+     * @throws PartFinishedException if another process has finished the part meanwhile, with the same source
+     */
+    public void loadPart() throws IOException {
+        if (!state.matchesSource(source)) {
+            throw monitor.createInputChanged();
+        }
+        monitor.beginPart();
+        state.bindToSource(source);
         try {
-            checkHold();
-            state.raiseSendLimit(0);
-            runPasses(source);
+            monitor.startPolling();
+            try {
+                runPasses();
+            } finally {
+                monitor.stopPolling();
+                state.saveState();
+            }
             holds.waitUntilWritesAreVisible();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("import " + hold.name() + " was interrupted");
         } catch (UncheckedIOException e) {
             throw e.getCause();
-        } finally {
-            state.saveState();
         }
-        holds.publishHold(hold.withFinishedPart(partIndex));
+        monitor.finishPart(state::markAsFinishing);
     }
 
-    private void runPasses(BlockSource source) throws IOException, InterruptedException {
-        runPass(source);
+    private void runPasses() throws IOException, InterruptedException {
+        runPass();
         long progressNanos = System.nanoTime();
         while (!state.getDeferredShardIds().isEmpty()) {
+            monitor.checkPartIsActive();
             if (System.nanoTime() - progressNanos >= target.retryTimeout().toNanos()) {
                 throw createUnwritableShards();
             }
             Thread.sleep(SUSPENSION);
             long savedItemCount = state.getSavedItemCount();
             int failedShardCount = probeNanosByShard.size();
-            runPass(source);
+            runPass();
             if (state.getSavedItemCount() > savedItemCount || probeNanosByShard.size() < failedShardCount) {
                 progressNanos = System.nanoTime();
             }
         }
     }
 
-    private void runPass(BlockSource source) throws IOException, InterruptedException {
-        for (BlockSource.Block block : source.readBlocks(state.listPendingBlocks(source.blockCount()))) {
-            waitForCapacity();
-            state.raiseSendLimit(block.index());
-            var task = new Task(block.index(), selectPendingItems(block), new HashSet<>());
-            List<VersionedValue> items = deferSuspendedShards(task);
-            if (target.maxItemsPerSecond() > 0) {
-                nextSendNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(items.size()) / target.maxItemsPerSecond();
+    private void runPass() throws IOException, InterruptedException {
+        for (BlockSource.Block block : source.readBlocks(state.listPendingBlocks(source.getBlockCount()))) {
+            List<VersionedValue> items = selectPendingItems(block);
+            List<List<VersionedValue>> slices = splitIntoSlices(items);
+            var task = new Task(block.index(), items, new HashSet<>(), new AtomicInteger(slices.size()));
+            for (List<VersionedValue> slice : slices) {
+                sendSlice(task, slice);
             }
-            startAttempt(task, items, 0);
         }
         while (!window.isEmpty()) {
             finishAttempt(finishedAttempts.take());
@@ -125,7 +153,25 @@ public final class BulkLoader {
         state.saveState();
     }
 
-    /** Handles finished attempts until the window and the rate limit allow another block. */
+    private List<List<VersionedValue>> splitIntoSlices(List<VersionedValue> items) {
+        if (target.maxItemsPerSecond() == 0 || items.isEmpty()) {
+            return List.of(items);
+        }
+        int sliceSize = Math.clamp(target.maxItemsPerSecond() / SLICES_PER_SECOND, 1, items.size());
+        return items.stream().gather(Gatherers.windowFixed(sliceSize)).toList();
+    }
+
+    private void sendSlice(Task task, List<VersionedValue> slice) throws IOException, InterruptedException {
+        waitForCapacity();
+        state.raiseSendLimit(task.blockIndex);
+        List<VersionedValue> items = deferSuspendedShards(task, slice);
+        if (target.maxItemsPerSecond() > 0) {
+            nextSendNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(items.size()) / target.maxItemsPerSecond();
+        }
+        startAttempt(task, items, 0);
+    }
+
+    /** Handles finished attempts until the window and the rate limit allow another slice. */
     private void waitForCapacity() throws IOException, InterruptedException {
         while (true) {
             Attempt attempt = window.isFull()
@@ -155,13 +201,13 @@ public final class BulkLoader {
     }
 
     /** Returns the items to send. */
-    private List<VersionedValue> deferSuspendedShards(Task task) {
+    private List<VersionedValue> deferSuspendedShards(Task task, List<VersionedValue> slice) {
         if (probeNanosByShard.isEmpty()) {
-            return task.items;
+            return slice;
         }
         long nowNanos = System.nanoTime();
         var items = new ArrayList<VersionedValue>();
-        for (VersionedValue item : task.items) {
+        for (VersionedValue item : slice) {
             int shardId = getShardId(item);
             Long probeNanos = probeNanosByShard.get(shardId);
             if (probeNanos == null || nowNanos - probeNanos >= 0) {
@@ -174,11 +220,14 @@ public final class BulkLoader {
         return items;
     }
 
-    private void startAttempt(Task task, List<VersionedValue> items, int retryCount) {
+    private void startAttempt(Task task, List<VersionedValue> items, int retryCount) throws IOException {
         if (items.isEmpty()) {
-            finishTask(task);
+            if (task.pendingSliceCount.decrementAndGet() == 0) {
+                finishTask(task);
+            }
             return;
         }
+        monitor.checkPartIsActive();
         CompletableFuture<List<VersionedValue>> dueItems = retryCount == 0
                 ? CompletableFuture.completedFuture(items)
                 : new CompletableFuture<List<VersionedValue>>()
@@ -223,9 +272,6 @@ public final class BulkLoader {
         task.deferredShardIds.add(shardId);
         probeNanosByShard.put(shardId, System.nanoTime() + SUSPENSION.toNanos());
         failuresByShard.put(shardId, failure);
-        if (failure.code() == ErrorCode.VERSION_EXPIRED && System.nanoTime() - nextHoldCheckNanos >= 0) {
-            checkHold();
-        }
     }
 
     private void finishTask(Task task) {
@@ -237,17 +283,7 @@ public final class BulkLoader {
             state.saveState();
             nextSaveNanos = System.nanoTime() + SAVE_INTERVAL.toNanos();
         }
-        target.progress()
-                .reportProgress(
-                        "Writing", state.getSavedItemCount(), state.getCheck().itemCount());
-    }
-
-    /** Sends the hold to the nodes that lack it, and fails if it has ended. */
-    private void checkHold() throws IOException {
-        if (!holds.publishHold(hold).isActive()) {
-            throw new IOException("import " + hold.name() + " was cancelled, or finished by another process");
-        }
-        nextHoldCheckNanos = System.nanoTime() + SUSPENSION.multipliedBy(10).toNanos();
+        target.progress().reportProgress("Writing", state.getSavedItemCount(), source.getItemCount());
     }
 
     private IOException createUnwritableShards() {

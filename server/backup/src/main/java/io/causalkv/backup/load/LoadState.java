@@ -14,10 +14,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,30 +30,20 @@ import org.slf4j.LoggerFactory;
  */
 public final class LoadState {
     private static final Logger LOGGER = LoggerFactory.getLogger(LoadState.class);
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int SEND_LIMIT_STEP = 16;
-
-    /**
-     * The result of checking a prefix of the source.
-     *
-     * @param sourceId changes whenever the source may have changed
-     * @param checksum of the items in the first {@code blockCount} blocks
-     */
-    public record Check(String sourceId, int blockCount, long itemCount, long checksum) {
-        /** Returns the check of a backup, which cannot change and is verified in one step. */
-        public static Check forItemCount(long itemCount) {
-            return new Check("", 0, itemCount, 0);
-        }
-
-        public static Check createEmpty(String sourceId) {
-            return new Check(sourceId, 0, 0, 0);
-        }
-    }
 
     private final Path file;
     private String holdName = "";
     private long holdTimestamp;
-    private Check check = Check.createEmpty("");
+
+    /** Of the source, or null if no block has been sent or the file had format version 1. */
+    private @Nullable Long digest;
+
+    /** All that a file of format version 1 tells of its source, if a block has been sent. */
+    private @Nullable Long versionIdSum;
+
+    private boolean finishing;
 
     /** No block from this index on has been sent. */
     private int sendLimit;
@@ -81,32 +73,40 @@ public final class LoadState {
         }
     }
 
-    /** Returns the name of the hold under which the progress was made, or an empty string. */
-    public String getHoldName() {
-        return holdName;
+    /** Returns whether a process finished {@code hold} with this state, and ended before it reported that. */
+    public boolean hasUnreportedResult(PurgeHold hold, int partIndex) {
+        return finishing && isBoundTo(hold) && hold.finishedParts().get(partIndex);
     }
 
     /** Returns this state if it belongs to {@code hold}, and otherwise an empty one that does. */
     public LoadState bindToHold(PurgeHold hold) {
-        LoadState state =
-                hold.name().equals(holdName) && hold.minTimestamp() == holdTimestamp ? this : new LoadState(file);
+        LoadState state = isBoundTo(hold) ? this : new LoadState(file);
         state.holdName = hold.name();
         state.holdTimestamp = hold.minTimestamp();
-        state.saveState();
         return state;
     }
 
-    public Check getCheck() {
-        return check;
+    private boolean isBoundTo(PurgeHold hold) {
+        return hold.name().equals(holdName) && hold.minTimestamp() == holdTimestamp;
     }
 
-    public void setCheck(Check newCheck) {
-        check = newCheck;
+    /** Returns false if blocks of another source have been sent. */
+    public boolean matchesSource(CheckedSource source) {
+        return digest != null
+                ? digest == source.getDigest()
+                : versionIdSum == null || versionIdSum == source.getVersionIdSum();
     }
 
-    /** Returns whether the cluster may hold items of the source that {@link #getCheck()} describes. */
-    public boolean hasWritingBegun() {
-        return sendLimit > 0;
+    /** Call before the first block is sent. */
+    void bindToSource(CheckedSource source) {
+        digest = source.getDigest();
+        finishing = false;
+    }
+
+    /** Call just before the part is recorded as finished in the cluster. */
+    void markAsFinishing() {
+        finishing = true;
+        saveState();
     }
 
     int getSendLimit() {
@@ -159,7 +159,7 @@ public final class LoadState {
         deferredBlocksByShard.values().removeIf(RoaringBitmap::isEmpty);
     }
 
-    public void saveState() {
+    void saveState() {
         try {
             Files.createDirectories(file.toAbsolutePath().resolveSibling(".").normalize());
             Path temporaryFile = Files.write(Disk.getTemporaryPath(file), encodeFields());
@@ -171,7 +171,10 @@ public final class LoadState {
 
     public void deleteState() {
         try {
-            Files.deleteIfExists(file);
+            // A file that reappeared after a power loss would make the next import report this one's result.
+            if (Files.deleteIfExists(file)) {
+                Disk.syncDirectory(file.toAbsolutePath().resolveSibling("."));
+            }
         } catch (IOException e) {
             warnOnce(e);
         }
@@ -188,8 +191,7 @@ public final class LoadState {
         ByteBuf output = Unpooled.buffer().writeInt(0).writeByte(FORMAT_VERSION);
         Fields.writeString(output, holdName);
         output.writeLong(holdTimestamp);
-        Fields.writeString(output, check.sourceId);
-        output.writeInt(check.blockCount).writeLong(check.itemCount).writeLong(check.checksum);
+        output.writeLong(Objects.requireNonNull(digest)).writeBoolean(finishing);
         output.writeInt(sendLimit).writeLong(savedItemCount);
         writeBlocks(output, visitedBlocks);
         for (Map.Entry<Integer, RoaringBitmap> entry : deferredBlocksByShard.entrySet()) {
@@ -200,12 +202,21 @@ public final class LoadState {
     }
 
     private void decodeFields(ByteBuf input) throws IOException {
-        if (input.readInt() != computeChecksum(input) || input.readByte() != FORMAT_VERSION) {
-            throw new IOException("wrong checksum or format version");
+        if (input.readInt() != computeChecksum(input)) {
+            throw new IOException("wrong checksum");
+        }
+        int formatVersion = input.readByte();
+        if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
+            throw new IOException("unknown format version " + formatVersion);
         }
         holdName = Fields.readString(input);
         holdTimestamp = input.readLong();
-        check = new Check(Fields.readString(input), input.readInt(), input.readLong(), input.readLong());
+        if (formatVersion == 1) {
+            decodeVersion1Fields(input);
+            return;
+        }
+        digest = input.readLong();
+        finishing = input.readBoolean();
         sendLimit = input.readInt();
         savedItemCount = input.readLong();
         visitedBlocks.deserialize(new ByteBufInputStream(input));
@@ -214,6 +225,16 @@ public final class LoadState {
                     .computeIfAbsent(input.readInt(), _ -> new RoaringBitmap())
                     .deserialize(new ByteBufInputStream(input));
         }
+    }
+
+    /** Its checksum ignores the order of the items, so its list of saved blocks is not used: they are read first. */
+    private void decodeVersion1Fields(ByteBuf input) {
+        boolean isImport = !Fields.readString(input).isEmpty();
+        long itemCount = input.skipBytes(Integer.BYTES).readLong();
+        long checksum = input.readLong();
+        sendLimit = input.readInt();
+        versionIdSum = isImport && sendLimit > 0 ? checksum : null;
+        finishing = sendLimit > 0 && input.readLong() == itemCount;
     }
 
     private static void writeBlocks(ByteBuf output, RoaringBitmap blocks) throws IOException {

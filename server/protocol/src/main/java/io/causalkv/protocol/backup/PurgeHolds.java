@@ -1,8 +1,10 @@
 package io.causalkv.protocol.backup;
 
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Version;
 import io.causalkv.core.map.Member;
+import io.causalkv.core.wire.Fields;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PurgeHold;
 import io.causalkv.protocol.message.ReplicaStatus;
@@ -12,9 +14,9 @@ import io.causalkv.protocol.node.PeerMonitor;
 import io.causalkv.protocol.request.Refusal;
 import io.causalkv.protocol.state.HoldTable;
 import io.causalkv.protocol.state.Replica;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +27,21 @@ import org.jspecify.annotations.Nullable;
  * disk learns them too.
  */
 public final class PurgeHolds {
+    /** Every status between two nodes carries the active holds and their digests. */
+    private static final int MAX_ACTIVE_HOLDS = 64;
+
+    private static final int MAX_ACTIVE_DIGESTS = PurgeHold.MAX_PART_COUNT + MAX_ACTIVE_HOLDS;
+
+    /** An ended hold takes memory until the purge horizons have passed it. */
+    private static final int MAX_LIMITING_HOLDS = 4096;
+
     private final LocalNode node;
     private final PeerMonitor peers;
     private final HoldTable table;
-    private final Set<String> stagedNames = new HashSet<>();
+
+    /** The results of the requests that are not durable yet, by name. */
+    private final Map<String, PurgeHold> stagedHolds = new HashMap<>();
+
     private long importedWriteCount;
 
     public PurgeHolds(LocalNode node, PeerMonitor peers) {
@@ -37,25 +50,71 @@ public final class PurgeHolds {
         table = node.state().getHolds();
     }
 
+    /** Returns the active and the recently ended holds. */
     public List<PurgeHold> listHolds() {
-        return table.listHolds();
+        return table.listRecentHolds();
+    }
+
+    public @Nullable PurgeHold findHold(String name) {
+        return table.findHold(name);
     }
 
     public long countActiveHolds() {
         return table.getActiveHolds().size();
     }
 
-    /** Logs {@code hold} unless its name is in use, and then runs {@code onDurable}. */
-    public void createHold(PurgeHold hold, Runnable onDurable) {
-        if (table.findHold(hold.name()) == null && stagedNames.add(hold.name())) {
-            mergeHold(hold, () -> stagedNames.remove(hold.name()));
+    /**
+     * Logs a user's change of a hold, and then runs {@code onDurable}.
+     *
+     * @param onlyIfAbsent whether a known hold takes only the digests that it lacks, so that the first request wins
+     * @throws InvalidInputException if the name is another user's, or the change exceeds a limit
+     */
+    public void changeHold(PurgeHold hold, boolean onlyIfAbsent, Runnable onDurable) {
+        PurgeHold known = findLatestHold(hold.name());
+        if (known != null && !known.owner().equals(hold.owner())) {
+            throw new InvalidInputException(ErrorCode.FORBIDDEN, "import " + hold.name() + " belongs to another user");
+        }
+        PurgeHold changed = known == null
+                ? hold
+                : onlyIfAbsent ? known.withAbsentDigests(hold.digestsByPart()) : known.mergeWith(hold);
+        if (!changed.equals(known)) {
+            checkLimits(known, changed);
+            stagedHolds.put(hold.name(), changed);
+            mergeHold(changed);
+            node.commits().runAfterCommit(() -> stagedHolds.remove(hold.name(), changed));
         }
         node.commits().runAfterCommit(onDurable);
     }
 
-    public void mergeHold(PurgeHold hold, Runnable onDurable) {
-        mergeHold(hold);
-        node.commits().runAfterCommit(onDurable);
+    private @Nullable PurgeHold findLatestHold(String name) {
+        PurgeHold logged = table.findHold(name);
+        PurgeHold staged = stagedHolds.get(name);
+        return logged == null ? staged : staged == null ? logged : logged.mergeWith(staged);
+    }
+
+    private void checkLimits(@Nullable PurgeHold known, PurgeHold changed) {
+        var activeHolds = new HashMap<String, PurgeHold>();
+        table.getActiveHolds().forEach(hold -> activeHolds.put(hold.name(), hold));
+        activeHolds.putAll(stagedHolds);
+        activeHolds.put(changed.name(), changed);
+        activeHolds.values().removeIf(hold -> !hold.isActive());
+        if (known == null && changed.isActive() && activeHolds.size() > MAX_ACTIVE_HOLDS) {
+            throw Fields.createMalformed(MAX_ACTIVE_HOLDS + " imports are unfinished; finish or cancel one first");
+        }
+        if (known == null
+                && table.countLimitingHolds(node.state().getReplicas()) + stagedHolds.size() >= MAX_LIMITING_HOLDS) {
+            throw Fields.createMalformed(MAX_LIMITING_HOLDS + " imports still keep tombstones; end the oldest"
+                    + " unfinished import, restart the nodes that are down, and retry a few minutes later");
+        }
+        if (changed.digestsByPart().size()
+                        > (known == null ? 0 : known.digestsByPart().size())
+                && activeHolds.values().stream()
+                                .mapToInt(hold -> hold.digestsByPart().size())
+                                .sum()
+                        > MAX_ACTIVE_DIGESTS) {
+            throw Fields.createMalformed(
+                    MAX_ACTIVE_DIGESTS + " parts of imports have begun and are unfinished; finish one first");
+        }
     }
 
     /** Logs {@code hold} if it adds to what the node knows. */

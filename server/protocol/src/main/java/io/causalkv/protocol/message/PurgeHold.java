@@ -4,6 +4,9 @@ import io.causalkv.core.Version;
 import io.causalkv.core.wire.Fields;
 import io.netty.buffer.ByteBuf;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /**
@@ -17,6 +20,8 @@ import java.util.regex.Pattern;
  * @param finishedParts the indexes, from 0, of the parts whose records are all saved. Never modified
  * @param endPosition {@link #ACTIVE} until the import is finished or cancelled. Afterwards, the position that all
  *     replicas must have settled, by more than the maximum version age, before the horizon passes {@code minTimestamp}
+ * @param digestsByPart identifies the input of each part that has begun to write. An import of several parts keeps only
+ *     those of the parts that can continue, because every status carries them
  */
 public record PurgeHold(
         String name,
@@ -25,9 +30,20 @@ public record PurgeHold(
         long maxTimestamp,
         int partCount,
         BitSet finishedParts,
-        long endPosition) {
+        long endPosition,
+        Map<Integer, Long> digestsByPart) {
     public static final long ACTIVE = 0;
     public static final int MAX_PART_COUNT = 4096;
+
+    /** The feature level from which a hold may have digests. */
+    public static final int DIGEST_FEATURE_LEVEL = 3;
+
+    /** The merge of two different digests. No input has it. */
+    public static final long CONFLICTING_DIGEST = 0;
+
+    /** Set in the encoded part count if digests follow the hold. */
+    private static final int DIGESTS_FLAG = 1 << 15;
+
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
     public PurgeHold {
@@ -40,6 +56,12 @@ public record PurgeHold(
             throw new IllegalArgumentException("partCount=" + partCount + " is outside [1, " + MAX_PART_COUNT
                     + "], or below a finished part's number");
         }
+        var digests = new TreeMap<>(digestsByPart);
+        if (!digests.isEmpty() && (digests.firstKey() < 0 || digests.lastKey() >= partCount)) {
+            throw new IllegalArgumentException("a digest's part index is outside [0, " + partCount + ")");
+        }
+        digests.keySet().removeIf(index -> partCount > 1 && (endPosition != ACTIVE || finishedParts.get(index)));
+        digestsByPart = Collections.unmodifiableMap(digests);
     }
 
     public static void checkName(String name) {
@@ -50,7 +72,7 @@ public record PurgeHold(
 
     public static PurgeHold createActive(
             String name, String owner, long minTimestamp, long maxTimestamp, int partCount) {
-        return new PurgeHold(name, owner, minTimestamp, maxTimestamp, partCount, new BitSet(), ACTIVE);
+        return new PurgeHold(name, owner, minTimestamp, maxTimestamp, partCount, new BitSet(), ACTIVE, Map.of());
     }
 
     public boolean isActive() {
@@ -69,19 +91,40 @@ public record PurgeHold(
     public PurgeHold withFinishedPart(int partIndex) {
         var parts = (BitSet) finishedParts.clone();
         parts.set(partIndex);
-        return new PurgeHold(name, owner, minTimestamp, maxTimestamp, partCount, parts, endPosition);
+        return new PurgeHold(name, owner, minTimestamp, maxTimestamp, partCount, parts, endPosition, digestsByPart);
+    }
+
+    /** Returns whether the part may still write. */
+    public boolean isPartActive(int partIndex) {
+        return isActive() && !finishedParts.get(partIndex);
+    }
+
+    /** Adds those of {@code digests} whose parts are active and have none yet. */
+    public PurgeHold withAbsentDigests(Map<Integer, Long> digests) {
+        var combined = new TreeMap<>(digests);
+        combined.keySet().removeIf(index -> index >= partCount || !isPartActive(index));
+        combined.putAll(digestsByPart);
+        return new PurgeHold(name, owner, minTimestamp, maxTimestamp, partCount, finishedParts, endPosition, combined);
+    }
+
+    public PurgeHold withoutDigests() {
+        return new PurgeHold(name, owner, minTimestamp, maxTimestamp, partCount, finishedParts, endPosition, Map.of());
     }
 
     /** Returns an ended hold whose {@code endPosition} is at least {@code position}. */
     public PurgeHold withEnd(long position) {
         long newEndPosition = Math.max(Math.max(endPosition, maxTimestamp), position);
-        return new PurgeHold(name, owner, minTimestamp, maxTimestamp, partCount, finishedParts, newEndPosition);
+        return new PurgeHold(
+                name, owner, minTimestamp, maxTimestamp, partCount, finishedParts, newEndPosition, digestsByPart);
     }
 
     /** Combines two states of one import. It is commutative, associative and idempotent, so all nodes converge. */
     public PurgeHold mergeWith(PurgeHold other) {
         var parts = (BitSet) finishedParts.clone();
         parts.or(other.finishedParts);
+        var digests = new TreeMap<>(digestsByPart);
+        other.digestsByPart.forEach((index, digest) ->
+                digests.merge(index, digest, (first, second) -> first.equals(second) ? first : CONFLICTING_DIGEST));
         return new PurgeHold(
                 name,
                 owner.compareTo(other.owner) <= 0 ? owner : other.owner,
@@ -89,25 +132,45 @@ public record PurgeHold(
                 Math.max(maxTimestamp, other.maxTimestamp),
                 Math.max(partCount, other.partCount),
                 parts,
-                Math.max(endPosition, other.endPosition));
+                Math.max(endPosition, other.endPosition),
+                digests);
     }
 
     public static void writeHold(ByteBuf output, PurgeHold hold) {
         Fields.writeString(output, hold.name);
         Fields.writeString(output, hold.owner);
-        output.writeLong(hold.minTimestamp).writeLong(hold.maxTimestamp).writeShort(hold.partCount);
+        boolean hasDigests = !hold.digestsByPart.isEmpty();
+        output.writeLong(hold.minTimestamp).writeLong(hold.maxTimestamp);
+        output.writeShort(hold.partCount | (hasDigests ? DIGESTS_FLAG : 0));
         Fields.writeBytes(output, hold.finishedParts.toByteArray());
         output.writeLong(hold.endPosition);
+        if (hasDigests) {
+            output.writeShort(hold.digestsByPart.size());
+            hold.digestsByPart.forEach(
+                    (index, digest) -> output.writeShort(index).writeLong(digest));
+        }
     }
 
     public static PurgeHold readHold(ByteBuf input) {
+        String name = Fields.readString(input);
+        String owner = Fields.readString(input);
+        long minTimestamp = input.readLong();
+        long maxTimestamp = input.readLong();
+        int flaggedPartCount = input.readUnsignedShort();
+        BitSet finishedParts = BitSet.valueOf(Fields.readBytes(input));
+        long endPosition = input.readLong();
+        var digests = new TreeMap<Integer, Long>();
+        for (int count = (flaggedPartCount & DIGESTS_FLAG) == 0 ? 0 : input.readUnsignedShort(); count > 0; count--) {
+            digests.put(input.readUnsignedShort(), input.readLong());
+        }
         return new PurgeHold(
-                Fields.readString(input),
-                Fields.readString(input),
-                input.readLong(),
-                input.readLong(),
-                input.readUnsignedShort(),
-                BitSet.valueOf(Fields.readBytes(input)),
-                input.readLong());
+                name,
+                owner,
+                minTimestamp,
+                maxTimestamp,
+                flaggedPartCount & ~DIGESTS_FLAG,
+                finishedParts,
+                endPosition,
+                digests);
     }
 }

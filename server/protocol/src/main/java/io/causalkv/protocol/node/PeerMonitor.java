@@ -22,12 +22,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Exchanges {@link PeerMessage.Status} with every node that shares a shard with this one, and keeps the latest. */
 public final class PeerMonitor {
+    /** About a minute's statuses. */
+    private static final int MAX_HOLD_HISTORY_INTERVAL = 512;
+
     private record ReceivedStatus(PeerMessage.Status status, long receivedAtMicros) {}
 
     private final LocalNode node;
     private final ClockSynchronizer synchronizer;
     private final long incarnation;
     private final Map<Integer, ReceivedStatus> statuses = new HashMap<>();
+
+    /** For each peer, the number of statuses sent since the first one arrived from its latest start. */
+    private final Map<Integer, Long> sentCounts = new HashMap<>();
+
     private Map<Integer, List<Replica>> replicasByPeer = Map.of();
     private long nextClockExchangeMicros;
 
@@ -51,6 +58,7 @@ public final class PeerMonitor {
             }
         }
         statuses.keySet().retainAll(replicasByPeer.keySet());
+        sentCounts.keySet().retainAll(replicasByPeer.keySet());
         node.router().setPeerIds(replicasByPeer.keySet());
     }
 
@@ -62,6 +70,9 @@ public final class PeerMonitor {
 
     public void handleStatus(int senderId, PeerMessage.Status status) {
         if (replicasByPeer.containsKey(senderId)) {
+            if (isNewIncarnation(senderId, status)) {
+                sentCounts.remove(senderId);
+            }
             statuses.put(senderId, new ReceivedStatus(status, node.getMonotonicMicros()));
             addClockSample(senderId, status);
             if (status.echoedIncarnation() == incarnation) {
@@ -113,7 +124,7 @@ public final class PeerMonitor {
                             replicas.stream()
                                     .map(replica -> replicaStatuses.computeIfAbsent(replica, Replica::getStatus))
                                     .toList(),
-                            node.state().getHolds().listHoldsForPeer(replicas, getReportedHolds(peerId)))));
+                            selectHolds(peerId, replicas))));
             synchronizeClock(contactIds);
         });
     }
@@ -189,6 +200,13 @@ public final class PeerMonitor {
     public List<PurgeHold> getReportedHolds(int peerId) {
         ReceivedStatus received = statuses.get(peerId);
         return received == null ? List.of() : received.status.holds();
+    }
+
+    /** A peer that has started may have an empty disk, so it gets the history at once, and again at growing intervals. */
+    private List<PurgeHold> selectHolds(int peerId, List<Replica> replicas) {
+        long sentCount = sentCounts.merge(peerId, 1L, Long::sum);
+        boolean includesHistory = Long.bitCount(sentCount) == 1 || sentCount % MAX_HOLD_HISTORY_INTERVAL == 0;
+        return node.state().getHolds().listHoldsForPeer(replicas, getReportedHolds(peerId), includesHistory);
     }
 
     private void followClusterTime(PeerMessage.Status status) {

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link PurgeHold}s that a node has logged. Each applies to all of the node's replicas. */
@@ -32,6 +33,18 @@ public final class HoldTable {
         return activeHolds;
     }
 
+    /** Returns the active holds, and the {@link #HISTORY_SIZE} that ended last. */
+    public List<PurgeHold> listRecentHolds() {
+        return Stream.concat(
+                        activeHolds.stream(), endedHolds.stream().skip(Math.max(0, endedHolds.size() - HISTORY_SIZE)))
+                .toList();
+    }
+
+    /** Returns the number of holds that may still limit a horizon of {@code replicas}. */
+    public int countLimitingHolds(List<Replica> replicas) {
+        return holdsByName.size() - countObsoleteHolds(replicas);
+    }
+
     public @Nullable PurgeHold findHold(String name) {
         return holdsByName.get(name);
     }
@@ -50,12 +63,15 @@ public final class HoldTable {
      * Returns the holds to report to a peer: the active ones, the ended ones that it has not ended yet, and the oldest
      * ended ones that still limit a horizon of {@code sharedReplicas}. One that such a horizon exceeds is always included,
      * because nothing else keeps the peer from purging.
+     *
+     * @param includesHistory whether to add {@link #listRecentHolds()}, so that their names outlive this node's disk
      */
-    public List<PurgeHold> listHoldsForPeer(List<Replica> sharedReplicas, List<PurgeHold> peerHolds) {
+    public List<PurgeHold> listHoldsForPeer(
+            List<Replica> sharedReplicas, List<PurgeHold> peerHolds, boolean includesHistory) {
         if (endedHolds.isEmpty()) {
             return activeHolds;
         }
-        var holds = new LinkedHashSet<>(activeHolds);
+        var holds = new LinkedHashSet<>(includesHistory ? listRecentHolds() : activeHolds);
         for (PurgeHold peerHold : peerHolds) {
             PurgeHold known = holdsByName.get(peerHold.name());
             if (peerHold.isActive() && known != null) {

@@ -1,0 +1,344 @@
+package io.causalkv.backup;
+
+import static io.causalkv.backup.BackupFixtures.INTERRUPT_WRITING;
+import static io.causalkv.backup.BackupFixtures.TIMEOUT;
+import static io.causalkv.backup.BackupFixtures.copyTarget;
+import static io.causalkv.backup.BackupFixtures.runAtPhase;
+import static io.causalkv.backup.BackupFixtures.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.causalkv.backup.hold.ClusterHolds;
+import io.causalkv.backup.load.LoadTarget;
+import io.causalkv.client.CausalKvClient;
+import io.causalkv.client.model.Mutation;
+import io.causalkv.client.model.ReadResult;
+import io.causalkv.cluster.LocalCluster;
+import io.causalkv.core.Key;
+import io.causalkv.core.wire.Fields;
+import io.causalkv.protocol.message.PurgeHold;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Phaser;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
+
+/** An import that succeeds has stored exactly its file, whatever other runs have done. */
+class ImportInputTest {
+    /** More than an import reads and sends before its first reply. */
+    private static final int ITEM_COUNT = 6000;
+
+    private static final String VALUE = "v".repeat(1024);
+
+    private static LocalCluster cluster;
+    private static CausalKvClient client;
+    private static ClusterHolds holds;
+    private static int testCount;
+
+    @TempDir
+    Path directory;
+
+    private List<Key> keys;
+    private Path file;
+    private Importer.Part part;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = BackupFixtures.startCluster("sites: {a: {}, b: {}, c: {}}");
+        client = BackupFixtures.connectClient(cluster, "a");
+        holds = new ClusterHolds(cluster.getMap(), BackupFixtures::connectToNode, "");
+    }
+
+    @AfterAll
+    static void closeCluster() throws IOException {
+        holds.close();
+        client.close();
+        cluster.close();
+    }
+
+    @BeforeEach
+    void createFile() throws IOException {
+        for (PurgeHold hold : listActiveHolds()) {
+            holds.cancelHold(hold);
+        }
+        String name = "test" + testCount++;
+        part = new Importer.Part(name, 0, 1);
+        keys = IntStream.range(10_000, 10_000 + ITEM_COUNT)
+                .mapToObj(index -> Key.of(name, "item" + index))
+                .toList();
+        file = directory.resolve("items.jsonl");
+        writeFile(keys, VALUE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"first", "second"})
+    void refusesReorderedLinesOnAnyMachine(String machine) throws IOException {
+        interruptImport("first", part);
+        writeFile(keys.reversed(), VALUE);
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> importFile(machine, part, Progress.IGNORED))
+                .withMessageContaining("has changed");
+
+        writeFile(keys, VALUE);
+        importFile(machine, part, Progress.IGNORED);
+        assertThat(readValues()).containsOnly(VALUE);
+    }
+
+    @Test
+    void refusesChangedValuesOfOnePartOnAnotherMachine() throws IOException {
+        var secondPart = new Importer.Part(part.importName(), 1, 2);
+        interruptImport("first", secondPart);
+        writeFile(keys, "other");
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> importFile("second", secondPart, Progress.IGNORED))
+                .withMessageContaining("has changed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failsIfTheFileChangesWhileItIsWritten(boolean appends) throws IOException {
+        byte[] changed =
+                Files.readString(file).replace(VALUE, VALUE.replace('v', 'w')).getBytes(UTF_8);
+        Progress editor = runAtPhase(
+                "Writing",
+                () -> Files.write(file, changed, appends ? StandardOpenOption.APPEND : StandardOpenOption.WRITE));
+
+        assertThatIOException()
+                .isThrownBy(() -> importFile("first", part, editor))
+                .withMessageContaining("has changed during the import");
+    }
+
+    @Test
+    void beginsANewImportDespiteTheProgressOfOneThatAnotherMachineFinished() throws Exception {
+        interruptImport("first", null);
+        importFile("second", null, Progress.IGNORED);
+        deleteKeys();
+
+        importFile("first", null, Progress.IGNORED);
+
+        assertThat(readValues()).containsOnly(VALUE);
+    }
+
+    @Test
+    void refusesANamedImportThatAnotherMachineFinished() throws IOException {
+        interruptImport("first", part);
+        importFile("second", part, Progress.IGNORED);
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> importFile("first", part, Progress.IGNORED))
+                .withMessageContaining("already finished");
+    }
+
+    @Test
+    void onlyReportsAnImportThatWasInterruptedAfterItFinished() throws Exception {
+        var importer = new Importer(createTarget("first", Progress.IGNORED));
+        assertThatThrownBy(() -> importer.importFile(file, null, _ -> {
+                    throw new CancellationException();
+                }))
+                .isInstanceOf(CancellationException.class);
+        deleteKeys();
+
+        importFile("first", null, Progress.IGNORED);
+
+        assertThat(readValues()).containsOnlyNulls();
+    }
+
+    @Test
+    void joinsTwoUnnamedImportsThatBeginTogether() throws Exception {
+        var connected = new Phaser(2);
+        var checked = new Phaser(2);
+        int nodeCount = cluster.getMap().getNodes().size();
+        int holdCount = holds.listHolds().size();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Future<Object>> results = List.of("first", "second").stream()
+                    .map(machine -> executor.submit(() -> {
+                        Progress barrier = runAtPhase(
+                                "Checking",
+                                () -> checked.awaitAdvanceInterruptibly(
+                                        checked.arrive(), TIMEOUT.toSeconds(), TimeUnit.SECONDS));
+                        LoadTarget target = copyTarget(
+                                createTarget(machine, barrier),
+                                node -> {
+                                    if (connected.getPhase() < nodeCount) {
+                                        connected.arriveAndAwaitAdvance();
+                                    }
+                                    return BackupFixtures.connectToNode(node);
+                                },
+                                0);
+                        new Importer(target).importFile(file, null, _ -> {});
+                        return null;
+                    }))
+                    .toList();
+            for (Future<Object> result : results) {
+                result.get();
+            }
+        }
+
+        assertThat(holds.listHolds().stream().skip(holdCount))
+                .filteredOn(PurgeHold::isFinished)
+                .hasSize(1);
+        assertThat(listActiveHolds()).isEmpty();
+        assertThat(readValues()).containsOnly(VALUE);
+    }
+
+    @Test
+    void obeysALowRateAndStopsWhenItIsCancelled() throws Exception {
+        int maxRate = 10;
+        writeFile(keys, "");
+        var importer = new Importer(
+                copyTarget(createTarget("first", Progress.IGNORED), BackupFixtures::connectToNode, maxRate));
+        long startNanos = System.nanoTime();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<?> result = executor.submit(() -> {
+                importer.importFile(file, part, _ -> {});
+                return null;
+            });
+            try {
+                waitUntil(() -> client.openSession().getValue(keys.getFirst()).isFound());
+                holds.cancelHold(listActiveHolds().getFirst());
+
+                assertThat(result).failsWithin(TIMEOUT).withThrowableThat().withMessageContaining("was cancelled");
+            } finally {
+                result.cancel(true);
+            }
+        }
+
+        long elapsedSeconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos);
+        assertThat(readValues().stream().filter(""::equals).count()).isBetween(1L, maxRate * (elapsedSeconds + 1) + 1);
+    }
+
+    @Test
+    void failsIfItIsCancelledBeforeItFinishes() {
+        Progress canceller =
+                runAtPhase("Writing", () -> holds.cancelHold(listActiveHolds().getFirst()));
+
+        assertThatIOException()
+                .isThrownBy(() -> importFile("first", part, canceller))
+                .withMessageContaining("was cancelled");
+    }
+
+    @Test
+    void continuesAnImportWithoutADigestFromAProgressFileOfVersion1() throws IOException {
+        long timestamp = holds.findTimestampBefore(System.nanoTime());
+        writeVersion1Progress(
+                holds.createHold(part.importName(), timestamp - JsonLinesFile.TIMESTAMP_COUNT, timestamp, 1));
+        client.openSession().putText(keys.getLast(), "edited");
+
+        writeFile(keys, "other");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> importFile("first", part, Progress.IGNORED))
+                .withMessageContaining("has changed");
+        writeFile(keys.reversed(), VALUE);
+        importFile("first", part, Progress.IGNORED);
+
+        assertThat(readValues().subList(0, ITEM_COUNT - 1)).containsOnly(VALUE);
+        assertThat(readValues()).endsWith("edited");
+    }
+
+    /** It lists the first ten blocks as saved. */
+    private void writeVersion1Progress(PurgeHold hold) throws IOException {
+        long versionIdSum = 0;
+        try (var lines = new JsonLinesFile(file, _ -> {})) {
+            var source = lines.toBlocks(hold.minTimestamp());
+            for (var block :
+                    source.readBlocks(IntStream.range(0, source.blockCount()).toArray())) {
+                versionIdSum += block.items().stream()
+                        .mapToLong(item -> item.version().id())
+                        .sum();
+            }
+        }
+        ByteBuf fields = Unpooled.buffer().writeByte(1);
+        Fields.writeString(fields, hold.name());
+        Fields.writeString(fields.writeLong(hold.minTimestamp()), "file-1 2027-01-01T00:00:00Z");
+        fields.writeInt(49)
+                .writeLong(ITEM_COUNT)
+                .writeLong(versionIdSum)
+                .writeInt(16)
+                .writeLong(1230);
+        RoaringBitmap.bitmapOfRange(0, 10).serialize(new ByteBufOutputStream(fields));
+        var checksum = new CRC32C();
+        checksum.update(fields.nioBuffer());
+        Files.write(
+                Files.createDirectory(directory.resolve("first"))
+                        .resolve(String.format(
+                                Locale.ROOT, "%08x-%s.0", cluster.getMap().getClusterId(), hold.name())),
+                ByteBufUtil.getBytes(
+                        Unpooled.buffer().writeInt((int) checksum.getValue()).writeBytes(fields)));
+    }
+
+    /** Returns once a new import would replace the tombstones. */
+    private void deleteKeys() throws Exception {
+        long timestamp =
+                client
+                        .openSession()
+                        .writeBatch(keys.stream()
+                                .map(key -> new Mutation(key, null))
+                                .toList())
+                        .stream()
+                        .mapToLong(outcome -> outcome.version().timestamp())
+                        .max()
+                        .orElseThrow();
+        waitUntil(() -> holds.findTimestampBefore(System.nanoTime()) > timestamp + 3_000_000);
+    }
+
+    private static List<PurgeHold> listActiveHolds() throws IOException {
+        return holds.listHolds().stream().filter(PurgeHold::isActive).toList();
+    }
+
+    private void interruptImport(String machine, Importer.Part importPart) {
+        assertThatThrownBy(() -> importFile(machine, importPart, INTERRUPT_WRITING))
+                .isInstanceOf(CancellationException.class);
+    }
+
+    private void importFile(String machine, Importer.Part importPart, Progress progress) throws IOException {
+        new Importer(createTarget(machine, progress))
+                .importFile(file, importPart, itemCount -> assertThat(itemCount).isEqualTo(ITEM_COUNT));
+    }
+
+    private LoadTarget createTarget(String machine, Progress progress) throws IOException {
+        return BackupFixtures.createTarget(cluster, client, directory.resolve(machine), progress);
+    }
+
+    private void writeFile(List<Key> orderedKeys, String value) throws IOException {
+        Files.write(
+                file,
+                orderedKeys.stream()
+                        .map(key -> "{\"key\":\"%s\",\"value\":\"%s\"}".formatted(key, value))
+                        .toList());
+    }
+
+    private List<String> readValues() {
+        return keys.stream()
+                .gather(Gatherers.windowFixed(2000))
+                .flatMap(window -> client.openSession().getValues(window).stream())
+                .map(ReadResult::getText)
+                .toList();
+    }
+}
