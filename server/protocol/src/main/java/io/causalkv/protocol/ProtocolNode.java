@@ -46,6 +46,7 @@ import io.causalkv.protocol.request.ContextValidator;
 import io.causalkv.protocol.request.GetService;
 import io.causalkv.protocol.request.LegacyReplies;
 import io.causalkv.protocol.request.ParkedRequests;
+import io.causalkv.protocol.request.PartitionTombstones;
 import io.causalkv.protocol.request.ReadAdmission;
 import io.causalkv.protocol.request.ScanService;
 import io.causalkv.protocol.request.WriteService;
@@ -108,6 +109,7 @@ public final class ProtocolNode {
     private final GetService gets;
     private final ScanService scans;
     private final WriteService writes;
+    private final PartitionTombstones partitionTombstones;
     private final SiteSession siteSession;
 
     private List<Replica> knownReplicas = List.of();
@@ -156,6 +158,7 @@ public final class ProtocolNode {
         gets = new GetService(node, readAdmission, compactor);
         scans = new ScanService(node, readAdmission, compactor);
         writes = new WriteService(node, frontier, verifier, streams, compactor, parked, holds);
+        partitionTombstones = new PartitionTombstones(node, holds, readAdmission, gets, writes);
         resubmitter = new Resubmitter(node, frontier, writes);
     }
 
@@ -206,7 +209,7 @@ public final class ProtocolNode {
         }
         switch (request) {
             case Request.Get get -> gets.handleGet(get, onReply);
-            case Request.Write write -> writes.handleWrite(write, onReply);
+            case Request.Write write -> partitionTombstones.handleWrite(write, onReply);
             case Request.Scan scan -> scans.handleScan(scan, onReply);
             case Request.Compact compact ->
                 onReply.accept(new Reply.Done(request.id(), compactor.compactContext(compact.context(), 0)));

@@ -1,0 +1,154 @@
+package io.causalkv.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.backup.hold.ClusterHolds;
+import io.causalkv.client.transport.Endpoint;
+import io.causalkv.client.transport.NodeConnection;
+import io.causalkv.cluster.Fault;
+import io.causalkv.cluster.FaultAction;
+import io.causalkv.cluster.LocalCluster;
+import io.causalkv.core.Key;
+import io.causalkv.core.Version;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Node;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+
+/** DEL of large hashes, during an import and in an outage. Sites a and b are distant from the others. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class KeyDeletionTest {
+    private static final String TOPOLOGY = """
+            name: test
+            sites: {a: {region: r}, b: {region: r}, c: {region: r}, d: {region: r}, e: {region: r}}
+            default_keyspace: {replicas: 4}
+            round_trip_ms:
+              a: {b: 2, c: 20, d: 100, e: 120}
+              b: {c: 20, d: 100, e: 120}
+              c: {d: 2, e: 20}
+              d: {e: 20}
+            """;
+
+    private static LocalCluster cluster;
+    private static int port;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = LocalCluster.startTemporary(TestClusters.createSmallOptions(TOPOLOGY));
+        port = TestClusters.getPort(cluster, "a");
+        TestClusters.runUntilSuccess(port, "SET first 1");
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void deletesAHashThatExceedsTheLimitOfASnapshot() throws Exception {
+        for (int index = 0; index < 17; index++) {
+            TestClusters.runUntilSuccess(port, "HSET carts@a/large " + index + " " + "x".repeat(4 << 20));
+        }
+
+        assertThat(runCommands("DEL carts@a/large", "HLEN carts@a/large")).containsExactly(":1", ":0");
+    }
+
+    @Test
+    void deletesAHashOfSeveralBatchesAndCountsEachKeyOnce() throws Exception {
+        String longKey = "k".repeat(1021);
+        TestClusters.runUntilSuccess(
+                port,
+                "HSET " + longKey + " abc 1",
+                IntStream.range(0, 10_000)
+                        .mapToObj(index -> index + " 1")
+                        .collect(Collectors.joining(" ", "HSET carts@a/wide ", "")));
+
+        assertThat(runCommands("DEL carts@a/wide absent carts@a/wide " + longKey, "EXISTS carts@a/wide " + longKey))
+                .containsExactly(":2", ":0");
+    }
+
+    @Test
+    void winsOverTheFieldsThatAnImportWritesDuringItAndAfterIt() throws Exception {
+        ClusterMap map = cluster.getMap();
+        Function<Node, NodeConnection> connector = node -> NodeConnection.openConnection(
+                Endpoint.ofNode(map.getClusterId(), node), null, "", "", Duration.ofSeconds(30));
+        String key = TestClusters.findKeyWithoutReplicaAt(map, "e");
+        Key deleted = RedisKeys.toStringKey(key.getBytes(StandardCharsets.UTF_8));
+        try (var holds = new ClusterHolds(map, connector, "");
+                NodeConnection origin = connector.apply(map.getNode(
+                        TestClusters.listNodes(cluster, "d").getFirst().id()))) {
+            long timestamp = holds.findTimestampBefore(System.nanoTime());
+            var hold = holds.createHold("carts", timestamp, timestamp, 1);
+            importItem(origin, deleted.withSortKey(new byte[] {'a'}), timestamp);
+            TestClusters.waitUntil(() -> runCommands("HKEYS " + key).equals(List.of("[a]")));
+            var isDeleted = new AtomicBoolean();
+            var writes = new FutureTask<>(() -> {
+                for (int index = 0; !isDeleted.get(); index++) {
+                    importItem(
+                            origin,
+                            deleted.withSortKey(Integer.toString(index).getBytes(StandardCharsets.UTF_8)),
+                            timestamp);
+                }
+                return true;
+            });
+            Thread.startVirtualThread(writes);
+
+            TestClusters.runUntilSuccess(port, "DEL " + key, "SET " + key + " string");
+            isDeleted.set(true);
+            writes.get();
+            importItem(origin, deleted.withSortKey(new byte[] {'z'}), timestamp);
+            holds.waitUntilWritesAreVisible();
+            holds.cancelHold(hold);
+        }
+
+        assertThat(runCommands("HKEYS " + key, "GET " + key)).containsExactly("[]", "string");
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void deletesAStringWhoseNewestWriteIsUnreachable() throws Exception {
+        String key = TestClusters.findKeyWithoutReplicaAt(cluster.getMap(), "e");
+        String token;
+        try (var client = new RawClient(port)) {
+            cluster.injectFaults(List.of(
+                    Fault.of(FaultAction.PARTITION, "site:a", "site:c", "site:d", "site:e"),
+                    Fault.of(FaultAction.PARTITION, "site:b", "site:c", "site:d", "site:e")));
+            token = RawClient.getFirstElement(client.runLine("SESSION RUN  3 SET " + key + " hello"));
+        }
+        cluster.injectFaults(List.of(Fault.of(FaultAction.KILL, "site:a"), Fault.of(FaultAction.KILL, "site:b")));
+
+        assertThat(TestClusters.runUntilSuccess(
+                        TestClusters.getPort(cluster, "c"), "SESSION IMPORT " + token, "DEL " + key, "GET " + key))
+                .isEqualTo("nil");
+    }
+
+    private static void importItem(NodeConnection origin, Key key, long timestamp) throws Exception {
+        TestClusters.waitUntil(() -> origin.sendRequest(
+                        id -> new Request.Write(id, key, new byte[] {'1'}, new Version(timestamp, 0), Context.EMPTY),
+                        Reply.Done.class)
+                .handle((_, failure) -> failure == null)
+                .get());
+    }
+
+    private static List<String> runCommands(String... commands) throws IOException {
+        try (var client = new RawClient(port)) {
+            return client.runPipeline(List.of(commands));
+        }
+    }
+}
