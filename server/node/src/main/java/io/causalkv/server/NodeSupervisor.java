@@ -1,5 +1,6 @@
 package io.causalkv.server;
 
+import io.causalkv.protocol.recovery.ConflictingDiskException;
 import io.causalkv.server.config.NodeConfig;
 import java.io.IOException;
 import java.util.List;
@@ -40,6 +41,9 @@ final class NodeSupervisor {
                 return;
             }
             Throwable failure = server.getFailure().join();
+            if (failure instanceof ConflictingDiskException e) {
+                throw e;
+            }
             LOGGER.error("event=node_failed", failure);
             throw switch (failure) {
                 case IOException e -> new IOException("the node stopped after a storage failure: " + e.getMessage(), e);

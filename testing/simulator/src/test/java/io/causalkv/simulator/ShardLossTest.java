@@ -2,6 +2,7 @@ package io.causalkv.simulator;
 
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
@@ -17,9 +18,12 @@ import io.causalkv.core.wire.Request.ReadMode;
 import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.Row;
 import io.causalkv.simulator.ScriptedCluster.Session;
 import io.causalkv.simulator.host.ClusterObserver;
 import io.causalkv.simulator.host.SimulatedNode;
+import io.causalkv.simulator.scenario.Fault;
+import io.causalkv.simulator.scenario.Scope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -142,6 +146,75 @@ class ShardLossTest {
         declareLoss(5, true);
         assertThat(cluster.sendGet(2, UNCHANGED, Context.EMPTY, ReadMode.LATEST))
                 .isInstanceOf(Reply.Value.class);
+    }
+
+    /** The wiped origin never runs under the map in which node 1 is LEAVING. */
+    @Test
+    void recordsALossIfALeavingMemberDiesBeforeItsWritesHaveAnotherCopy() {
+        writer.putValue(MESSAGE);
+        cluster.awaitConvergence();
+        Member origin = Member.createFounder(0);
+        Member survivor = Member.createFounder(2);
+        cluster.cutLinks(60 * SECOND, 2, 0);
+        cluster.injectFault(
+                Fault.LinkAction.dropMessages(Scope.EVERYTHING, Fault.Direction.OUTBOUND)
+                        .restrictToType(PeerMessage.TransferRequest.class),
+                60 * SECOND,
+                2);
+        assertThat(cluster.sendRequest(0, cluster.createPut(MESSAGE))).isInstanceOf(Reply.Done.class);
+        changeMembers(origin, new Member(1, Member.Role.LEAVING, 0, origin.startPosition()), survivor);
+        List.of(0, 1).forEach(nodeId -> cluster.getNode(nodeId).killNode());
+        cluster.getNode(0).wipeDisk();
+        changeMembers(origin, markDead(1), survivor);
+        cluster.runFor(45 * SECOND);
+
+        cluster.getNode(0).startNode();
+        cluster.runFor(15 * SECOND);
+
+        assertRefusedEverywhere(ErrorCode.DATA_LOST, 0, 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void neverOverwritesAWriteSinceTheAcceptanceWithAVolumeWhoseClockWasAhead(boolean restartsFirst) {
+        writer.putValue(MESSAGE);
+        cluster.getCluster().getNodes().forEach(SimulatedNode::killNode);
+        stepWallClocks(3600 * SECOND);
+        cluster.runFor(SECOND);
+        List.of(0, 1, 3, 4).forEach(nodeId -> cluster.getNode(nodeId).startNode());
+        cluster.runFor(8 * SECOND);
+        Version lost = cluster.openSession(0).putValue(MESSAGE);
+        List.of(3, 4).forEach(nodeId -> cluster.getNode(nodeId).killNode());
+        List.of(0, 1).forEach(nodeId -> cluster.getNode(nodeId).killNode());
+        stepWallClocks(-3600 * SECOND);
+        cluster.runFor(SECOND);
+        for (int nodeId : List.of(0, 1)) {
+            cluster.getNode(nodeId).unmountVolume();
+            cluster.getNode(nodeId).replaceHost();
+        }
+        List.of(0, 1, 2, 5).forEach(nodeId -> cluster.getNode(nodeId).startNode());
+        cluster.runFor(15 * SECOND);
+        declareLoss(2, true);
+        Version expected = cluster.openSession(2).putValue(MESSAGE);
+        assertThat(lost.isNewerThan(expected)).isTrue();
+        SimulatedNode returning = cluster.getNode(0);
+        returning.killNode();
+        returning.remountVolume();
+        if (restartsFirst) {
+            cluster.cutLinks(5 * SECOND, 0, 1, 2);
+            returning.startNode();
+            cluster.runFor(3 * SECOND);
+            returning.killNode();
+        }
+        returning.startNode();
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> cluster.runFor(15 * SECOND))
+                .withMessageContaining("would overwrite those written since");
+
+        returning.killNode();
+        cluster.runFor(15 * SECOND);
+        assertThat(cluster.getNode(2).findRow(MESSAGE)).extracting(Row::version).isEqualTo(expected);
     }
 
     @Test

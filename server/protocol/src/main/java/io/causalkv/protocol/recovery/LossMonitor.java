@@ -1,6 +1,5 @@
 package io.causalkv.protocol.recovery;
 
-import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.Member;
 import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.LogRecord;
@@ -21,8 +20,6 @@ import java.util.stream.Collectors;
 public final class LossMonitor {
     private final LocalNode node;
     private final PeerMonitor peers;
-    /** See {@link LostCopies#leavingIds()}. */
-    private final Map<Integer, NodeSet> leavingIdsByShardId = new HashMap<>();
 
     private final Map<Integer, Long> incarnationByPeerId = new HashMap<>();
     /** The lost copies that the logged {@link ShardLoss#suspectedThrough} of each shard covers. */
@@ -40,6 +37,7 @@ public final class LossMonitor {
         this.peers = peers;
     }
 
+    /** Throws as {@link RemountRecovery#checkAcceptance} does. */
     public void handleStatus(int senderId, PeerMessage.Status status) {
         for (int index = 0; index < status.replicas().size(); index++) {
             ReplicaStatus theirs = status.replicas().get(index);
@@ -48,6 +46,7 @@ public final class LossMonitor {
                     && (theirs.collecting()
                             || !theirs.loss().remount().lackedOriginIds().isEmpty()
                             || !replica.getLoss().includes(theirs.loss()))) {
+                RemountRecovery.checkAcceptance(replica, theirs.loss());
                 watchedShardIds.set(theirs.shardId());
                 incarnationByPeerId.put(senderId, status.incarnation());
             }
@@ -111,30 +110,13 @@ public final class LossMonitor {
     }
 
     LostCopies findLostCopies(Replica replica, Map<Integer, ReplicaStatus> statuses) {
-        return new LostCopies(
-                node.getMap(),
-                replica,
-                statuses,
-                leavingIdsByShardId.getOrDefault(replica.getShard().id(), NodeSet.EMPTY));
+        return new LostCopies(node.getMap(), replica, statuses);
     }
 
     private ShardLoss extendLoss(Replica replica, long endPosition) {
         return assessLoss(replica)
                 .loss()
                 .recordRange(replica.isInitialized() ? replica.getMinComplete() : 0, endPosition);
-    }
-
-    private void trackLeavingMembers(Replica replica) {
-        int shardId = replica.getShard().id();
-        if (!replica.getPhase().mayLackAcknowledgedWrites()) {
-            leavingIdsByShardId.remove(shardId);
-            return;
-        }
-        for (Member peer : replica.listPeers()) {
-            if (peer.role() == Member.Role.LEAVING) {
-                leavingIdsByShardId.merge(shardId, NodeSet.of(peer.nodeId()), NodeSet::uniteWith);
-            }
-        }
     }
 
     private boolean isWatched(Replica replica) {
@@ -146,11 +128,10 @@ public final class LossMonitor {
 
     private void updateLoss(Replica replica) {
         int shardId = replica.getShard().id();
-        trackLeavingMembers(replica);
         Assessment assessment = assessLoss(replica);
         ShardLoss loss = new RemountRecovery(node, replica, peers.collectKnownStatuses(replica))
                 .advanceRemount(assessment.loss());
-        watchedShardIds.set(shardId, !loss.equals(replica.getLoss()) || leavingIdsByShardId.containsKey(shardId));
+        watchedShardIds.set(shardId, !loss.equals(replica.getLoss()));
         stageLoss(replica, loss);
         if (loss.suspectedThrough() == 0) {
             coveredCopiesByShardId.remove(shardId);

@@ -15,10 +15,8 @@ import java.util.function.Predicate;
  * copies of the writes of {@link io.causalkv.protocol.message.Remount#lackedOriginIds some origins}.
  *
  * @param statuses those that are known, by node id, including that of {@code replica}
- * @param leavingIds the members that were LEAVING after {@code replica} lost its disk. They seal their own streams,
- *     which proves nothing about the writes that they acknowledged
  */
-record LostCopies(ClusterMap map, Replica replica, Map<Integer, ReplicaStatus> statuses, NodeSet leavingIds) {
+record LostCopies(ClusterMap map, Replica replica, Map<Integer, ReplicaStatus> statuses) {
 
     /** Returns whether the known statuses show that a write may have no copy left. */
     boolean mayIncludeLastCopy() {
@@ -37,7 +35,7 @@ record LostCopies(ClusterMap map, Replica replica, Map<Integer, ReplicaStatus> s
     }
 
     boolean hasLostCopy(Member member) {
-        return member.isParticipant() ? hasLostDisk(member) : !isSealed(member) || leavingIds.contains(member.nodeId());
+        return member.isParticipant() ? hasLostDisk(member) : !isSealed(member);
     }
 
     private boolean hasLostDisk(Member member) {

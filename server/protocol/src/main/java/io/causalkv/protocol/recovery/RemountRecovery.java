@@ -8,6 +8,8 @@ import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Map;
 
 /**
@@ -21,6 +23,33 @@ import java.util.Map;
  * @param statuses those that are known, by node id, including that of {@code replica}
  */
 record RemountRecovery(LocalNode node, Replica replica, Map<Integer, ReplicaStatus> statuses) {
+    /**
+     * Stops a node whose disk returns after the acceptance in {@code peerLoss}, with positions above it. Cluster time has then
+     * been used twice, and the disk's versions would win over those that were written since. No peer has copied them yet,
+     * because it needs the echo of the status that carries {@code peerLoss}.
+     *
+     * @throws ConflictingDiskException if the node must stop, and keep its data
+     */
+    static void checkAcceptance(Replica replica, ShardLoss peerLoss) {
+        OriginStream own = replica.findStream(replica.getSelf().nodeId());
+        if (own == null
+                || !replica.getLoss().remount().retainsWrites()
+                || (replica.isInitialized() && !replica.isSuspended())
+                || peerLoss.acceptedThrough() <= replica.getLoss().acceptedThrough()) {
+            return;
+        }
+        long position = own.getReceived();
+        if (position > peerLoss.acceptedThrough() && position != Watermarks.SEALED) {
+            throw new ConflictingDiskException(
+                    "the loss of shard " + replica.getShard().id() + " was accepted at cluster time "
+                            + Instant.EPOCH.plus(peerLoss.acceptedThrough(), ChronoUnit.MICROS)
+                            + ", but this data directory was in use until "
+                            + Instant.EPOCH.plus(position, ChronoUnit.MICROS)
+                            + " by clocks that were ahead, so its values would overwrite those written since; start the node with the directory"
+                            + " that it has used meanwhile, or with an empty one");
+        }
+    }
+
     /** Returns {@code loss}, which includes the peers' losses, after the step. The caller must stage it in this batch. */
     ShardLoss advanceRemount(ShardLoss loss) {
         var remount = new Remount(

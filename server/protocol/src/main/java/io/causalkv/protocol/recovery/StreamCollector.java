@@ -36,6 +36,7 @@ public final class StreamCollector {
     private final PeerMonitor peers;
     private final LossMonitor losses;
     private final RangeRepair repair;
+    private final SealBarrier sealBarrier;
     /** When each dead member was first seen, relative to the clock's established time, which can be corrected. */
     private final Map<Integer, Long> deadSinceMicros = new HashMap<>();
 
@@ -44,6 +45,7 @@ public final class StreamCollector {
         this.peers = peers;
         this.losses = losses;
         this.repair = repair;
+        sealBarrier = new SealBarrier(peers);
     }
 
     /** Must run after a commit, so that the records of its previous run have been applied. */
@@ -52,6 +54,7 @@ public final class StreamCollector {
             if (!replica.isInitialized()) {
                 continue;
             }
+            sealBarrier.updateReplica(replica);
             // An open replica counts as recovered, which it is not while a restart would meet a damaged log again.
             if (replica.isCollecting()
                     && replica.getSelf().hasStream()

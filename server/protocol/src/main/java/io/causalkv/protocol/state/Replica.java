@@ -43,6 +43,7 @@ public final class Replica {
     private @Nullable Shard predecessorShard;
     private ReplicaPhase phase = ReplicaPhase.EMPTY;
     private boolean suspended;
+    private boolean sealAllowed;
     private MissedChanges missedChanges = MissedChanges.NONE;
     private ShardLoss loss = ShardLoss.NONE;
     private long purgeHorizon;
@@ -119,6 +120,15 @@ public final class Replica {
 
     public void setSuspended(boolean isSuspended) {
         suspended = isSuspended;
+    }
+
+    /** Returns whether this LEAVING member's peers hold every write that it has acknowledged. Not logged. */
+    public boolean maySeal() {
+        return sealAllowed;
+    }
+
+    public void allowSeal() {
+        sealAllowed = true;
     }
 
     public boolean hasGap() {
