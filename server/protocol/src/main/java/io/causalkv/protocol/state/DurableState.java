@@ -182,6 +182,10 @@ public final class DurableState {
         return byteCount;
     }
 
+    long getMaxUnsettledBytes() {
+        return config.maxUnsettledBytes();
+    }
+
     /** Returns whether the writes on the heap, and {@code stagedBytes} more, exceed what replication may add to. */
     public boolean exceedsReplicationLimit(long stagedBytes) {
         return getUnsettledBytes() + retainedBytes + stagedBytes > REPLICATION_LIMIT_RATIO * config.maxUnsettledBytes();

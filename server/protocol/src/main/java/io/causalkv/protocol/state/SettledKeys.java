@@ -11,12 +11,17 @@ import java.util.List;
 public final class SettledKeys {
     static final int MAX_KEY_COUNT = 4096;
 
+    private static final int KEY_OVERHEAD_BYTES = 64;
+    private static final long MIN_BYTE_LIMIT = 32 << 10;
+
     private record SettledKey(long position, Key key) {}
 
     private final List<SettledKey> keys = new ArrayList<>();
     /** Every settled write above this position is in {@link #keys}. */
     private long unlistedBound;
 
+    private long byteCount;
+    private long maxBytes = Long.MAX_VALUE;
     private boolean recording;
 
     /** Returns whether every settled write above {@code position} is recorded. */
@@ -40,15 +45,20 @@ public final class SettledKeys {
         recording = value;
     }
 
+    void setMaxBytes(long value) {
+        maxBytes = Math.max(MIN_BYTE_LIMIT, value);
+    }
+
     void addWrite(long position, Key key) {
         if (!recording) {
             raiseUnlistedBound(position);
             return;
         }
-        if (keys.size() == MAX_KEY_COUNT) {
+        if (keys.size() == MAX_KEY_COUNT || byteCount >= maxBytes) {
             discardKeys();
         }
         keys.add(new SettledKey(position, key));
+        byteCount += KEY_OVERHEAD_BYTES + key.getEncoded().length;
     }
 
     /** Declares that writes up to {@code position} may have settled without a call of {@link #addWrite}. */
@@ -59,5 +69,6 @@ public final class SettledKeys {
     private void discardKeys() {
         keys.forEach(settled -> raiseUnlistedBound(settled.position));
         keys.clear();
+        byteCount = 0;
     }
 }

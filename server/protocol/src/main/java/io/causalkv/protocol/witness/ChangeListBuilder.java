@@ -18,10 +18,18 @@ import java.util.Set;
 
 /** Builds one {@link PeerMessage.ChangeList}: the dots of the writes that a replica receives. */
 final class ChangeListBuilder {
-    /** A list that cannot be compacted to half of this is abandoned, which also ends the cost of a peer that stays down. */
-    private static final int MAX_DOT_COUNT = 1 << 17;
+    static final int MAX_DOT_COUNT = 1 << 17;
+
+    private static final int MIN_DOT_LIMIT = 1 << 12;
+
+    /** A dot takes under half of this, so the lists that a node builds, or keeps, fit in half of the unsettled table. */
+    static final int BUDGET_BYTES_PER_DOT = 128;
 
     private final Replica replica;
+
+    /** A list that cannot be compacted to half of this is abandoned, which also ends the cost of a peer that stays down. */
+    private final int maxDotCount;
+
     private long listId;
     private final List<Dot> dots = new ArrayList<>();
     private final Map<Integer, Long> startByOrigin = new HashMap<>();
@@ -38,7 +46,9 @@ final class ChangeListBuilder {
     private Set<Dot> undecidedDots = Set.of();
     private int sentCount;
 
-    ChangeListBuilder(Replica replica, long listId) {
+    /** {@code budgetBytes} is the replica's share of {@code maxUnsettledBytes}. */
+    ChangeListBuilder(Replica replica, long listId, long budgetBytes) {
+        maxDotCount = Math.clamp(budgetBytes / BUDGET_BYTES_PER_DOT, MIN_DOT_LIMIT, MAX_DOT_COUNT);
         this.replica = replica;
         this.listId = listId;
         replica.listSettledBounds().forEach(bound -> startByOrigin.put(bound.origin(), bound.position()));
@@ -58,11 +68,11 @@ final class ChangeListBuilder {
             return false;
         }
         listNewWrites();
-        if (dots.size() <= MAX_DOT_COUNT) {
+        if (dots.size() <= maxDotCount) {
             return true;
         }
         compactDots();
-        return dots.size() <= MAX_DOT_COUNT / 2;
+        return dots.size() <= maxDotCount / 2;
     }
 
     /** Makes the next part carry the whole list. */

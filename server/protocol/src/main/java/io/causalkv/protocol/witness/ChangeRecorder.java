@@ -79,7 +79,11 @@ final class ChangeRecorder {
 
         Recording(Replica replica) {
             shard = replica.getShard();
-            list = new ChangeListBuilder(replica, node.host().random().nextLong());
+            list = new ChangeListBuilder(
+                    replica,
+                    node.host().random().nextLong(),
+                    node.config().maxUnsettledBytes()
+                            / node.state().getReplicas().size());
         }
 
         void selectWitness(NodeSet presentIds) {

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the lists that {@link ChangeRecorder}s send, and passes them to a replica once their senders are down. */
 final class ChangeWitness {
@@ -44,6 +45,10 @@ final class ChangeWitness {
         if (list == null && listsBySource.size() >= MAX_LIST_COUNT) {
             return;
         }
+        // The parts so far remain a valid list of a shorter period.
+        if (!hasRoomFor(list, part)) {
+            return;
+        }
         if (part.offset() == 0) {
             list = new KeptList(part);
             listsBySource.put(source, list);
@@ -55,6 +60,18 @@ final class ChangeWitness {
         } else if (askedSources.add(source)) {
             node.sendMessage(senderId, new PeerMessage.ChangeListRequest(part.shardId(), List.of()));
         }
+    }
+
+    /** Returns whether the whole list that ends with {@code part} fits in place of {@code replaced}. */
+    private boolean hasRoomFor(@Nullable KeptList replaced, PeerMessage.ChangeList part) {
+        long dotCount = (long) part.offset() + part.dots().size() - (replaced == null ? 0 : replaced.dots.size());
+        for (KeptList list : listsBySource.values()) {
+            dotCount += list.dots.size();
+        }
+        return dotCount
+                <= Math.max(
+                        ChangeListBuilder.MAX_DOT_COUNT,
+                        node.config().maxUnsettledBytes() / ChangeListBuilder.BUDGET_BYTES_PER_DOT);
     }
 
     void handleRequest(int senderId, PeerMessage.ChangeListRequest request) {

@@ -29,7 +29,8 @@ class ChangeListBuilderTest {
             ProtocolConfig.DEFAULT,
             new StalledHost().toHost().store());
     private final Replica replica = createReplica(state);
-    private final ChangeListBuilder builder = new ChangeListBuilder(replica, 7);
+    private final ChangeListBuilder builder =
+            new ChangeListBuilder(replica, 7, ProtocolConfig.DEFAULT.maxUnsettledBytes());
 
     @Test
     void listsWritesAsUndecidedAndThenOnlyThoseThatCommit() {

@@ -1,0 +1,55 @@
+package io.causalkv.protocol.witness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.core.context.Dot;
+import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.protocol.StalledHost;
+import io.causalkv.protocol.host.Host;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.node.LocalNode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ChangeWitnessTest {
+    private static final int SENDER_ID = 1;
+    private static final int PART_DOT_COUNT = 100_000;
+
+    @Test
+    void keepsOnlyThePartsThatFitAndDoesNotAskForTheOthers() {
+        var clock = new StalledHost();
+        Host stalled = clock.toHost();
+        var sentMessages = new ArrayList<PeerMessage>();
+        var host = new Host(
+                clock,
+                (_, message) -> sentMessages.add(message.unwrapContent()),
+                clock,
+                stalled.store(),
+                null,
+                stalled.random(),
+                stalled.events());
+        // The budget is 262,144 dots.
+        var witness = new ChangeWitness(
+                LocalNode.create(0, StalledHost.MAP, ProtocolConfig.DEFAULT.withMaxUnsettledBytes(32 << 20), host));
+
+        for (int shardId = 0; shardId < 8; shardId++) {
+            witness.handlePart(SENDER_ID, createPart(shardId, 0, PART_DOT_COUNT));
+            witness.handlePart(SENDER_ID, createPart(shardId, PART_DOT_COUNT, 1));
+        }
+        clock.advanceTime(ProtocolConfig.DEFAULT.failureTimeoutMicros());
+        for (int shardId = 0; shardId < 8; shardId++) {
+            witness.handleRequest(2, new PeerMessage.ChangeListRequest(shardId, List.of()));
+        }
+
+        assertThat(sentMessages)
+                .map(message -> ((PeerMessage.ChangeList) message).dots().size())
+                .containsExactly(PART_DOT_COUNT + 1, PART_DOT_COUNT + 1);
+    }
+
+    private static PeerMessage.ChangeList createPart(int shardId, int offset, int dotCount) {
+        return new PeerMessage.ChangeList(
+                shardId, 0, 7, offset, List.of(), Collections.nCopies(dotCount, new Dot(SENDER_ID, 1, 0)), List.of());
+    }
+}
