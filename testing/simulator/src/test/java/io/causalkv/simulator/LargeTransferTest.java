@@ -12,13 +12,17 @@ import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.simulator.host.MessageFilter;
+import io.causalkv.simulator.scenario.Fault.NodeAction;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 2 returns from an outage, and is sent many bytes. */
 final class LargeTransferTest {
@@ -83,6 +87,50 @@ final class LargeTransferTest {
         waitForRows(keys, 10 * SECOND);
 
         assertThat(cluster.getCount("event.rows_deferred")).isEqualTo(1);
+    }
+
+    /** With many shards, the stream's share of the memory for appends that wait is less than a round trip's. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 32})
+    void outpacesWritesThatExceedTheConfiguredWindow(int shardCount) {
+        // The window carries 2 rows in a round trip of 40 ms, and the writes are 4.
+        ProtocolConfig config = ScriptedCluster.createConfig(30 * SECOND, 1, 2).withMaxUnsettledBytes(4 * MIB);
+        List<Key> keys = new ArrayList<>();
+        for (int index = 0; index < 1500; index++) {
+            keys.add(Key.of("k", null, "log", "item" + index));
+        }
+        cluster = ScriptedCluster.startCluster(
+                ScriptedCluster.createMap(Collections.nCopies(shardCount, List.of(0, 1, 2))), config, keys);
+        cluster.getCluster().setFilter(new MessageFilter() {
+            @Override
+            public PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
+                return message instanceof PeerMessage.TransferRequest request ? requestRowsFirst(request) : message;
+            }
+        });
+        cluster.injectFault(NodeAction.KILL, 5 * SECOND, 2);
+
+        ScriptedCluster.Session session = cluster.openSession(0);
+        for (Key key : keys) {
+            session.checked.putValue(key, 10_000, Callback.of(_ -> {}, _ -> {}));
+            cluster.runFor(10 * MILLISECOND);
+        }
+
+        assertThat(cluster.getDiagnostics(2).replicas())
+                .flatMap(replica -> replica.status().streams())
+                .allSatisfy(stream -> assertThat(cluster.getCluster().getTrueTimeMicros() - stream.complete())
+                        .isLessThan(200 * MILLISECOND));
+        assertThat(cluster.getCount("event.catch_up_started")).isLessThan(10);
+    }
+
+    private static PeerMessage requestRowsFirst(PeerMessage.TransferRequest request) {
+        return new PeerMessage.TransferRequest(
+                request.shardId(),
+                request.rangeEpoch(),
+                request.transferId(),
+                request.epoch(),
+                request.initialized(),
+                false,
+                request.watermarks());
     }
 
     private void startCluster(ClusterMap map, ProtocolConfig config) {

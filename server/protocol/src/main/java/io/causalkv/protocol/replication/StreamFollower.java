@@ -7,6 +7,7 @@ import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
 import java.util.ArrayDeque;
+import java.util.function.LongSupplier;
 
 /** Accepts the appends of another origin's stream in order, and holds back those that follow a gap. */
 public final class StreamFollower {
@@ -18,12 +19,15 @@ public final class StreamFollower {
     /** Appends after a gap. Once a transfer closes the gap, they bring the replica up to the present. */
     private final ArrayDeque<PeerMessage.Append> backlog = new ArrayDeque<>();
 
+    private final LongSupplier totalBacklogBytes;
     private long backlogBytes;
     private Watermarks staged;
     private long lastAcceptedMicros;
     private boolean acknowledgmentDue;
 
-    StreamFollower(LocalNode node, Replica replica, OriginStream stream) {
+    /** {@code totalBacklogBytes} sums the backlogs of all followers of the node. */
+    StreamFollower(LocalNode node, Replica replica, OriginStream stream, LongSupplier totalBacklogBytes) {
+        this.totalBacklogBytes = totalBacklogBytes;
         this.node = node;
         this.replica = replica;
         this.stream = stream;
@@ -54,11 +58,17 @@ public final class StreamFollower {
         }
         backlog.add(append);
         backlogBytes += countBytes(append);
-        long maxBacklogBytes = node.config().maxUnsettledBytes()
-                / (3L * node.state().getReplicas().size());
-        while (backlogBytes > maxBacklogBytes && backlog.size() > 1) {
+        long sharedBytes = node.config().maxUnsettledBytes() / 3;
+        // A busy stream may exceed its share while others leave theirs, or else each transfer would need another.
+        while (backlogBytes > sharedBytes / node.state().getReplicas().size()
+                && backlog.size() > 1
+                && totalBacklogBytes.getAsLong() > sharedBytes) {
             backlogBytes -= countBytes(backlog.removeFirst());
         }
+    }
+
+    long getBacklogBytes() {
+        return backlogBytes;
     }
 
     void discardBacklog() {

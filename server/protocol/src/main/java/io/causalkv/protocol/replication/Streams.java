@@ -54,7 +54,7 @@ public final class Streams {
                             oldFollowers.get(replica),
                             () -> replica.getStreams().stream()
                                     .filter(stream -> stream.getOrigin() != node.id())
-                                    .map(stream -> new StreamFollower(node, replica, stream))
+                                    .map(stream -> new StreamFollower(node, replica, stream, this::countBacklogBytes))
                                     .toList()));
         }
         writers.values().forEach(StreamWriter::findIndependentPeers);
@@ -104,6 +104,13 @@ public final class Streams {
 
     public void stageAppends() {
         writers.values().forEach(StreamWriter::stageAppends);
+    }
+
+    private long countBacklogBytes() {
+        return followers.values().stream()
+                .flatMap(List::stream)
+                .mapToLong(StreamFollower::getBacklogBytes)
+                .sum();
     }
 
     /** Must run before {@link #handleReplicasChanged()} for the same batch. */

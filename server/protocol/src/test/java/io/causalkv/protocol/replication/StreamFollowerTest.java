@@ -49,7 +49,8 @@ class StreamFollowerTest {
     private static StreamFollower createFollower(LocalNode node) {
         StalledHost.INITIAL_RECORDS.forEach(node.state()::applyRecord);
         Replica replica = node.state().getReplicas().getFirst();
-        return new StreamFollower(node, replica, Objects.requireNonNull(replica.findStream(ORIGIN)));
+        return new StreamFollower(
+                node, replica, Objects.requireNonNull(replica.findStream(ORIGIN)), () -> Long.MAX_VALUE);
     }
 
     private static PeerMessage.Append createHeartbeat(long position) {
