@@ -89,24 +89,48 @@ public final class CausalKvCommand {
         return commandLine
                 // A key or value that starts with @ is text, not the name of an argument file.
                 .setExpandAtFiles(false)
+                // Otherwise any argument that starts with -h or -V would be that option.
+                .setPosixClusteredShortOptionsAllowed(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionStrategy(CausalKvCommand::executeCommand)
                 .setParameterExceptionHandler(errorReporter)
                 .setExecutionExceptionHandler(errorReporter);
     }
 
-    /** Refuses U+FFFD, with which the JVM replaces the bytes of an argument that it cannot decode. */
     private static int executeCommand(ParseResult parsed) {
+        CommandLine command = parsed.asCommandLineList().getLast();
+        checkEncoding(parsed, command);
+        checkHelpRequest(command);
+        int exitStatus = new RunLast().execute(parsed);
+        // Both streams only record a failure, and the first writes to the second.
+        if (command.getOut().checkError() || System.out.checkError()) {
+            command.getErr().println("causalkv: the command has run, but standard output could not be written");
+            return exitStatus == ExitStatus.SUCCESS ? ExitStatus.FAILURE : exitStatus;
+        }
+        return exitStatus;
+    }
+
+    /** Refuses a help option beside a key: it may be a user's value, and the status 0 would acknowledge its write. */
+    private static void checkHelpRequest(CommandLine command) {
+        if ((command.isUsageHelpRequested() || command.isVersionHelpRequested())
+                && command.getCommand() instanceof SessionCommand
+                && !command.getParseResult().matchedPositionals().isEmpty()) {
+            throw new ParameterException(
+                    command, "--help and --version take no KEY; put -- before the KEY if a key or value starts with -");
+        }
+    }
+
+    /** Refuses U+FFFD, with which the JVM replaces the bytes of an argument that it cannot decode. */
+    private static void checkEncoding(ParseResult parsed, CommandLine command) {
         for (String argument : parsed.originalArgs()) {
             if (argument.indexOf('\uFFFD') >= 0) {
                 throw new ParameterException(
-                        parsed.asCommandLineList().getLast(),
+                        command,
                         "argument " + (parsed.originalArgs().indexOf(argument) + 1)
                                 + " is not valid UTF-8, or contains U+FFFD; write the bytes of a key as %XX,"
                                 + " and pass a value with --value-file");
             }
         }
-        return new RunLast().execute(parsed);
     }
 
     /** Returns the {@link System#nanoTime} at which the command was invoked, which is before the JVM has started up. */

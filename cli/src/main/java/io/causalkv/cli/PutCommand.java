@@ -21,7 +21,11 @@ final class PutCommand extends SessionCommand {
     @Parameters(index = "0", paramLabel = "KEY", description = KEY_DESCRIPTION)
     private String keyText = "";
 
-    @Parameters(index = "1", arity = "0..1", paramLabel = "VALUE", description = "The value, as UTF-8 text.")
+    @Parameters(
+            index = "1",
+            arity = "0..1",
+            paramLabel = "VALUE",
+            description = "The value, as UTF-8 text. If it may start with -, put -- before KEY.")
     private @Nullable String valueText;
 
     @Option(names = "--value-file", paramLabel = "FILE", description = "Read the value from this file instead.")

@@ -4,6 +4,8 @@ import static io.causalkv.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -12,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class CausalKvCommandTest {
@@ -20,6 +23,30 @@ class CausalKvCommandTest {
 
     static Stream<String> listCommands() {
         return listSubcommands(CausalKvCommand.createCommandLine());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-half price", "-Vintage", "-h", "-V", "--help", "--version", "--help=true", "-h=1"})
+    void neverTakesAValueForARequestOfHelp(String value) {
+        CommandResult result = runCommand("put", "--directory=" + directory, "listings/42", value);
+
+        assertThat(result.exitStatus()).isEqualTo(ExitStatus.BAD_INPUT);
+        assertThat(result.output()).isEmpty();
+    }
+
+    @Test
+    void failsIfItsOutputCannotBeWritten() {
+        var closedOutput = new PrintWriter(new StringWriter());
+        closedOutput.close();
+        var errors = new StringWriter();
+
+        int exitStatus = CausalKvCommand.createCommandLine()
+                .setOut(closedOutput)
+                .setErr(new PrintWriter(errors))
+                .execute("placement");
+
+        assertThat(exitStatus).isEqualTo(ExitStatus.FAILURE);
+        assertThat(errors.toString()).contains("standard output could not be written");
     }
 
     @ParameterizedTest

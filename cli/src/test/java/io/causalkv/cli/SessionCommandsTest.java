@@ -72,6 +72,8 @@ class SessionCommandsTest {
                 printf 'a\\xffb' >value
                 run put carts/binary --value-file value
                 run get carts/binary | od -An -tx1
+                run get carts/binary >/dev/full || echo "status $?"
+                run scan carts/binary >/dev/full || echo "status $?"
                 """;
         var builder = new ProcessBuilder(
                         "bash", "-c", script, cluster.getDirectory().toString())
@@ -83,7 +85,7 @@ class SessionCommandsTest {
         Process shell = builder.start();
 
         assertThat(new String(shell.getInputStream().readAllBytes(), StandardCharsets.UTF_8).lines())
-                .containsExactly("OK", "90 €", "status 2", "status 2", "OK", " 61 ff 62 0a");
+                .containsExactly("OK", "90 €", "status 2", "status 2", "OK", " 61 ff 62 0a", "status 1", "status 1");
         assertThat(shell.waitFor()).isZero();
         assertThat(directory.resolve("errors")).content().contains("argument 2 is not valid UTF-8");
     }
