@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
@@ -139,13 +140,12 @@ class ClientTest {
     }
 
     @Test
-    void refusesOperationsBeyondItsLimit() throws IOException {
-        Key key = Key.of("listings", "42");
+    void countsAMultiGetAsOneOperation() throws IOException {
+        List<Key> keys = List.of(Key.of("listings", "42"), Key.of("listings", "43"));
         try (CausalKvClient limited = createBuilder().setMaxOperations(1).connect()) {
-            Session session = limited.openSession();
-
-            // Both reads start in one task of the I/O thread, so the first cannot end before the second starts.
-            assertFailure(() -> session.getValues(List.of(key, Key.of("listings", "43"))), ErrorCode.OVERLOADED);
+            assertThat(limited.openSession().getValues(keys))
+                    .extracting(ReadResult::key)
+                    .isEqualTo(keys);
         }
     }
 
@@ -193,7 +193,7 @@ class ClientTest {
     }
 
     @Test
-    void refusesOnlyTheWriteForWhichItHasNoDirectMemory() throws Exception {
+    void transfersValuesThatExceedItsDirectMemory() throws Exception {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-XX:MaxDirectMemorySize=3m",
@@ -205,10 +205,10 @@ class ClientTest {
                 .start();
 
         assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
-                .contains("large: OVERLOADED indeterminate=false", "small: saved");
+                .contains("small: saved", "large: read 4194304 bytes");
     }
 
-    /** Writes a value that exceeds the direct memory of its process, and a small one behind it. */
+    /** Writes a value that exceeds the direct memory of its process, and a small one behind it, and reads it. */
     static final class LowMemoryApplication {
         static void main(String[] seeds) {
             try (CausalKvClient limited =
@@ -217,9 +217,11 @@ class ClientTest {
                 CompletableFuture<Version> large = session.putValueAsync(Key.of("memory", "large"), new byte[4 << 20]);
                 session.putText(Key.of("memory", "small"), "1");
                 System.out.println("small: saved");
-                var failure =
-                        (CausalKvException) large.handle((_, error) -> error).join();
-                System.out.println("large: " + failure.getCode() + " indeterminate=" + failure.isIndeterminate());
+                large.join();
+                System.out.println("large: read "
+                        + Objects.requireNonNull(session.getValue(Key.of("memory", "large"))
+                                        .value())
+                                .length + " bytes");
             }
         }
     }

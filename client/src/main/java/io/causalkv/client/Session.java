@@ -15,7 +15,6 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
-import io.causalkv.core.Limits;
 import io.causalkv.core.Utf8;
 import io.causalkv.core.Version;
 import java.util.Iterator;
@@ -205,7 +204,8 @@ public final class Session {
 
     /**
      * Adds the causal past in {@code token} to this session's. An invalid token leaves the session unchanged. On a
-     * secured cluster, a node verifies the token of another user, which can fail as a read can.
+     * secured cluster, a node verifies the token of another user. A node is also asked about a token that is ahead of the
+     * client's estimate of the cluster's time. Either can fail with a retryable code, as a read can.
      *
      * @throws CausalKvException with the code TOKEN_INVALID, UNSUPPORTED_VERSION, FOREIGN_CLUSTER or TOKEN_FROM_FUTURE
      */
@@ -254,7 +254,7 @@ public final class Session {
 
     private EngineThread.Task<List<ReadResult>> createRangeRead(KeyRange range) {
         Objects.requireNonNull(range, "range");
-        return (engine, callback) -> engine.readRange(state, range, Limits.MAX_SCAN_ITEMS, page -> {}, callback);
+        return (engine, callback) -> engine.getRange(state, range, callback);
     }
 
     private EngineThread.Task<Version> createPut(Key key, byte[] value) {
@@ -283,35 +283,35 @@ public final class Session {
 
     /** Returns a task that imports the token, or null if it is imported already. */
     private EngineThread.@Nullable Task<Session> beginImport(String token) {
+        byte[] bytes;
+        SessionState imported;
         try {
-            byte[] bytes = TokenCodec.decodeBase64(token);
-            long timeMicros = thread.getClusterTimeMicros();
-            SessionState imported = exchangesTokens
-                    ? tokenCodec.tryDecodeBytes(bytes, timeMicros)
-                    : tokenCodec.decodeBytes(bytes, timeMicros);
-            if (imported == null) {
-                return (engine, callback) -> engine.exchangeToken(
-                        bytes, Callback.of(exchanged -> finishImport(exchanged, callback), callback::handleFailure));
-            }
-            state.mergeState(imported);
-            return null;
+            bytes = TokenCodec.decodeBase64(token);
+            imported = exchangesTokens ? tokenCodec.tryDecodeBytes(bytes, 0) : tokenCodec.decodeBytes(bytes, 0);
         } catch (InvalidInputException e) {
-            throw new CausalKvException(toFailure(e));
+            throw new CausalKvException(new Failure(e.getCode(), String.valueOf(e.getMessage())));
         }
+        if (imported == null) {
+            return (engine, callback) -> engine.exchangeToken(
+                    bytes,
+                    Callback.of(exchanged -> finishImport(engine, exchanged, callback), callback::handleFailure));
+        }
+        if (TokenCodec.isAheadOfTime(imported, thread.getClusterTimeMicros())) {
+            return (engine, callback) -> finishImport(engine, bytes, callback);
+        }
+        state.mergeState(imported);
+        return null;
     }
 
-    private void finishImport(byte[] exchangedToken, Callback<Session> callback) {
-        try {
-            state.mergeState(tokenCodec.decodeBytes(exchangedToken, thread.getClusterTimeMicros()));
-        } catch (InvalidInputException e) {
-            callback.handleFailure(toFailure(e));
-            return;
-        }
-        callback.handleSuccess(this);
-    }
-
-    private static Failure toFailure(InvalidInputException exception) {
-        return new Failure(exception.getCode(), String.valueOf(exception.getMessage()));
+    private void finishImport(ClientEngine engine, byte[] token, Callback<Session> callback) {
+        engine.importToken(
+                timeMicros -> tokenCodec.decodeBytes(token, timeMicros),
+                Callback.of(
+                        imported -> {
+                            state.mergeState(imported);
+                            callback.handleSuccess(this);
+                        },
+                        callback::handleFailure));
     }
 
     /** Returns null if the session does not fit a token without a compaction. */

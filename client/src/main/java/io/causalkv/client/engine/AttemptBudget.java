@@ -1,15 +1,17 @@
 package io.causalkv.client.engine;
 
-/** A token bucket that limits extra attempts to a fraction of the operations, plus a small constant rate. */
+/** A token bucket that limits extra attempts to a fraction of the operations, plus a constant rate. */
 final class AttemptBudget {
     private static final double MAX_TOKENS = 2000;
-    private static final double TOKENS_PER_MICROSECOND = 100e-6;
 
     private final double tokensPerOperation;
-    private double tokens = MAX_TOKENS;
+    private final double tokensPerMicrosecond;
+    private double tokens;
 
-    AttemptBudget(double tokensPerOperation) {
+    AttemptBudget(double tokensPerOperation, int tokensPerSecond, int initialTokens) {
         this.tokensPerOperation = tokensPerOperation;
+        tokensPerMicrosecond = tokensPerSecond * 1e-6;
+        tokens = initialTokens;
     }
 
     void recordOperation() {
@@ -17,7 +19,7 @@ final class AttemptBudget {
     }
 
     void recordElapsed(long elapsedMicros) {
-        addTokens((double) elapsedMicros * TOKENS_PER_MICROSECOND);
+        addTokens((double) elapsedMicros * tokensPerMicrosecond);
     }
 
     boolean tryAcquire() {

@@ -50,6 +50,9 @@ final class BatchWrite implements PolledTask {
     private long lastOutcomeMicros;
     private @Nullable Key savedKey;
 
+    /** The reply to the last saved write. It covers the initial context, without the dots that the frontier has passed. */
+    private @Nullable Context repliedContext;
+
     BatchWrite(
             Dispatcher dispatcher,
             SessionState session,
@@ -75,6 +78,14 @@ final class BatchWrite implements PolledTask {
             return;
         }
         advancing = true;
+        try {
+            advanceBatch();
+        } finally {
+            advancing = false;
+        }
+    }
+
+    private void advanceBatch() {
         long nowMicros = dispatcher.host.getMonotonicMicros();
         boolean stalled = dispatcher.getTerminalFailure() != null
                 || (inFlightCount == 0
@@ -91,12 +102,15 @@ final class BatchWrite implements PolledTask {
                 && getDotCount() > (allDone ? TARGET_DOTS : MAX_COLLECTED_DOTS / 2)) {
             startCompaction(savedKey, nowMicros);
         }
-        advancing = false;
         if (allDone && (stalled || getDotCount() <= TARGET_DOTS)) {
-            finished = true;
             collectNewDots();
+            if (repliedContext != null) {
+                session.applyReply(initial.getContext(), repliedContext);
+            }
             session.mergeState(collected);
-            callback.handleSuccess(List.of(outcomes));
+            List<WriteOutcome> result = List.of(outcomes);
+            finished = true;
+            callback.handleSuccess(result);
         }
     }
 
@@ -122,27 +136,31 @@ final class BatchWrite implements PolledTask {
         SessionState writer = copySession(initial);
         writer.setVersionTimeLimiter(session.getVersionTimeLimiter());
         Consumer<WriteOutcome> recorder = outcome -> {
-            outcomes[index] = outcome;
-            inFlightCount--;
-            inFlightBytes -= byteCount;
-            collectWrite(writer, outcome);
+            if (outcomes[index] == null) {
+                collectWrite(writer, outcome);
+                outcomes[index] = outcome;
+                inFlightCount--;
+                inFlightBytes -= byteCount;
+            }
             advanceTask();
         };
-        new WriteOperation(
-                        dispatcher,
-                        writer,
-                        mutation.key(),
-                        mutation.value(),
-                        Callback.of(
-                                version -> recorder.accept(new WriteOutcome(mutation.key(), version, null)),
-                                failure -> recorder.accept(new WriteOutcome(mutation.key(), null, failure))))
-                .startOperation();
+        var write = new WriteOperation(
+                dispatcher,
+                writer,
+                mutation.key(),
+                mutation.value(),
+                Callback.of(
+                        version -> recorder.accept(new WriteOutcome(mutation.key(), version, null)),
+                        failure -> recorder.accept(new WriteOutcome(mutation.key(), null, failure))));
+        write.quota = dispatcher.partQuota;
+        write.startOperation();
     }
 
     private void collectWrite(SessionState writer, WriteOutcome outcome) {
         lastOutcomeMicros = dispatcher.host.getMonotonicMicros();
         if (outcome.version() != null) {
             savedKey = outcome.key();
+            repliedContext = writer.getContext();
         }
         Context context = writer.getContext();
         collected.raiseVersionFloor(writer.getVersionFloor());

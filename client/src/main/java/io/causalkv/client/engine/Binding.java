@@ -65,6 +65,13 @@ final class Binding {
         return siteNodeIds.length == 0 ? null : getLink(monitorNodeId).getFailure();
     }
 
+    /** See {@link NodeLink#requestStateSince}. */
+    void requestStateSince(long timeMicros, long nowMicros) {
+        if (siteNodeIds.length > 0) {
+            getLink(monitorNodeId).requestStateSince(timeMicros, nowMicros);
+        }
+    }
+
     boolean isClosed() {
         return closed;
     }

@@ -38,8 +38,12 @@ final class CachedKey {
     private final HotKeyDetector.Threshold threshold;
     private Reply.@Nullable Value reply;
     private long replyRequestedMicros = Long.MIN_VALUE;
-    /** Whether a stable session has asked for the key, which takes no version above the frontier. */
-    private boolean stable;
+    /** Whether {@code reply} is that of a stable read, which takes no version above the frontier. */
+    private boolean replyStable;
+    /** Whether a stable session has asked for the key. */
+    private boolean readByStableSession;
+    /** Until when refreshes serve other sessions, for which a stable one would delay each write by the frontier's lag. */
+    private long latestRequiredUntilMicros = Long.MIN_VALUE;
     /** False once a node has refused the key permanently, or its value has outgrown {@code maxValueBytes}. */
     private boolean cacheable = true;
 
@@ -67,9 +71,15 @@ final class CachedKey {
 
     /** Returns a reply to a snapshot read under {@code context}, or null if the cached one may be wrong for it. */
     Reply.@Nullable Value findReply(Context context, boolean stableSession, long nowMicros) {
-        stable |= stableSession;
+        readByStableSession |= stableSession;
+        if (!stableSession) {
+            latestRequiredUntilMicros = nowMicros + REVIEW_INTERVAL_MICROS;
+        }
         Reply.Value cached = reply;
-        if (cached == null || !cacheable || nowMicros - replyRequestedMicros > MAX_AGE_MICROS) {
+        if (cached == null
+                || !cacheable
+                || (replyStable && !stableSession)
+                || nowMicros - replyRequestedMicros > MAX_AGE_MICROS) {
             return null;
         }
         Context inherited = cached.context();
@@ -128,9 +138,11 @@ final class CachedKey {
 
     private final class Refresh extends Operation {
         private final long requestedMicros = refreshMicros;
+        private final boolean stable = readByStableSession && requestedMicros > latestRequiredUntilMicros;
 
         Refresh() {
             super(CachedKey.this.dispatcher, CachedKey.this.key);
+            quota = dispatcher.refreshQuota;
         }
 
         @Override
@@ -146,6 +158,7 @@ final class CachedKey {
                 replyCount++;
                 changeCount += reply == null || Objects.equals(reply.version(), value.version()) ? 0 : 1;
                 reply = value;
+                replyStable = stable;
                 replyRequestedMicros = requestedMicros;
             }
         }

@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,8 +112,8 @@ public final class ClientEngine {
                     callback,
                     String.format(
                             Locale.ROOT, "multi-get has %d keys; the limit is %d", keys.size(), MAX_MULTI_GET_KEYS));
-        } else if (checkSession(session, keys.get(0), callback)) {
-            new MultiGet(dispatcher, session, keys, callback).startRead();
+        } else if (checkSession(session, keys.get(0), callback) && admitCall(callback)) {
+            new MultiGet(dispatcher, session, keys, dispatcher.callQuota.releaseOnOutcome(callback)).startRead();
         }
     }
 
@@ -127,8 +128,17 @@ public final class ClientEngine {
         }
     }
 
+    /** Reads all of {@code range}, up to {@link Limits#MAX_RANGE_BYTES}, from one snapshot and within the timeout. */
+    public void getRange(SessionState session, KeyRange range, Callback<List<ReadResult>> callback) {
+        if (checkSession(session, range.start(), callback)) {
+            long deadlineMicros = dispatcher.host.getMonotonicMicros() + dispatcher.config.timeoutMicros();
+            new RangeRead(dispatcher, session, range, Limits.MAX_SCAN_ITEMS, deadlineMicros, page -> {}, callback)
+                    .startSnapshot();
+        }
+    }
+
     /**
-     * Reads all of {@code range}, up to {@link Limits#MAX_RANGE_BYTES}, from one snapshot. The timeout applies to each page.
+     * As {@link #getRange}, but the timeout applies to each page.
      *
      * @param pageLimit the most items that one reply carries
      * @param pageListener sees each page as it arrives, and may end the read with an {@link InvalidInputException}
@@ -140,7 +150,8 @@ public final class ClientEngine {
             Consumer<List<ReadResult>> pageListener,
             Callback<List<ReadResult>> callback) {
         if (checkSession(session, range.start(), callback)) {
-            new RangeRead(dispatcher, session, range, pageLimit, pageListener, callback).startSnapshot();
+            new RangeRead(dispatcher, session, range, pageLimit, Long.MAX_VALUE, pageListener, callback)
+                    .startSnapshot();
         }
     }
 
@@ -198,8 +209,8 @@ public final class ClientEngine {
                 return;
             }
         }
-        if (mutations.isEmpty() || checkSession(session, mutations.get(0).key(), callback)) {
-            startTask(new BatchWrite(dispatcher, session, mutations, callback));
+        if ((mutations.isEmpty() || checkSession(session, mutations.get(0).key(), callback)) && admitCall(callback)) {
+            startTask(new BatchWrite(dispatcher, session, mutations, dispatcher.callQuota.releaseOnOutcome(callback)));
         }
     }
 
@@ -215,9 +226,20 @@ public final class ClientEngine {
         }
     }
 
+    /**
+     * Reports the session of a token: within the call, unless the token is ahead of the engine's estimate of cluster time.
+     *
+     * @param decoder decodes the token at a given cluster time, or throws an {@link InvalidInputException}
+     */
+    public void importToken(LongFunction<SessionState> decoder, Callback<SessionState> callback) {
+        startTask(new TokenImport(dispatcher, decoder, callback));
+    }
+
     /** Reports a token of the engine's user that covers {@code token}, which another user or the cluster has signed. */
     public void exchangeToken(byte[] token, Callback<byte[]> callback) {
-        new TokenExchange(dispatcher, token, callback).startOperation();
+        if (admitCall(callback)) {
+            startTask(new TokenExchange(dispatcher, token, dispatcher.callQuota.releaseOnOutcome(callback)));
+        }
     }
 
     /** Reports the user's token keys repeatedly, in the format of {@link io.causalkv.core.wire.TokenKeysCodec}. */
@@ -243,8 +265,13 @@ public final class ClientEngine {
     }
 
     private void startTask(PolledTask task) {
-        tasks.add(task);
-        task.advanceTask();
+        try {
+            task.advanceTask();
+        } finally {
+            if (!task.isFinished()) {
+                tasks.add(task);
+            }
+        }
     }
 
     private void advanceTasks() {
@@ -252,6 +279,15 @@ public final class ClientEngine {
             List.copyOf(tasks).forEach(PolledTask::advanceTask);
             tasks.removeIf(PolledTask::isFinished);
         }
+    }
+
+    /** Counts a call that consists of several operations as one. */
+    private boolean admitCall(Callback<?> callback) {
+        boolean admitted = dispatcher.callQuota.tryAcquire();
+        if (!admitted) {
+            callback.handleFailure(OperationQuota.EXHAUSTED);
+        }
+        return admitted;
     }
 
     /** Refuses a session that merges have made too large to send, and starts to compact it. */

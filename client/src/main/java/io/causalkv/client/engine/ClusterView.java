@@ -26,6 +26,11 @@ final class ClusterView {
     private boolean expired;
     private long reportMicros = LONG_AGO;
 
+    /** The map epoch in the latest report of an available node, and when that report was requested. */
+    private int reportedEpoch;
+
+    private long reportRequestMicros = LONG_AGO;
+
     /** When the live set was last reported, or was not asked for because the bound site was available or the client idle. */
     private long confirmedMicros;
 
@@ -79,6 +84,18 @@ final class ClusterView {
         long maxOffset = state.timeMicros() - sentMicros;
         timeOffsetMicros = timeKnown ? Math.max(minOffset, Math.min(timeOffsetMicros, maxOffset)) : minOffset;
         timeKnown = true;
+    }
+
+    void recordEpoch(Reply.NodeState state, long sentMicros) {
+        if (state.available() && sentMicros >= reportRequestMicros) {
+            reportedEpoch = state.epoch();
+            reportRequestMicros = sentMicros;
+        }
+    }
+
+    /** Returns whether an available node was asked at {@code timeMicros} or later, and had no map above {@code epoch}. */
+    boolean isConfirmedSince(long timeMicros, int epoch) {
+        return reportRequestMicros >= timeMicros && reportedEpoch <= epoch;
     }
 
     /** Prefers the bound site's opinion, since the two sides of a partition disagree. */

@@ -18,6 +18,7 @@ final class CompactOperation extends Operation {
     /** Any node can answer; {@code key} only selects a few. */
     CompactOperation(Dispatcher dispatcher, SessionState session, Key key, Callback<SessionState> callback) {
         super(dispatcher, key);
+        quota = dispatcher.partQuota;
         this.session = session;
         this.callback = callback;
         Context whole = session.getContext();

@@ -29,11 +29,18 @@ final class Dispatcher {
     final PingSchedule pings = new PingSchedule();
     final EngineCounters counters = new EngineCounters();
     final TimerTable<Operation> operations = new TimerTable<>();
-    final AttemptBudget retryBudget = new AttemptBudget(0.2);
-    final AttemptBudget hedgeBudget = new AttemptBudget(0.05);
+    final AttemptBudget retryBudget = new AttemptBudget(0.2, 100, 2000);
+    final HedgePolicy hedges = new HedgePolicy();
     final TokenKeyFetcher tokenKeys = new TokenKeyFetcher();
     final ReadCache cache = new ReadCache(this);
     final SeedDiscovery discovery;
+
+    /** Counts the calls of the application. */
+    final OperationQuota callQuota;
+    /** Counts the requests that those calls fan out to: the keys of multi-gets and batches, and compactions. */
+    final OperationQuota partQuota;
+    /** The size of the cache bounds its refreshes. */
+    final OperationQuota refreshQuota = new OperationQuota(Integer.MAX_VALUE);
 
     /** The site of the attempt that succeeded last. */
     @Nullable
@@ -50,6 +57,7 @@ final class Dispatcher {
     /** The chunks of a recent map; null until the first change. */
     private @Nullable ChunkedMap mapChunks;
 
+    private @Nullable ClusterMap fetchedMap;
     private @Nullable SiteSelector selector;
     private @Nullable Failure terminalFailure;
     private int attemptSequence;
@@ -59,6 +67,8 @@ final class Dispatcher {
     Dispatcher(EngineConfig config, EngineHost host) {
         this.config = config;
         this.host = host;
+        callQuota = new OperationQuota(config.maxOperations());
+        partQuota = new OperationQuota(Math.max(config.maxOperations(), EngineConfig.DEFAULT.maxOperations()));
         discovery = new SeedDiscovery(this);
         lastTickMicros = host.getMonotonicMicros();
         view = new ClusterView(lastTickMicros);
@@ -147,6 +157,23 @@ final class Dispatcher {
         operations.visitAll(operation -> operation.handleTimer(nowMicros));
     }
 
+    /**
+     * Returns whether a node has confirmed the engine's map, time and live set at {@code timeMicros} or later, and otherwise
+     * asks one. Those of an idle engine can be half a minute old, which is no ground for a permanent error.
+     */
+    boolean confirmState(long timeMicros, long nowMicros) {
+        if (selector == null) {
+            return false;
+        }
+        if (view.isConfirmedSince(timeMicros, getMap().getEpoch())) {
+            return true;
+        }
+        pings.recordUse();
+        pings.requestPing();
+        selector.getCurrent().requestStateSince(timeMicros, nowMicros);
+        return view.isConfirmedSince(timeMicros, getMap().getEpoch());
+    }
+
     /** Returns whether the caller should fetch the map of {@code epoch}; true for one caller at a time. */
     boolean tryStartMapFetch(int epoch, long nowMicros) {
         if (epoch <= getMap().getEpoch() || nowMicros < nextMapFetchMicros) {
@@ -172,9 +199,11 @@ final class Dispatcher {
         }
     }
 
+    /** Leaves the installation to the next tick: a reply may arrive within a call that iterates over the current map. */
     void handleFetchedMap(ClusterMap fetched) {
-        nextMapFetchMicros = Long.MIN_VALUE;
-        installMap(fetched, 0);
+        if (fetchedMap == null || fetched.getEpoch() > fetchedMap.getEpoch()) {
+            fetchedMap = fetched;
+        }
     }
 
     void handleTick() {
@@ -185,8 +214,24 @@ final class Dispatcher {
         long elapsedMicros = Math.min(nowMicros - lastTickMicros, MAX_ELAPSED_MICROS);
         lastTickMicros = nowMicros;
         retryBudget.recordElapsed(elapsedMicros);
-        hedgeBudget.recordElapsed(elapsedMicros);
+        hedges.recordElapsed(elapsedMicros);
         pings.recordIdleTime(operations.getSize() == 0 ? elapsedMicros : 0);
+        try {
+            maintainState(nowMicros, elapsedMicros);
+        } finally {
+            // An exception that recurs in each tick must not suspend the deadlines.
+            operations.visitDue(nowMicros, operation -> operation.handleTimer(nowMicros));
+            attempts.visitDue(nowMicros, attempt -> attempt.link.expireAttempt(attempt, nowMicros));
+        }
+    }
+
+    private void maintainState(long nowMicros, long elapsedMicros) {
+        if (fetchedMap != null) {
+            ClusterMap newMap = fetchedMap;
+            fetchedMap = null;
+            nextMapFetchMicros = Long.MIN_VALUE;
+            installMap(newMap, 0);
+        }
         links.handleTick(nowMicros, elapsedMicros);
         if (selector != null) {
             selector.handleTick(nowMicros, elapsedMicros);
@@ -194,8 +239,6 @@ final class Dispatcher {
         }
         discovery.handleTick(nowMicros);
         cache.handleTick(nowMicros);
-        operations.visitDue(nowMicros, operation -> operation.handleTimer(nowMicros));
-        attempts.visitDue(nowMicros, attempt -> attempt.link.expireAttempt(attempt, nowMicros));
     }
 
     /** Fails all current and future operations with {@code cause}, and closes all connections. */

@@ -29,6 +29,9 @@ public record EngineConfig(
         long returnPeriodMicros,
         int clusterId,
         CacheMode cacheMode) {
+    /** A century. Longer durations are reduced to it, so that no deadline overflows. */
+    private static final long MAX_DURATION_MICROS = 36_500L * 24 * 3600 * 1_000_000;
+
     public static final EngineConfig DEFAULT =
             new EngineConfig(List.of(), "", "", "", 5_000_000, 65_536, true, 5_000_000, 0, CacheMode.HOT_KEYS);
 
@@ -44,6 +47,8 @@ public record EngineConfig(
                             maxOperations,
                             returnPeriodMicros));
         }
+        timeoutMicros = Math.min(timeoutMicros, MAX_DURATION_MICROS);
+        returnPeriodMicros = Math.min(returnPeriodMicros, MAX_DURATION_MICROS);
     }
 
     public EngineConfig withSeeds(List<Address> value) {

@@ -133,6 +133,7 @@ final class MultiGet {
 
         KeyRead(int index, Context context, Request.ReadMode mode) {
             super(MultiGet.this.dispatcher, keys.get(index));
+            quota = dispatcher.partQuota;
             this.index = index;
             this.context = context;
             this.mode = mode;

@@ -208,6 +208,13 @@ final class NodeLink {
         }
     }
 
+    /** Sends a ping, however recent the last one is, unless that was sent at {@code timeMicros} or later. */
+    void requestStateSince(long timeMicros, long nowMicros) {
+        if (stateRequestMicros < timeMicros) {
+            sendPing(nowMicros);
+        }
+    }
+
     void handleTick(long nowMicros, long elapsedMicros) {
         if (connection == null) {
             return;
@@ -315,7 +322,11 @@ final class NodeLink {
             attempt.lastResort |= refusal.refusesLastResort();
             attempt.lastingRefusal = OutagePolicy.isLasting(refusal);
             attempt.operation.handleAttemptFailure(
-                    attempt, refusal.code(), refusal.message(), refusal.code() == ErrorCode.WRITE_ABORTED, nowMicros);
+                    attempt,
+                    StaleStatePolicy.interpretRefusal(attempt.operation, refusal.code(), nowMicros),
+                    refusal.message(),
+                    refusal.code() == ErrorCode.WRITE_ABORTED,
+                    nowMicros);
         } else {
             concurrency.recordReply(nowMicros - attempt.sentMicros - attempt.expectedMicros, inFlightCount);
             attempt.operation.handleAttemptSuccess(attempt, reply);
@@ -349,6 +360,7 @@ final class NodeLink {
         reconnectDelayMicros = MIN_RECONNECT_MICROS;
         stateRequested = false;
         dispatcher.view.recordTime(state, stateRequestMicros, nowMicros);
+        dispatcher.view.recordEpoch(state, stateRequestMicros);
         dispatcher.view.recordLiveNodes(state, dispatcher.isAtBoundSite(this), nowMicros);
         if (wasReady) {
             minPingMicros = Math.min(minPingMicros, nowMicros - stateRequestMicros);

@@ -36,6 +36,9 @@ abstract class Operation {
     final Dispatcher dispatcher;
     final Key key;
 
+    /** What the operation counts against. It must not change after the start. */
+    OperationQuota quota;
+
     long deadlineMicros;
 
     @Nullable
@@ -79,6 +82,7 @@ abstract class Operation {
     Operation(Dispatcher dispatcher, Key key) {
         this.dispatcher = dispatcher;
         this.key = key;
+        quota = dispatcher.callQuota;
     }
 
     /** Returns the request of a new attempt. {@link #hasAttemptInFlight} does not count that attempt yet. */
@@ -95,6 +99,11 @@ abstract class Operation {
     /** Returns the context under which a read is sent. It is empty for any other operation. */
     Context getReadContext() {
         return Context.EMPTY;
+    }
+
+    /** Returns the newest map epoch that the operation's session has seen. */
+    int getSessionEpoch() {
+        return getReadContext().getEpoch();
     }
 
     /** Returns whether an overdue reply causes a hedge. If not, the next attempt waits until the current one fails. */
@@ -128,14 +137,14 @@ abstract class Operation {
         Failure terminal = dispatcher.getTerminalFailure();
         if (terminal != null) {
             reportFailure(terminal.code(), terminal.message());
-        } else if (dispatcher.operations.getSize() >= dispatcher.config.maxOperations()) {
-            reportFailure(ErrorCode.OVERLOADED, "the client has its maximum number of operations in progress");
+        } else if (!quota.tryAcquire()) {
+            reportFailure(OperationQuota.EXHAUSTED.code(), OperationQuota.EXHAUSTED.message());
         } else {
             deadlineMicros = deadline;
             slot = dispatcher.operations.addElement(this, deadline);
             dispatcher.pings.recordOperation();
             dispatcher.retryBudget.recordOperation();
-            dispatcher.hedgeBudget.recordOperation();
+            dispatcher.hedges.recordOperation();
             Router.routeAttempt(this, nowMicros);
         }
     }
@@ -150,8 +159,7 @@ abstract class Operation {
             failWithLastCause();
         } else if (latestAttempt != null) {
             NodeLink link = latestAttempt.link;
-            // A node that has stopped answering does no work, so replacing its attempt adds no load.
-            if (allowsHedging() && (link.isSilent() || dispatcher.hedgeBudget.tryAcquire())) {
+            if (allowsHedging() && dispatcher.hedges.tryStartHedge(latestAttempt, nowMicros)) {
                 Router.routeAttempt(this, nowMicros);
             } else {
                 setTimer(nowMicros + RECHECK_MICROS);
@@ -186,7 +194,13 @@ abstract class Operation {
             dispatcher.servedFromCache = false;
             preferredNodeId = attempt.link.node.id();
             servedLocally = attempt.link.node.siteId() == binding.getSite().id();
-            completeOperation(reply);
+            try {
+                completeOperation(reply);
+            } catch (VirtualMachineError | LinkageError e) {
+                // The operation has no timer any more, so nothing else would end it.
+                reportFailure(ErrorCode.OVERLOADED, "the client could not process the reply: " + e);
+                throw e;
+            }
         }
     }
 
@@ -299,6 +313,7 @@ abstract class Operation {
         QueuePolicy.leaveQueue(this);
         dispatcher.operations.removeElement(slot);
         slot = INACTIVE;
+        quota.release();
     }
 
     /** Returns whether the operation awaits a reply from {@code link}, which it no longer does once it has ended. */

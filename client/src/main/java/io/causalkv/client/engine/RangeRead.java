@@ -11,6 +11,7 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 
 /**
@@ -29,6 +30,7 @@ final class RangeRead {
     private final Consumer<List<ReadResult>> pageListener;
     private final Callback<List<ReadResult>> callback;
     private final List<ReadResult> items = new ArrayList<>();
+    private final long readDeadlineMicros;
     private int snapshotCount;
 
     RangeRead(
@@ -36,12 +38,14 @@ final class RangeRead {
             SessionState session,
             KeyRange range,
             int pageLimit,
+            long readDeadlineMicros,
             Consumer<List<ReadResult>> pageListener,
             Callback<List<ReadResult>> callback) {
         this.dispatcher = dispatcher;
         this.session = session;
         this.range = range;
         this.pageLimit = pageLimit;
+        this.readDeadlineMicros = readDeadlineMicros;
         this.pageListener = pageListener;
         this.callback = callback;
         context = session.getContext();
@@ -50,7 +54,7 @@ final class RangeRead {
     void startSnapshot() {
         snapshotCount++;
         items.clear();
-        new PageRead(range, Request.Scan.NEW_SNAPSHOT, Operation.NO_NODE).startOperation();
+        new PageRead(range, Request.Scan.NEW_SNAPSHOT, Operation.NO_NODE).startRead();
     }
 
     private final class PageRead extends Operation {
@@ -62,6 +66,16 @@ final class RangeRead {
             this.remainingRange = remainingRange;
             this.snapshotId = snapshotId;
             preferredNodeId = holderId;
+        }
+
+        void startRead() {
+            long nowMicros = dispatcher.host.getMonotonicMicros();
+            startOperation(nowMicros, Math.min(nowMicros + dispatcher.config.timeoutMicros(), readDeadlineMicros));
+        }
+
+        @Override
+        int getSessionEpoch() {
+            return context.getEpoch();
         }
 
         @Override
@@ -89,7 +103,7 @@ final class RangeRead {
             }
             items.addAll(page.items());
             if (page.remainingRange() != null) {
-                new PageRead(page.remainingRange(), received.snapshotId(), preferredNodeId).startOperation();
+                new PageRead(page.remainingRange(), received.snapshotId(), preferredNodeId).startRead();
             } else {
                 session.applyRead(
                         context, received.page().context(), received.page().inherited());
@@ -99,7 +113,16 @@ final class RangeRead {
 
         @Override
         void reportFailure(ErrorCode code, String message) {
-            if (snapshotId != Request.Scan.NEW_SNAPSHOT && code.isRetryable() && snapshotCount < MAX_SNAPSHOT_COUNT) {
+            boolean isContinuation = snapshotId != Request.Scan.NEW_SNAPSHOT && code.isRetryable();
+            if (isContinuation && dispatcher.host.getMonotonicMicros() >= readDeadlineMicros) {
+                callback.handleFailure(new Failure(
+                        ErrorCode.TIMEOUT,
+                        String.format(
+                                Locale.ROOT,
+                                "only %d items of the range arrived within %d ms; raise the timeout, or read it page by page",
+                                items.size(),
+                                dispatcher.config.timeoutMicros() / 1000)));
+            } else if (isContinuation && snapshotCount < MAX_SNAPSHOT_COUNT) {
                 startSnapshot();
             } else {
                 callback.handleFailure(new Failure(code, message));

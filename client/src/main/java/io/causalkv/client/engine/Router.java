@@ -29,9 +29,7 @@ final class Router {
         }
         Shard target = dispatcher.getMap().findShard(operation.key.getLocator());
         if (target == null) {
-            operation.failOperation(
-                    ErrorCode.UNKNOWN_HOME,
-                    "home '%s' is not a site of the cluster".formatted(operation.key.getHome()));
+            StaleStatePolicy.handleUnknownHome(operation, nowMicros);
             return;
         }
         Binding route = operation.binding == null || operation.binding.isClosed()

@@ -12,7 +12,7 @@ import io.causalkv.core.map.ClusterMap;
  */
 final class TokenCompaction implements PolledTask {
     /** By this age, the frontier has covered a dot or its handoff, unless all of the dot's copies are unreachable. */
-    private static final long MAX_WAIT_MICROS = 3_000_000;
+    static final long MAX_WAIT_MICROS = 3_000_000;
 
     private final Dispatcher dispatcher;
     private final SessionState session;

@@ -56,6 +56,11 @@ final class WriteOperation extends Operation {
         return true;
     }
 
+    @Override
+    int getSessionEpoch() {
+        return session.getContext().getEpoch();
+    }
+
     /**
      * An import has thousands of writes in flight at each node, and hedges would repeat them at every garbage collection
      * pause. If the node is dead, the connection timeout of {@link NodeLink} fails the attempts.
@@ -72,10 +77,10 @@ final class WriteOperation extends Operation {
         int nearestMicros = Integer.MAX_VALUE;
         for (int index = 0; index < target.members().size(); index++) {
             Member member = target.members().get(index);
-            if (member.nodeId() != origin.id() && member.isActive() && dispatcher.view.isLive(member.nodeId())) {
-                nearestMicros = Math.min(
-                        nearestMicros,
-                        roundTrips.get(map.getNode(member.nodeId()).siteId()));
+            // The map may have changed while the operation was queued.
+            Node node = map.findNode(member.nodeId());
+            if (node != null && node.id() != origin.id() && member.isActive() && dispatcher.view.isLive(node.id())) {
+                nearestMicros = Math.min(nearestMicros, roundTrips.get(node.siteId()));
             }
         }
         return (nearestMicros == Integer.MAX_VALUE ? 0 : nearestMicros)

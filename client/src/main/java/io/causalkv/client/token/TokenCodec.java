@@ -138,13 +138,18 @@ public final class TokenCodec {
             return null;
         }
         var session = new SessionState(contents.context(), contents.versionFloor());
-        long aheadMicros = session.getMaxTimestamp() - clusterTimeMicros;
-        if (clusterTimeMicros != 0 && aheadMicros > MAX_AHEAD_MICROS) {
+        if (isAheadOfTime(session, clusterTimeMicros)) {
+            long aheadMicros = session.getMaxTimestamp() - clusterTimeMicros;
             throw new InvalidInputException(
                     ErrorCode.TOKEN_FROM_FUTURE,
                     String.format(Locale.ROOT, "token is %d s ahead of the cluster's time", aheadMicros / 1_000_000));
         }
         return session;
+    }
+
+    /** Returns whether the token of {@code session} is refused at {@code clusterTimeMicros}, which is 0 if unknown. */
+    public static boolean isAheadOfTime(SessionState session, long clusterTimeMicros) {
+        return clusterTimeMicros != 0 && session.getMaxTimestamp() - clusterTimeMicros > MAX_AHEAD_MICROS;
     }
 
     /** Decodes a token of any cluster for display, without verifying its signature. */

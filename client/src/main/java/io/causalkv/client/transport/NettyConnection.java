@@ -9,7 +9,6 @@ import io.causalkv.core.wire.Fields;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.ReplyCodec;
 import io.causalkv.core.wire.Request;
-import io.causalkv.core.wire.RequestCodec;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -25,7 +24,6 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -88,7 +86,7 @@ final class NettyConnection implements Connection {
         long previousReplyCount = lane.replyCount;
         loop.schedule(
                 () -> {
-                    if (lane.requestCount == previousReplyCount && lane.unsentRequests.isEmpty()) {
+                    if (lane.requestCount == previousReplyCount) {
                         bulkLane = null;
                         lane.closeChannel();
                     } else if (!closed) {
@@ -124,32 +122,26 @@ final class NettyConnection implements Connection {
     /** One socket. */
     @SuppressWarnings("FutureReturnValueIgnored") // Failures reach failConnection through listeners and the pipeline.
     private final class Lane extends FrameDecoder {
-        /** The requests that wait for the connection; the engine's concurrency limit bounds them. */
-        private final List<Request> unsentRequests = new ArrayList<>();
+        private final RequestWriter writer = new RequestWriter(this::refuseRequest);
 
         private @Nullable Channel channel;
-        private @Nullable FrameWriter writer;
+        private boolean connectStarted;
         private long requestCount;
         private long replyCount;
 
         void writeRequest(Request request) {
-            if (writer == null) {
-                if (unsentRequests.isEmpty()) {
-                    startConnect();
-                }
-                unsentRequests.add(request);
-                return;
+            if (!connectStarted) {
+                connectStarted = true;
+                startConnect();
             }
-            try {
-                writer.writeFrame(RequestCodec::writeRequest, request);
-                requestCount++;
-            } catch (OutOfMemoryError e) {
-                refuseRequest(request, "the client has no memory for the request: " + e.getMessage());
-            }
+            requestCount++;
+            writer.writeRequest(request);
         }
 
         /** Answers a request of which nothing was sent. Without its hello, the socket must send nothing else. */
-        private void refuseRequest(Request request, String message) {
+        private void refuseRequest(Request request, OutOfMemoryError cause) {
+            requestCount--;
+            String message = "the client has no memory for the request: " + cause.getMessage();
             loop.execute(() -> deliverReply(new Reply.Failure(request.id(), ErrorCode.OVERLOADED, message)));
             if (request instanceof Request.Hello) {
                 closeChannel();
@@ -206,9 +198,12 @@ final class NettyConnection implements Connection {
         @Override
         public void channelActive(ChannelHandlerContext context) {
             established = true;
-            writer = new FrameWriter(context.channel());
-            unsentRequests.forEach(this::writeRequest);
-            unsentRequests.clear();
+            writer.startWriting(context.channel());
+        }
+
+        @Override
+        protected boolean buffersLargeFramesOnHeap() {
+            return true;
         }
 
         @Override

@@ -99,7 +99,7 @@ public final class NodeConnection implements AutoCloseable {
                                             "no reply from %s within %d ms",
                                             address,
                                             timeout.toMillis()))),
-                    timeout.toNanos(),
+                    TimeUnit.NANOSECONDS.convert(timeout),
                     TimeUnit.NANOSECONDS);
             reply.whenComplete((result, error) -> timer.cancel(false));
             connection.sendRequest(request);

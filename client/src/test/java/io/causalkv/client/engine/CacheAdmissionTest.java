@@ -188,6 +188,44 @@ class CacheAdmissionTest extends EngineFixture {
         assertThat(isCached()).isTrue();
     }
 
+    @Test
+    void doesNotCountRefreshesAgainstTheOperationLimit() {
+        restartEngine(EngineConfig.DEFAULT.withSite("s3").withMaxOperations(1));
+        cacheKey();
+
+        for (int index = 0; index < 20; index++) {
+            assertThat(isCached()).isTrue();
+            runPut().getResult();
+        }
+    }
+
+    @Test
+    void refreshesWithStableReadsOnlyWhileNoOtherSessionReads() {
+        cacheKey();
+        readStably(4);
+        assertThat(getLastRefresh().stable()).isTrue();
+
+        assertThat(isCached()).isFalse();
+        readStably(1);
+
+        assertThat(getLastRefresh().stable()).isFalse();
+        assertThat(isCached()).isTrue();
+    }
+
+    private void readStably(int secondCount) {
+        for (int index = 0; index < 20 * secondCount; index++) {
+            engine.getValue(SessionState.createStable(Context.EMPTY, 0), KEY, new Outcome<>());
+            cluster.runFor(SECOND_MICROS / 20);
+        }
+    }
+
+    private Request.Get getLastRefresh() {
+        return cluster.listRequests(Request.Get.class).stream()
+                .filter(get -> get.mode() == Request.ReadMode.CACHE_REFRESH)
+                .reduce((earlier, later) -> later)
+                .orElseThrow();
+    }
+
     private Reply createReply(Request.Get get) {
         long writeCount = cluster.getClusterTime() / writeIntervalMicros;
         long position = 1 + writeCount * writeIntervalMicros;

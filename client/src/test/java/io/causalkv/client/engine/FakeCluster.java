@@ -60,6 +60,9 @@ final class FakeCluster implements EngineHost {
         /** Whether data requests are answered within the call that sends them, as by the node of a Redis port. */
         boolean inProcess;
 
+        /** Whether pings and requests for the map are answered within the call too. */
+        boolean answersControlInProcess;
+
         long serviceMicros;
         long busyUntilMicros;
         /** The queueing delay above which the node sheds requests. */
@@ -82,6 +85,10 @@ final class FakeCluster implements EngineHost {
     final List<Integer> openConnections = new ArrayList<>();
 
     boolean siteIndependent;
+    boolean ticksPaused;
+
+    /** By how much the cluster's time has stepped forward. */
+    long timeStepMicros;
 
     /** Returns the nodes at the IP addresses of a host name and port. */
     Function<Address, List<Integer>> resolver = address -> List.of(address.port() - 1);
@@ -203,7 +210,7 @@ final class FakeCluster implements EngineHost {
     }
 
     long getClusterTime() {
-        return START_TIME_MICROS + nowMicros;
+        return START_TIME_MICROS + nowMicros + timeStepMicros;
     }
 
     @Override
@@ -236,7 +243,9 @@ final class FakeCluster implements EngineHost {
 
     private void scheduleTick(ClientEngine engine) {
         scheduleEvent(ClientEngine.TICK_MICROS, () -> {
-            engine.handleTick();
+            if (!ticksPaused) {
+                engine.handleTick();
+            }
             scheduleTick(engine);
         });
     }
@@ -307,7 +316,7 @@ final class FakeCluster implements EngineHost {
             if (request instanceof Request.Hello hello) {
                 site = hello.site();
             }
-            if (node.inProcess && !isControl(request)) {
+            if (isControl(request) ? node.answersControlInProcess : node.inProcess) {
                 listener.handleReply(executeRequest(nodeId, request));
                 return;
             }

@@ -3,11 +3,16 @@ package io.causalkv.client.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.client.model.Failure;
+import io.causalkv.client.model.Mutation;
+import io.causalkv.client.model.ReadResult;
+import io.causalkv.client.model.WriteOutcome;
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.wire.Request;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -157,6 +162,29 @@ class OverloadTest extends EngineFixture {
         assertThat(outcome.getFailure().code()).isEqualTo(ErrorCode.OVERLOADED);
         assertThat(outcome.getFailure().isIndeterminate()).isFalse();
         assertThat(outcome.latencyMicros).isZero();
+    }
+
+    @Test
+    void countsEachMultiGetAndBatchAsOneOperation() {
+        restartEngine(CONFIG.withMaxOperations(2));
+        List<Key> keys = IntStream.range(0, 10)
+                .mapToObj(index -> Key.of("carts", "user" + index))
+                .toList();
+        for (int round = 0; round < 2; round++) {
+            var read = new Outcome<List<ReadResult>>();
+            var batch = new Outcome<List<WriteOutcome>>();
+            var excess = new Outcome<List<ReadResult>>();
+
+            engine.getValues(session, keys, read);
+            engine.writeBatch(
+                    session, keys.stream().map(key -> new Mutation(key, VALUE)).toList(), batch);
+            engine.getValues(session, keys, excess);
+            cluster.runFor(1_000_000);
+
+            assertThat(read.getResult()).hasSize(10);
+            assertThat(batch.getResult()).extracting(WriteOutcome::failure).containsOnlyNulls();
+            assertThat(excess.getFailure().code()).isEqualTo(ErrorCode.OVERLOADED);
+        }
     }
 
     @Test

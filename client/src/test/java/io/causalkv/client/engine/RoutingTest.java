@@ -8,6 +8,7 @@ import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
+import io.causalkv.core.context.Context;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
@@ -142,7 +143,33 @@ class RoutingTest extends EngineFixture {
                 callback -> engine.getValue(session, Key.of("carts", "mars", "alice", ""), callback));
 
         assertThat(outcome.getFailure().code()).isEqualTo(ErrorCode.UNKNOWN_HOME);
-        assertThat(outcome.latencyMicros).isZero();
+        assertThat(outcome.latencyMicros).isLessThanOrEqualTo(ClientEngine.TICK_MICROS);
+        assertThat(cluster.listRequests(Request.Get.class)).isEmpty();
+    }
+
+    @Test
+    void hedgesOneInTwentyReadsOfANodeThatIsBusyWithEach() {
+        cluster.nodes.get(0).serviceMicros = 35_000;
+        cluster.nodes.get(1).serviceMicros = 35_000;
+
+        for (int index = 0; index < 800; index++) {
+            runGet().getResult();
+        }
+
+        assertThat(engine.getCounters().getHedgeCount()).isBetween(1L, 5L + 800 / 20);
+    }
+
+    @Test
+    void leavesANodeThatAnswersOnlyPingsAfterTheHedgesAreUsedUp() {
+        cluster.nodes.get(0).interceptor =
+                request -> request instanceof Request.Get ? new Reply.Done(-1, Context.EMPTY) : null;
+
+        for (int index = 0; index < 20; index++) {
+            Outcome<ReadResult> outcome = runGet();
+
+            assertThat(outcome.getResult().isFound()).isFalse();
+            assertThat(outcome.latencyMicros).isLessThan(700_000);
+        }
     }
 
     @Test

@@ -202,6 +202,21 @@ class WriteTest extends EngineFixture {
     }
 
     @Test
+    void dropsTheReplicatedWritesOfEarlierBatches() {
+        for (int batchIndex = 0; batchIndex < 10; batchIndex++) {
+            String prefix = batchIndex + "-";
+            List<Mutation> mutations = IntStream.range(0, 100)
+                    .mapToObj(index -> new Mutation(Key.of("carts", prefix + index), VALUE))
+                    .toList();
+
+            cluster.<List<WriteOutcome>>runOperation(callback -> engine.writeBatch(session, mutations, callback));
+
+            assertThat(session.getContext().getDotCount()).isEqualTo(100);
+            cluster.runFor(2 * FakeCluster.FRONTIER_LAG_MICROS);
+        }
+    }
+
+    @Test
     void reportsEachWriteOfABatchSeparately() {
         List<Mutation> mutations =
                 List.of(new Mutation(Key.of("carts", "mars", "bob", ""), VALUE), new Mutation(KEY, null));

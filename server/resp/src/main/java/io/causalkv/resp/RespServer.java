@@ -5,9 +5,8 @@ import io.causalkv.client.engine.ClientEngine;
 import io.causalkv.client.engine.EngineConfig;
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.client.model.Address;
-import io.causalkv.client.model.Failure;
 import io.causalkv.client.token.TokenCodec;
-import io.causalkv.core.InvalidInputException;
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.map.Node;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.site.SiteSession;
@@ -114,27 +113,25 @@ final class RespServer implements ConnectionAcceptor.Port {
         return engine;
     }
 
-    /** Reports the token's session: within the call, unless the frontier must first cover it. */
+    /** Reports the token's session: within the call, unless the frontier must first cover it or its time needs a check. */
     void decodeToken(Principal principal, byte[] token, Callback<SessionState> callback) {
         decodeToken(principal, token, callback, TOKEN_RETRY_COUNT);
     }
 
     private void decodeToken(Principal principal, byte[] token, Callback<SessionState> callback, int retryCount) {
-        SessionState session;
-        try {
-            session = tokens.decodeToken(
-                    principal,
-                    TokenCodec.decodeBase64(Arguments.toText(token)),
-                    getEngine().getClusterTimeMicros());
-        } catch (InvalidInputException e) {
-            if (e.getCode().isRetryable() && retryCount > 0) {
-                scheduleTask(() -> decodeToken(principal, token, callback, retryCount - 1), TOKEN_RETRY_MILLIS);
-            } else {
-                callback.handleFailure(new Failure(e.getCode(), String.valueOf(e.getMessage())));
-            }
-            return;
-        }
-        callback.handleSuccess(session);
+        getEngine()
+                .importToken(
+                        timeMicros -> tokens.decodeToken(
+                                principal, TokenCodec.decodeBase64(Arguments.toText(token)), timeMicros),
+                        Callback.of(callback::handleSuccess, failure -> {
+                            if (failure.code() == ErrorCode.REPLICA_BEHIND && retryCount > 0) {
+                                scheduleTask(
+                                        () -> decodeToken(principal, token, callback, retryCount - 1),
+                                        TOKEN_RETRY_MILLIS);
+                            } else {
+                                callback.handleFailure(failure);
+                            }
+                        }));
     }
 
     /** Encodes {@code session} exactly, whatever its size. */

@@ -7,6 +7,11 @@ import io.causalkv.client.engine.Callback;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
+import io.causalkv.core.Limits;
+import io.causalkv.core.Version;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
 import io.causalkv.simulator.scenario.Fault;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +64,37 @@ class RangeSnapshotTest {
         cluster.runUntil(() -> !results.isEmpty(), 4 * SECOND);
 
         assertThat(results.getFirst()).extracting(ReadResult::key).isEqualTo(FIELDS);
+    }
+
+    @Test
+    void doublesThePagesOfALargeRange() {
+        for (int index = 0; index < 25; index++) {
+            var versions = new ArrayList<Version>();
+            writer.checked.putValue(
+                    FIELDS.get(index),
+                    1 << 20,
+                    Callback.of(versions::add, failure -> assertThat(failure).isNull()));
+            cluster.runUntil(() -> !versions.isEmpty(), 5 * SECOND);
+        }
+        cluster.runFor(2 * SECOND);
+        int nodeId = ScriptedCluster.MAP
+                .findShard(MESSAGE.getLocator())
+                .members()
+                .getFirst()
+                .nodeId();
+        var itemCounts = new ArrayList<Integer>();
+
+        long snapshotId = Request.Scan.NEW_SNAPSHOT;
+        for (byte[] sortKey = {}; sortKey != null; ) {
+            var range = new KeyRange(MESSAGE.withSortKey(sortKey), null);
+            var reply = (Reply.SnapshotPage) cluster.sendRequest(
+                    nodeId, new Request.Scan(0, range, Limits.MAX_SCAN_ITEMS, Context.EMPTY, false, false, snapshotId));
+            itemCounts.add(reply.page().items().size());
+            snapshotId = reply.snapshotId();
+            sortKey = reply.page().nextSortKey();
+        }
+
+        assertThat(itemCounts).containsExactly(1, 1, 2, 4, 8, 8, 1);
     }
 
     private void startRead(int siteId) {

@@ -23,6 +23,9 @@ final class RangeSnapshots {
     /** For how many failure timeouts a snapshot waits for the request of its next page. */
     private static final int IDLE_TIMEOUTS = 5;
 
+    /** Pages double up to this size, so that the largest range takes few round trips. One more value still fits a frame. */
+    private static final int MAX_LATER_PAGE_BYTES = 8 << 20;
+
     private static final Comparator<Reply.Item> ITEM_ORDER =
             Comparator.comparing(Reply.Item::sortKey, Arrays::compareUnsigned);
 
@@ -149,14 +152,15 @@ final class RangeSnapshots {
 
     private Reply takePage(Request.Scan request, long snapshotId, Snapshot snapshot, int startIndex) {
         List<Reply.Item> items = snapshot.result.items();
+        long sentBytes = items.subList(0, startIndex).stream()
+                .mapToLong(RangeSnapshots::countPageBytes)
+                .sum();
+        long maxPageBytes = Math.clamp(sentBytes, ScanService.MAX_PAGE_BYTES, MAX_LATER_PAGE_BYTES);
         int endIndex = startIndex;
         for (long pageBytes = 0;
-                endIndex < items.size()
-                        && endIndex - startIndex < request.limit()
-                        && pageBytes < ScanService.MAX_PAGE_BYTES;
+                endIndex < items.size() && endIndex - startIndex < request.limit() && pageBytes < maxPageBytes;
                 endIndex++) {
-            pageBytes +=
-                    items.get(endIndex).sortKey().length + items.get(endIndex).value().length;
+            pageBytes += countPageBytes(items.get(endIndex));
         }
         if (endIndex > snapshot.sentCount) {
             long newBytes = countBytes(items.subList(Math.max(startIndex, snapshot.sentCount), endIndex));
@@ -176,5 +180,9 @@ final class RangeSnapshots {
                         List.copyOf(items.subList(startIndex, endIndex)),
                         endIndex < items.size() ? items.get(endIndex).sortKey() : null,
                         snapshot.result.inherited()));
+    }
+
+    private static int countPageBytes(Reply.Item item) {
+        return item.sortKey().length + item.value().length;
     }
 }

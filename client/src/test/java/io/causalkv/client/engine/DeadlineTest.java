@@ -1,0 +1,88 @@
+package io.causalkv.client.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.causalkv.client.model.Address;
+import io.causalkv.client.model.ReadResult;
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.KeyRange;
+import io.causalkv.core.Limits;
+import io.causalkv.core.Version;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Every operation ends, and within its timeout. */
+class DeadlineTest extends EngineFixture {
+    private static final KeyRange RANGE = new KeyRange(KEY, null);
+
+    @Test
+    void appliesOneTimeoutToAllPagesOfARange() {
+        restartEngine(CONFIG.withSite("s3"));
+        serveEndlessRange();
+
+        Outcome<List<ReadResult>> outcome = cluster.runOperation(callback -> engine.getRange(session, RANGE, callback));
+
+        assertThat(outcome.getFailure().code()).isEqualTo(ErrorCode.TIMEOUT);
+        assertThat(outcome.latencyMicros).isBetween(5_000_000L, 5_020_000L);
+    }
+
+    @Test
+    void worksWithTheLargestDurations() {
+        cluster.runFor(2_000_000); // Only a positive monotonic time overflows.
+        restartEngine(CONFIG.withSeeds(List.of(new Address("host", 1)))
+                .withTimeoutMicros(Long.MAX_VALUE)
+                .withReturnPeriodMicros(Long.MAX_VALUE));
+        cluster.nodes.get(0).extraDelayMicros = 15_000;
+
+        assertThat(runPut().getResult()).isEqualTo(runGet().getResult().version());
+    }
+
+    @Test
+    void failsAnOperationWhoseReplyExhaustsTheHeap() {
+        serveEndlessRange();
+        var outcome = new Outcome<List<ReadResult>>();
+        engine.readRange(
+                session,
+                RANGE,
+                Limits.MAX_SCAN_ITEMS,
+                page -> {
+                    throw new OutOfMemoryError("Java heap space");
+                },
+                outcome);
+
+        assertThatThrownBy(() -> cluster.runFor(100_000)).isInstanceOf(OutOfMemoryError.class);
+
+        assertThat(outcome.isDone()).isTrue();
+        assertThat(outcome.getFailure().code()).isEqualTo(ErrorCode.OVERLOADED);
+    }
+
+    @Test
+    void endsAnOperationAlthoughATickThrows() {
+        restartEngine(CONFIG.withTimeoutMicros(100_000).withSeeds(List.of(new Address("host", 1))));
+        cluster.nodes.forEach(node -> node.mode = FakeCluster.Mode.STOPPED);
+        cluster.runFor(10_000_000);
+        cluster.ticksPaused = true;
+        var outcome = new Outcome<ReadResult>();
+        engine.getValue(session, KEY, outcome);
+        cluster.runFor(3_000_000);
+        assertThat(outcome.isDone()).isFalse();
+        cluster.resolver = address -> {
+            throw new IllegalStateException("no resolver");
+        };
+
+        assertThatThrownBy(engine::handleTick).hasMessage("no resolver");
+
+        assertThat(outcome.isDone()).isTrue();
+    }
+
+    private void serveEndlessRange() {
+        var item = new Reply.Item(new byte[1], new Version(1, 0), VALUE);
+        cluster.nodes.forEach(node -> node.interceptor = request -> request instanceof Request.Scan
+                ? new Reply.SnapshotPage(2, new Reply.Page(request.id(), Context.EMPTY, List.of(item), new byte[2]))
+                : null);
+    }
+}
