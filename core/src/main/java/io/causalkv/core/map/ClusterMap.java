@@ -5,8 +5,10 @@ import io.causalkv.core.Locator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -27,6 +29,8 @@ public final class ClusterMap {
     private final @Nullable Node[] nodesById;
     /** The upper 32 bits of the locators of each element of {@code rings}, ascending. */
     private final int[] ringKeys;
+
+    private final Map<Integer, String> siteNamesByTag = new HashMap<>();
     /** Null if every keyspace is writable. */
     private final @Nullable Set<String> writableKeyspaceNames;
 
@@ -60,6 +64,7 @@ public final class ClusterMap {
         this.clusterId = clusterId;
         this.epoch = epoch;
         this.sites = List.copyOf(sites);
+        sites.forEach(site -> siteNamesByTag.put(Locator.computeTag(site.name()), site.name()));
         this.nodes = List.copyOf(nodes);
         this.keyspaces = List.copyOf(keyspaces);
         this.shards = List.copyOf(shards);
@@ -167,6 +172,12 @@ public final class ClusterMap {
                 .filter(site -> site.name().equals(name))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Returns whether the home of {@code key} is not a site, although it has the tag of one, and so has a shard. */
+    public boolean hasCollidingHome(Key key) {
+        String siteName = siteNamesByTag.get(Locator.getHomeTag(key.getLocator()));
+        return siteName != null && !siteName.equals(key.getHome());
     }
 
     /** Returns false if {@link Keyspace#isListingRequired} and the keyspace of {@code key} is not listed. */

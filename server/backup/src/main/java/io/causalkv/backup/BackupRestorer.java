@@ -12,6 +12,7 @@ import io.causalkv.backup.load.BulkLoader;
 import io.causalkv.backup.load.CheckedSource;
 import io.causalkv.backup.load.LoadState;
 import io.causalkv.backup.load.LoadTarget;
+import io.causalkv.core.Locator;
 import io.causalkv.core.Version;
 import io.causalkv.core.map.Node;
 import io.causalkv.protocol.message.PurgeHold;
@@ -95,10 +96,12 @@ public record BackupRestorer(LoadTarget target) {
                     + "). Restore it into a new one, which refuses the sessions that have seen later writes,"
                     + " or add --lost-shards");
         }
+        // Earlier releases accepted any home that has the tag of a site, so the names need not match.
         List<String> missingHomes = manifest.parts().stream()
                 .flatMap(part -> part.homes().stream())
                 .distinct()
-                .filter(home -> target.map().findSite(home) == null)
+                .filter(home -> target.map().getSites().stream()
+                        .noneMatch(site -> Locator.computeTag(site.name()) == Locator.computeTag(home)))
                 .toList();
         if (!missingHomes.isEmpty()) {
             throw new IllegalArgumentException("the backup has keys whose homes are not sites of this cluster: "
@@ -151,7 +154,9 @@ public record BackupRestorer(LoadTarget target) {
 
     private CheckedSource checkBackup(BackupDirectory directory, Manifest manifest, PurgeHold hold) throws IOException {
         BackupBlocks blocks = BackupBlocks.verifyBlocks(
-                directory, manifest, reportItems(manifest, target.progress(), item -> target.checkKey(item.key())));
+                directory,
+                manifest,
+                reportItems(manifest, target.progress(), item -> target.checkKeyspace(item.key())));
         var source = new BlockSource(
                 blocks.getBlockCount(),
                 index -> blocks.readBlock(index).stream()

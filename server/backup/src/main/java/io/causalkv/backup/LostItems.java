@@ -62,7 +62,7 @@ record LostItems(ClusterMap map, Map<Integer, LossExtent> extentsByShardId, Surv
         for (DumpEntry survivor : survivors.fetchEntries(shardId, List.copyOf(itemsByKey.keySet()))) {
             Item item = itemsByKey.get(survivor.key());
             if (item != null
-                    && survivor.version().timestamp() <= purgeHorizon
+                    && !isOrderedByVersion(survivor.version(), purgeHorizon)
                     && !item.version().isNewerThan(survivor.version())) {
                 itemsByKey.remove(survivor.key());
             }
@@ -71,5 +71,12 @@ record LostItems(ClusterMap map, Map<Integer, LossExtent> extentsByShardId, Surv
                 .map(item -> item.toValue(
                         new Version(purgeHorizon + 1, item.version().timestamp())))
                 .toList();
+    }
+
+    /** Returns whether {@code survivor} is above every raised item, or is one, so that the higher version rightly wins. */
+    private static boolean isOrderedByVersion(Version survivor, long purgeHorizon) {
+        boolean isRaised =
+                survivor.timestamp() == purgeHorizon + 1 && survivor.id() > 0 && survivor.id() <= purgeHorizon;
+        return isRaised || survivor.timestamp() > purgeHorizon + 1;
     }
 }

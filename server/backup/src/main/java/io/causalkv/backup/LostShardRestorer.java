@@ -33,7 +33,6 @@ public record LostShardRestorer(LoadTarget target) {
             "A key whose later writes are lost has its value from the backup, even for the"
                     + " sessions that made or read those writes. A key whose delete is lost exists again.";
 
-    private static final long OLDEST_TIMESTAMP = 1;
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
     /**
@@ -121,9 +120,9 @@ public record LostShardRestorer(LoadTarget target) {
         for (PurgeHold hold : holds.listHolds()) {
             if (hold.isActive() && hold.name().startsWith(namePrefix)) {
                 return hold.mergeWith(
-                        PurgeHold.createActive(hold.name(), hold.owner(), OLDEST_TIMESTAMP, maxTimestamp, 1));
+                        PurgeHold.createActive(hold.name(), hold.owner(), PurgeHold.OLDEST_TIMESTAMP, maxTimestamp, 1));
             }
         }
-        return holds.createHold(ClusterHolds.createUniqueName(namePrefix), OLDEST_TIMESTAMP, maxTimestamp, 1);
+        return holds.createHold(ClusterHolds.createUniqueName(namePrefix), PurgeHold.OLDEST_TIMESTAMP, maxTimestamp, 1);
     }
 }

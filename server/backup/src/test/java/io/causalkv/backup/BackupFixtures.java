@@ -105,10 +105,15 @@ final class BackupFixtures {
     }
 
     static LocalCluster startCluster(String topology) throws IOException {
-        return LocalCluster.startTemporary(new ClusterOptions(TopologyReader.parseText("test", topology))
+        return LocalCluster.startTemporary(
+                createOptions(topology).setConfigCustomizer(BackupFixtures::purgeTombstonesEarly));
+    }
+
+    /** Returns the options of a small cluster with the default maximum version age. */
+    static ClusterOptions createOptions(String topology) {
+        return new ClusterOptions(TopologyReader.parseText("test", topology))
                 .setHeapBytes(256L << 20)
-                .setStorageMemoryBytes(32L << 20)
-                .setConfigCustomizer(BackupFixtures::purgeTombstonesEarly));
+                .setStorageMemoryBytes(32L << 20);
     }
 
     private static NodeConfig purgeTombstonesEarly(NodeConfig config) {

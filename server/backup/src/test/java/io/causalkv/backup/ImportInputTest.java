@@ -69,7 +69,7 @@ class ImportInputTest {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        cluster = BackupFixtures.startCluster("sites: {a: {}, b: {}, c: {}}");
+        cluster = LocalCluster.startTemporary(BackupFixtures.createOptions("sites: {a: {}, b: {}, c: {}}"));
         client = BackupFixtures.connectClient(cluster, "a");
         holds = new ClusterHolds(cluster.getMap(), BackupFixtures::connectToNode, "");
     }

@@ -5,8 +5,14 @@ import static io.causalkv.backup.BackupFixtures.listKeys;
 import static io.causalkv.backup.BackupFixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causalkv.backup.file.BackupDirectory;
+import io.causalkv.backup.file.BackupWriter;
+import io.causalkv.backup.file.Item;
+import io.causalkv.backup.file.Manifest;
+import io.causalkv.backup.file.PartBuilder;
+import io.causalkv.backup.hold.ClusterHolds;
 import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.Session;
 import io.causalkv.client.model.ReadResult;
@@ -15,8 +21,10 @@ import io.causalkv.cluster.FaultAction;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.cluster.NodeInfo;
 import io.causalkv.core.Key;
+import io.causalkv.core.Version;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
+import io.causalkv.core.map.Shard;
 import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.admin.LostShards;
 import java.io.IOException;
@@ -31,6 +39,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LostShardRestoreTest {
     @TempDir
@@ -82,8 +92,9 @@ class LostShardRestoreTest {
     }
 
     /** Both items are below the purge horizon and in one partition, which is the unit of damage. */
-    @Test
-    void fillsARangeThatIsDamagedOnEveryReplicaAndKeepsItsNewerRows() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fillsARangeThatIsDamagedOnEveryReplicaAndKeepsItsNewerRows(boolean isImporting) throws Exception {
         try (LocalCluster cluster = BackupFixtures.startCluster("sites: {a: {}, b: {}, c: {}}");
                 CausalKvClient client = BackupFixtures.connectClient(cluster, "a")) {
             Key damagedKey = Key.of("carts", null, "alice", "1");
@@ -102,6 +113,11 @@ class LostShardRestoreTest {
                     waitUntil(() ->
                             admin.fetchLossExtents().stream().allMatch(extent -> extent.purgeHorizon() > editedMicros));
                 }
+            }
+
+            if (isImporting) {
+                importPart(cluster, client, 0, editedKey, "newer");
+                waitUntilImportLimitsHorizons(cluster);
             }
 
             cluster.injectFaults(Stream.of("a", "b", "c")
@@ -124,6 +140,67 @@ class LostShardRestoreTest {
 
             assertThat(session.getValue(damagedKey).value()).isEqualTo(value);
             assertThat(session.getValue(editedKey).getText()).isEqualTo("newer");
+            if (isImporting) {
+                importPart(cluster, client, 1, damagedKey, "imported later");
+                assertThat(session.getValue(damagedKey).getText()).isEqualTo("imported later");
+            }
+        }
+    }
+
+    @Test
+    void fillsAShardWithKeysOfAKeyspaceThatIsNotListed() throws Exception {
+        String topology = """
+                sites: {a: {region: eu}, b: {region: eu}, c: {region: eu}, d: {region: na}}
+                keyspaces: {orders: {regions: [eu]}}
+                """;
+        try (LocalCluster cluster = BackupFixtures.startCluster(topology);
+                CausalKvClient client = BackupFixtures.connectClient(cluster, "d")) {
+            ClusterMap map = cluster.getMap();
+            Key key = Key.of("legacy", "a", "1", "");
+            Session session = client.openSession();
+            Version version = session.putText(Key.of("orders", "1"), "");
+            var backup = new BackupDirectory(directory.resolve("backup"));
+            try (BackupWriter writer = backup.createWriter()) {
+                PartBuilder part = writer.createPart(0, 1 << 20);
+                part.addItem(new Item(key, version, "backed up".getBytes(StandardCharsets.UTF_8)));
+                writer.writeManifest(Manifest.createManifest(
+                        map.getClusterId(), version.timestamp(), List.of(part.finishPart()), Map.of()));
+            }
+            Shard shard = map.findShard(key.getLocator());
+            cluster.injectFaults(shard.members().stream()
+                    .map(member -> Fault.of(
+                            FaultAction.WIPE,
+                            "site:" + map.getSiteOf(member.nodeId()).name()))
+                    .toList());
+            cluster.healAll();
+            var lostShards = new LostShards(map, BackupFixtures::connectToNode);
+            waitUntil(() -> lostShards.listShardIds().size() == map.getShards().size());
+
+            new LostShardRestorer(BackupFixtures.createTarget(cluster, client, directory, Progress.IGNORED))
+                    .restoreShards(backup, true);
+
+            assertThat(session.getValue(key).getText()).isEqualTo("backed up");
+            assertThatThrownBy(() -> session.putText(key, "new")).hasMessageContaining("UNKNOWN_KEYSPACE");
+        }
+    }
+
+    private void importPart(LocalCluster cluster, CausalKvClient client, int index, Key key, String value)
+            throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("part.jsonl"), "{\"key\":\"%s\",\"value\":\"%s\"}".formatted(key, value));
+        new Importer(BackupFixtures.createTarget(cluster, client, directory, Progress.IGNORED))
+                .importFile(file, new Importer.Part("catalog", index, 2), _ -> {});
+    }
+
+    private static void waitUntilImportLimitsHorizons(LocalCluster cluster) throws Exception {
+        try (var holds = new ClusterHolds(cluster.getMap(), BackupFixtures::connectToNode, "")) {
+            long minTimestamp = holds.listHolds().getFirst().minTimestamp();
+            for (Node node : cluster.getMap().getNodes()) {
+                try (AdminClient admin = AdminClient.connect(connectToNode(node))) {
+                    waitUntil(() -> admin.fetchLossExtents().stream()
+                            .allMatch(extent -> extent.purgeHorizon() >= minTimestamp - 2));
+                }
+            }
         }
     }
 

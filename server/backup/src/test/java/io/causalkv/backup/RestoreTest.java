@@ -18,6 +18,7 @@ import io.causalkv.client.Session;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.core.Key;
+import io.causalkv.core.Locator;
 import io.causalkv.core.Version;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -186,6 +187,28 @@ class RestoreTest {
         assertThat(client.openSession().getValues(KEYS.subList(0, 2)))
                 .extracting(ReadResult::getText)
                 .containsExactly(null, VALUE);
+    }
+
+    @Test
+    void refusesNewKeysWhoseHomeOnlyHasTheTagOfASiteButRestoresExistingOnes() throws IOException {
+        String home = IntStream.iterate(0, number -> number + 1)
+                .mapToObj(number -> "site" + number)
+                .filter(name -> Locator.computeTag(name) == Locator.computeTag("a"))
+                .findFirst()
+                .orElseThrow();
+        Key key = Key.of("carts", home, "alice", "");
+        Path file = Files.writeString(directory.resolve("items.jsonl"), "{\"key\":\"" + key + "\",\"value\":\"\"}");
+        Session session = client.openSession();
+
+        assertThatThrownBy(() -> session.putText(key, "new")).hasMessageContaining("UNKNOWN_HOME");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new Importer(createTarget(Progress.IGNORED)).importFile(file, null, _ -> {}))
+                .withMessageContaining("is not a site");
+        restoreBackup(writeBackup(1, List.of(key), Map.of()), false);
+
+        assertThat(session.getValue(key).getText()).isEqualTo(VALUE);
+        session.deleteValue(key);
+        assertThat(session.getValue(key).isFound()).isFalse();
     }
 
     private void restoreBackup(BackupDirectory backup, boolean resume) throws IOException {

@@ -34,13 +34,18 @@ public record LoadTarget(
         long maxItemsPerSecond,
         Set<String> relocatableKeyspaces,
         Progress progress) {
-    /** Throws {@link IllegalArgumentException} if the cluster would refuse any write of {@code key}. */
+    /** Throws {@link IllegalArgumentException} if the cluster would refuse any put of {@code key}. */
     public void checkKey(Key key) {
-        if (map.findShard(key.getLocator()) == null) {
+        if (map.findShard(key.getLocator()) == null || map.hasCollidingHome(key)) {
             throw new IllegalArgumentException("the home of key " + key + " is not a site of this cluster");
         }
+        checkKeyspace(key);
+    }
+
+    public void checkKeyspace(Key key) {
         if (!map.hasWritableKeyspace(key)) {
-            throw new IllegalArgumentException("the topology does not list the keyspace of key " + key);
+            throw new IllegalArgumentException(
+                    "the topology does not list the keyspace of key " + key + "; add it with 'topology set-keyspace'");
         }
     }
 

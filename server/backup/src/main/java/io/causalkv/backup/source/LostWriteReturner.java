@@ -30,7 +30,6 @@ final class LostWriteReturner {
     private static final Duration MAX_POLL_INTERVAL = Duration.ofSeconds(30);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
     private static final int MAX_CONCURRENT_NODES = 64;
-    private static final long OLDEST_TIMESTAMP = 1;
 
     private final NodeContext node;
     private final int nodeId;
@@ -80,7 +79,7 @@ final class LostWriteReturner {
             }
             for (LossExtent extent : extents) {
                 PurgeHold hold = holds.createHold(
-                        ClusterHolds.createUniqueName(namePrefix), OLDEST_TIMESTAMP, extent.endPosition(), 1);
+                        ClusterHolds.createUniqueName(namePrefix), PurgeHold.OLDEST_TIMESTAMP, extent.endPosition(), 1);
                 long rowCount = new RetainedRowSender(node, map, extent, this::connectToNode).sendRows();
                 holds.waitUntilWritesAreVisible();
                 holds.publishHold(hold.withFinishedPart(0));

@@ -129,6 +129,12 @@ public final class PurgeHolds {
         return table.admitsVersion(version);
     }
 
+    /** Returns whether {@code version} is that of a write that this cluster has accepted before, and has lost. */
+    public boolean isReturned(Version version) {
+        return table.getActiveHolds().stream()
+                .anyMatch(hold -> hold.minTimestamp() == PurgeHold.OLDEST_TIMESTAMP && hold.admitsVersion(version));
+    }
+
     public void countWrite(Version version) {
         importedWriteCount += isImported(version) ? 1 : 0;
     }

@@ -33,6 +33,10 @@ public record PurgeHold(
         long endPosition,
         Map<Integer, Long> digestsByPart) {
     public static final long ACTIVE = 0;
+
+    /** The {@code minTimestamp} of a hold under which the cluster's own lost writes return, with their versions. */
+    public static final long OLDEST_TIMESTAMP = 1;
+
     public static final int MAX_PART_COUNT = 4096;
 
     /** The feature level from which a hold may have digests. */

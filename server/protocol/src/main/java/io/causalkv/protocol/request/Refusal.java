@@ -30,10 +30,14 @@ public record Refusal(ErrorCode code, String message, boolean imminent) {
         return null;
     }
 
+    static Refusal forUnknownHome(Key key) {
+        return of(ErrorCode.UNKNOWN_HOME, "the home of key " + key + " is not a site of this cluster");
+    }
+
     /** Returns the refusal for a key of which the node has no replica that serves requests. */
     static Refusal forMissingReplica(LocalNode node, Key key) {
         if (node.getMap().findShard(key.getLocator()) == null) {
-            return of(ErrorCode.UNKNOWN_HOME, "the home of key " + key + " is not a site of this cluster");
+            return forUnknownHome(key);
         }
         return node.state().isMapLogged()
                 ? of(

@@ -99,7 +99,8 @@ public final class HoldTable {
         long horizon = commonSettledPosition;
         for (PurgeHold hold : holds) {
             if (hold.isActive() || commonSettledPosition < hold.endPosition()) {
-                horizon = Math.min(horizon, hold.minTimestamp() - 1);
+                // The first timestamp above the horizon is for restored items, which must lose to the import's.
+                horizon = Math.min(horizon, hold.minTimestamp() - 2);
             }
         }
         return horizon;

@@ -1,0 +1,47 @@
+package io.causalkv.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.backup.file.Item;
+import io.causalkv.core.Key;
+import io.causalkv.core.Version;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.LocatorRanges;
+import io.causalkv.protocol.LossExtent;
+import io.causalkv.server.admin.DumpEntry;
+import io.causalkv.topology.NodeAddress;
+import io.causalkv.topology.TopologyReader;
+import io.causalkv.topology.placement.Placement;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LostItemsTest {
+    private static final long PURGE_HORIZON = 1000;
+    private static final Item ITEM = new Item(Key.of("carts", "alice"), new Version(500, 7), new byte[] {1});
+
+    @ParameterizedTest
+    @CsvSource({
+        "an older write, 400, 7, 1",
+        "a newer write, 600, 7, 0",
+        "an import just above the horizon, 1001, -9223372036854775807, 0",
+        "the restored item of an older backup, 1001, 400, 1"
+    })
+    void restoresAnItemBelowTheHorizonOnlyOverAnOlderSurvivor(
+            String survivorName, long timestamp, long id, int expectedCount) throws IOException {
+        ClusterMap map = Placement.createMap(
+                TopologyReader.parseText("test", "sites: {a: {}, b: {}, c: {}}"),
+                1,
+                1,
+                (nodeId, _, _) -> new NodeAddress("127.0.0.1", 7400 + nodeId, 0, 0, 0));
+        int shardId = map.findShard(ITEM.key().getLocator()).id();
+        var lostItems = new LostItems(
+                map,
+                Map.of(shardId, new LossExtent(shardId, 0, LocatorRanges.FULL, PURGE_HORIZON)),
+                (_, _) -> List.of(new DumpEntry(ITEM.key(), new Version(timestamp, id), false, true, 0)));
+
+        assertThat(lostItems.selectValues(List.of(ITEM))).as(survivorName).hasSize(expectedCount);
+    }
+}
