@@ -16,7 +16,13 @@ import org.slf4j.LoggerFactory;
 /** Receives one lane of one peer, and acknowledges input periodically so that the peer can detect a dead connection. */
 final class InboundConnection implements ByteStream.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(InboundConnection.class);
-    private static final Reply ACKNOWLEDGMENT = new Reply.Done(0, Context.EMPTY);
+
+    /** The id of an acknowledgment that reports a message which is slow to arrive. Others have the id 0. */
+    static final long SLOW_MESSAGE_ID = 1;
+
+    /** A message is slow once it has been arriving for this fraction of the silence timeout. */
+    private static final int SLOW_MESSAGE_DIVISOR = 8;
+
     private static final int MAX_MESSAGE_BYTES = 64 << 20;
     private static final int ACKNOWLEDGMENTS_PER_TIMEOUT = 4;
 
@@ -29,6 +35,8 @@ final class InboundConnection implements ByteStream.Listener {
     private boolean closed;
     private long lastInputNanos;
     private long lastAcknowledgmentNanos;
+    private long messageStartNanos;
+    private long slowUntilNanos = Long.MIN_VALUE;
 
     InboundConnection(PeerEnvironment environment, PeerTransport transport, PeerHello hello, ByteStream stream) {
         this.environment = environment;
@@ -56,6 +64,10 @@ final class InboundConnection implements ByteStream.Listener {
                         <= environment.silenceTimeoutNanos() / ACKNOWLEDGMENTS_PER_TIMEOUT;
     }
 
+    boolean hasSlowMessage() {
+        return !closed && environment.loop().getNanos() < slowUntilNanos;
+    }
+
     @Override
     public void handleChunk(ByteBuf chunk) {
         if (closed) {
@@ -64,9 +76,11 @@ final class InboundConnection implements ByteStream.Listener {
         }
         lastInputNanos = environment.loop().getNanos();
         environment.metrics().addCount(Counter.PEER_RECEIVED_BYTES, chunk.readableBytes());
+        messageStartNanos = input.getByteCount() == 0 ? lastInputNanos : messageStartNanos;
         input.addChunk(chunk);
         try {
             while (input.hasFrame(MAX_MESSAGE_BYTES)) {
+                messageStartNanos = lastInputNanos;
                 if (accepted) {
                     transport.deliverMessage(hello.senderId(), input.readFrame(PeerMessageCodec::readMessage));
                 } else {
@@ -74,9 +88,10 @@ final class InboundConnection implements ByteStream.Listener {
                     input.readFrame(PeerHello::readHello);
                     accepted = true;
                     transport.registerConnection(this);
-                    sendAcknowledgment();
+                    sendAcknowledgment(0);
                 }
             }
+            reportSlowMessage();
         } catch (InvalidInputException e) {
             LOGGER.warn("event=peer_message_malformed peer={} cause=\"{}\"", hello.senderId(), e.getMessage());
             close();
@@ -96,7 +111,7 @@ final class InboundConnection implements ByteStream.Listener {
         } else if (lastInputNanos > lastAcknowledgmentNanos
                 && nowNanos - lastAcknowledgmentNanos > environment.silenceTimeoutNanos() / ACKNOWLEDGMENTS_PER_TIMEOUT
                 && output.getUnsentBytes() == 0) {
-            sendAcknowledgment();
+            sendAcknowledgment(0);
         }
     }
 
@@ -105,8 +120,19 @@ final class InboundConnection implements ByteStream.Listener {
         output.closeStream();
     }
 
-    private void sendAcknowledgment() {
+    private void reportSlowMessage() {
+        long slowNanos = environment.silenceTimeoutNanos() / SLOW_MESSAGE_DIVISOR;
+        if (accepted && lastInputNanos - messageStartNanos > slowNanos) {
+            boolean isFirstReport = !hasSlowMessage();
+            slowUntilNanos = lastInputNanos + environment.silenceTimeoutNanos() / 2;
+            if (isFirstReport || lastInputNanos - lastAcknowledgmentNanos > slowNanos) {
+                sendAcknowledgment(SLOW_MESSAGE_ID);
+            }
+        }
+    }
+
+    private void sendAcknowledgment(long id) {
         lastAcknowledgmentNanos = environment.loop().getNanos();
-        output.writeFrame(ReplyCodec::writeReply, ACKNOWLEDGMENT);
+        output.writeFrame(ReplyCodec::writeReply, new Reply.Done(id, Context.EMPTY));
     }
 }

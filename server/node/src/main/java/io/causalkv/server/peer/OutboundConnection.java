@@ -58,6 +58,7 @@ final class OutboundConnection implements ByteStream.Listener {
     private boolean refused;
     private long remainingTimeoutNanos;
     private long lastCheckNanos;
+    private long slowUntilNanos = Long.MIN_VALUE;
     private @Nullable String closeCause;
 
     /** Starts to connect. Messages are dropped while {@code maxHeldBytes} wait for the handshake. */
@@ -129,6 +130,11 @@ final class OutboundConnection implements ByteStream.Listener {
         return closeCause;
     }
 
+    /** Returns whether the peer has recently reported that a message is slow to arrive. */
+    boolean hasSlowMessage() {
+        return closeCause == null && loop.getNanos() < slowUntilNanos;
+    }
+
     long getUnsentBytes() {
         return (heldFrames == null ? 0 : heldFrames.readableBytes()) + (output == null ? 0 : output.getUnsentBytes());
     }
@@ -153,7 +159,11 @@ final class OutboundConnection implements ByteStream.Listener {
         input.addChunk(chunk);
         try {
             while (closeCause == null && input.hasFrame(MAX_ACKNOWLEDGMENT_BYTES)) {
-                if (input.readFrame(ReplyCodec::readReply) instanceof Reply.Failure failure) {
+                Reply reply = input.readFrame(ReplyCodec::readReply);
+                if (reply.id() == InboundConnection.SLOW_MESSAGE_ID) {
+                    slowUntilNanos = loop.getNanos() + environment.silenceTimeoutNanos() / 2;
+                }
+                if (reply instanceof Reply.Failure failure) {
                     refused = true;
                     close(failure.code() + ": " + failure.message());
                 } else {

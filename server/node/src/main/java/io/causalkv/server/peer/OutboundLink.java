@@ -81,6 +81,10 @@ final class OutboundLink {
         return environment.loop().getNanos() - lastUseNanos > IDLE_TIMEOUT_NANOS;
     }
 
+    boolean hasSlowMessage() {
+        return connection != null && connection.hasSlowMessage();
+    }
+
     long getUnsentBytes() {
         return connection == null ? 0 : connection.getUnsentBytes();
     }

@@ -69,6 +69,14 @@ public final class PeerTransport implements PeerNetwork {
         return connection != null && connection.isReceivingMessage();
     }
 
+    @Override
+    public boolean hasSlowMessage(int nodeId, Lane lane) {
+        Peer peer = peers.get(nodeId);
+        InboundConnection connection = peer == null ? null : peer.inbound.get(lane);
+        OutboundLink link = peer == null ? null : peer.outbound.get(lane);
+        return (connection != null && connection.hasSlowMessage()) || (link != null && link.hasSlowMessage());
+    }
+
     private void submitMessage(int nodeId, PeerMessage message, boolean deferrable) {
         OutboundLink link = findLink(nodeId, Lane.selectFor(message));
         boolean sent = link != null && link.sendMessage(message, deferrable);

@@ -34,4 +34,12 @@ public interface PeerNetwork {
     default boolean isReceivingMessage(int nodeId, Lane lane) {
         return false;
     }
+
+    /**
+     * Returns whether, within the last failure timeout, a message to or from {@code nodeId} has been arriving for over a
+     * quarter of that timeout. The peer is then alive, and its silence in {@code lane} is that of a slow link.
+     */
+    default boolean hasSlowMessage(int nodeId, Lane lane) {
+        return false;
+    }
 }

@@ -5,6 +5,7 @@ import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.protocol.frontier.FrontierTracker;
+import io.causalkv.protocol.host.Lane;
 import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.request.WriteService;
@@ -66,7 +67,9 @@ public final class Resubmitter {
                 int origin = stream.getOrigin();
                 if (origin == node.id()
                         || !frontier.hasCap(origin)
-                        || tracker.getLiveNodes().contains(origin)) {
+                        || tracker.getLiveNodes().contains(origin)
+                        // The decision follows. A retry would only stall this node's stream in the same way.
+                        || node.host().network().hasSlowMessage(origin, Lane.REPLICATION)) {
                     continue;
                 }
                 UnsettledWrite write = stream.findNextWrite(stream.getComplete());

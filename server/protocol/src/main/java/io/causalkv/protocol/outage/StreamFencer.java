@@ -2,6 +2,7 @@ package io.causalkv.protocol.outage;
 
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.map.Member;
+import io.causalkv.protocol.host.Lane;
 import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.Fence;
 import io.causalkv.protocol.message.GapTable;
@@ -74,7 +75,11 @@ public final class StreamFencer {
         long silentBefore = node.clock().getTimeMicros() - SILENCE_TIMEOUTS * node.getTimeoutMicros();
         for (Replica replica : node.state().getReplicas()) {
             for (OriginStream stream : replica.getStreams()) {
-                if (stream.getReceived() < silentBefore && stream.getOrigin() != node.id() && replica.isInitialized()) {
+                if (stream.getReceived() < silentBefore
+                        && stream.getOrigin() != node.id()
+                        && replica.isInitialized()
+                        // A fence would withhold the acknowledgment of the write that is arriving.
+                        && !node.host().network().hasSlowMessage(stream.getOrigin(), Lane.REPLICATION)) {
                     advanceFence(replica, stream, previous);
                 }
             }

@@ -13,6 +13,7 @@ import java.util.function.IntFunction;
 /** Delays, orders and drops the messages between endpoints. */
 public final class Network {
     private static final long LOCAL_DELAY_MICROS = 200;
+    private static final long MAX_RECEPTION_AGE_MICROS = 5 * EventQueue.SECOND;
 
     private final Environment environment;
     private final long jitterMicros;
@@ -87,13 +88,23 @@ public final class Network {
                     earliestArrivalByLane[lane.ordinal()]);
             if (bytesPerSecond > 0 && message instanceof PeerMessage peerMessage) {
                 long durationMicros = Codecs.countBytes(peerMessage) * EventQueue.SECOND / bytesPerSecond;
-                receptions.removeIf(reception -> reception.endMicros < environment.getNowMicros());
+                receptions.removeIf(
+                        reception -> reception.endMicros < environment.getNowMicros() - MAX_RECEPTION_AGE_MICROS);
                 receptions.add(new Reception(lane, arrivalMicros, arrivalMicros + durationMicros));
                 arrivalMicros += durationMicros;
             }
             earliestArrivalByLane[lane.ordinal()] = arrivalMicros;
             environment.events().scheduleAt(arrivalMicros, onArrival);
             return true;
+        }
+
+        /** See {@link io.causalkv.protocol.host.PeerNetwork#hasSlowMessage}. The sender learns of it after the link's delay. */
+        boolean hasSlowMessage(Lane lane, long timeoutMicros, boolean atSender) {
+            long nowMicros = environment.getNowMicros() - (atSender ? delayMicros : 0);
+            return receptions.stream()
+                    .anyMatch(reception -> reception.lane == lane
+                            && Math.min(nowMicros, reception.endMicros) - reception.startMicros > timeoutMicros / 4
+                            && nowMicros < reception.endMicros + timeoutMicros);
         }
 
         boolean isReceivingMessage(Lane lane) {

@@ -101,6 +101,11 @@ final class NodeProcess {
             }
 
             @Override
+            public boolean hasSlowMessage(int nodeId, Lane lane) {
+                return node.hasSlowMessage(nodeId, lane);
+            }
+
+            @Override
             public void sendDeferrableMessage(int nodeId, PeerMessage message) {
                 node.sendMessage(
                         nodeId,

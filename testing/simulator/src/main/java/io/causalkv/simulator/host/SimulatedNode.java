@@ -412,6 +412,14 @@ public final class SimulatedNode {
                 .transmitMessage(message, deferralMicros, () -> peer.receiveMessage(this, senderStart, message));
     }
 
+    boolean hasSlowMessage(int peerId, Lane lane) {
+        long timeoutMicros = cluster.getConfig().failureTimeoutMicros();
+        Network.Link inbound = cluster.getNode(peerId).linksByPeerId.get(getId());
+        Network.Link outbound = linksByPeerId.get(peerId);
+        return (inbound != null && inbound.hasSlowMessage(lane, timeoutMicros, false))
+                || (outbound != null && outbound.hasSlowMessage(lane, timeoutMicros, true));
+    }
+
     boolean isReceivingMessage(int senderId, Lane lane) {
         Network.Link link = cluster.getNode(senderId).linksByPeerId.get(getId());
         return link != null && link.isReceivingMessage(lane);
