@@ -1,6 +1,7 @@
 package io.causalkv.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
@@ -22,12 +23,13 @@ class ProtocolNodeTest {
 
     /** Otherwise a restart during an outage needs heap for every write since the last checkpoint. */
     @Test
-    void settlesDuringReplayWhatTheCappedFrontierCoversWithoutHandoff() {
+    void settlesEveryWriteThatTheCappedFrontierCoversDuringReplay() {
         var host = new StalledHost();
         var node = new ProtocolNode(0, StalledHost.MAP, ProtocolConfig.DEFAULT, host.toHost());
         var covered = new Entry.Write(200, KEY, new Version(190, 1), new byte[1], Context.EMPTY);
         Context cappedDependency = Context.EMPTY.addDot(new Dot(CAPPED_ID, 150, KEY.getLocator()));
         var needsHandoff = new Entry.Write(300, KEY, new Version(290, 2), new byte[1], cappedDependency);
+        var aboveCap = new Entry.Write(150, KEY, new Version(140, 3), new byte[1], Context.EMPTY);
         Context frontier = Context.of(0, 1000, List.of(new Cap(100, NodeSet.of(CAPPED_ID))));
 
         StalledHost.INITIAL_RECORDS.forEach(node::replayRecord);
@@ -38,9 +40,19 @@ class ProtocolNodeTest {
                 new Watermarks(1, 1000, 1000),
                 List.of(covered, needsHandoff),
                 List.of()));
+        node.replayRecord(new PeerMessage.Append(
+                0,
+                0,
+                new Watermarks(CAPPED_ID, 0, 0),
+                new Watermarks(CAPPED_ID, 160, 160),
+                List.of(aboveCap),
+                List.of()));
         node.replayRecord(new LogRecord.FrontierAdvanced(frontier, frontier));
 
-        assertThat(host.getMergedRows()).extracting(Row::version).containsExactly(covered.version());
-        assertThat(node.listUnsettled()).singleElement().returns(needsHandoff, held -> held.entry());
+        assertThat(host.getMergedRows())
+                .extracting(Row::version, Row::residualDots)
+                .containsExactly(
+                        tuple(covered.version(), List.of()), tuple(needsHandoff.version(), cappedDependency.getDots()));
+        assertThat(node.listUnsettled()).singleElement().returns(aboveCap, held -> held.entry());
     }
 }

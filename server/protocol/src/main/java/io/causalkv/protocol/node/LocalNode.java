@@ -25,7 +25,7 @@ public record LocalNode(
         var commits = new CommitQueue(state, host.log(), host.clock());
         var clock = new ClusterClock(config, host.clock());
         var gaps = new GapExchange(state, commits, host);
-        var router = new PeerRouter(id, config, host);
+        var router = new PeerRouter(id, config, host, state::getMap);
         var disk = new DiskTracker(state, commits, clock, host, router.getIncarnation());
         return new LocalNode(id, config, host, state, commits, clock, disk, gaps, router);
     }

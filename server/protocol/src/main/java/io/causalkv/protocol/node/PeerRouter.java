@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A node that stops hearing a peer exchanges {@link PeerMessage.RouteProbe probes} with it, directly and through
  * changing relays. Each probe names the path on which the other's probes arrive, and the other then sends on that path.
- * The two directions are independent. Healthy links carry no probes.
+ * The two directions are independent. Healthy links between nodes that share a shard carry no probes.
+ *
+ * <p>Any other node, such as a registrar, a witness or the target of a handoff, has a route on demand, while messages are
+ * exchanged with it. It sends no statuses, so direct probes fill the intervals between those messages.
  *
  * <p>A search takes several times the packets of a healthy link, so it must not start because a node is short of CPU
  * time. This node's own delays do not count as silence, and a peer that has just stalled may be silent for longer.
@@ -35,11 +39,14 @@ public final class PeerRouter {
     /** For this many failure timeouts after a stall, the peer counts as slow. */
     private static final int SLOW_PERIOD_TIMEOUTS = 3;
 
+    /** For this many failure timeouts after its last message, an on-demand route is kept up. */
+    private static final int IDLE_TIMEOUTS = 3;
+
     private static final long NEVER = Long.MIN_VALUE / 2;
 
     /** The state of both directions between this node and one peer. */
     private static final class Route {
-        private long directHeardAtMicros;
+        private long directHeardAtMicros = NEVER;
         /** When the last silence ended that was a stall of the peer, since no relay heard it sooner. */
         private long stalledAtMicros = NEVER;
         /** When any status or probe last arrived, even one that was dropped. */
@@ -67,15 +74,25 @@ public final class PeerRouter {
         private long probeIncarnation;
         private long probeSequence;
         private long peerNonce;
+
+        // Only for an on-demand route.
+        private long messageSentAtMicros = NEVER;
+        /** When either end last sent a message, or the peer last searched for a path. */
+        private long usedAtMicros = NEVER;
+        /** When a message or a probe last left on the direct link. */
+        private long directSentAtMicros = NEVER;
     }
 
     private final int nodeId;
     private final ProtocolConfig config;
     private final Host host;
+    private final Supplier<ClusterMap> mapSupplier;
     private final TickClock clock;
     private final long incarnation;
     private final long silenceMicros;
     private final Map<Integer, Route> routesByPeerId = new TreeMap<>();
+    /** The peers that share a shard with this node. All other routes are on demand. */
+    private final BitSet shardPeerIds = new BitSet();
     /** The peers whose outbound route has a relay. */
     private final BitSet relayedPeerIds = new BitSet();
     /** The peers whose newest start is known only through a relay. The direct link may still deliver an older one. */
@@ -83,7 +100,8 @@ public final class PeerRouter {
 
     private long tickCount;
 
-    PeerRouter(int nodeId, ProtocolConfig config, Host host) {
+    PeerRouter(int nodeId, ProtocolConfig config, Host host, Supplier<ClusterMap> mapSupplier) {
+        this.mapSupplier = mapSupplier;
         this.nodeId = nodeId;
         this.config = config;
         this.host = host;
@@ -112,24 +130,31 @@ public final class PeerRouter {
                         && host.network().isReceivingMessage(route.inboundRelayId, lane));
     }
 
+    /** Call at each new map, with the nodes that share a shard with this one. Gives up the relays that the map excludes. */
     void setPeerIds(Set<Integer> peerIds) {
         for (int peerId : List.copyOf(routesByPeerId.keySet())) {
-            if (!peerIds.contains(peerId)) {
-                routesByPeerId.remove(peerId);
-                relayedPeerIds.clear(peerId);
-                unconfirmedPeerIds.clear(peerId);
+            if (!peerIds.contains(peerId) && (shardPeerIds.get(peerId) || !isRoutable(peerId))) {
+                removeRoute(peerId);
             }
         }
         for (int peerId : peerIds) {
-            routesByPeerId.computeIfAbsent(peerId, _ -> {
-                var route = new Route();
+            Route route = routesByPeerId.computeIfAbsent(peerId, _ -> new Route());
+            if (!shardPeerIds.get(peerId) && !isWithinIdleTimeout(route.usedAtMicros)) {
                 route.directHeardAtMicros = getNowMicros();
-                return route;
-            });
+            }
+            shardPeerIds.set(peerId);
         }
+        routesByPeerId.forEach((peerId, route) -> {
+            setOutboundRelay(peerId, route, route.outboundRelayId);
+            if (isExcludedRelay(peerId, route.inboundRelayId)) {
+                route.inboundRelayId = NO_PATH;
+                route.inboundHeardAtMicros = NEVER;
+            }
+        });
     }
 
     void sendMessage(int peerId, PeerMessage message) {
+        recordSentMessage(peerId, message);
         // Aggregators relay the frontier themselves.
         if (relayedPeerIds.get(peerId) && !(message.unwrapContent() instanceof PeerMessage.FrontierMessage)) {
             Route route = Objects.requireNonNull(routesByPeerId.get(peerId));
@@ -143,6 +168,7 @@ public final class PeerRouter {
         if (relayedPeerIds.get(peerId)) {
             sendMessage(peerId, message);
         } else {
+            recordSentMessage(peerId, message);
             host.network().sendDeferrableMessage(peerId, message);
         }
     }
@@ -160,6 +186,13 @@ public final class PeerRouter {
                 recordDirectMessage(route);
             }
         }
+        Route onDemandRoute = needsOnDemandRoute(senderId, message) ? findOrCreateRoute(senderId) : null;
+        if (onDemandRoute != null) {
+            recordUse(onDemandRoute);
+            if (isConfirmed) {
+                recordDirectMessage(onDemandRoute);
+            }
+        }
         return isConfirmed || message.unwrapContent() instanceof PeerMessage.FrontierMessage;
     }
 
@@ -172,7 +205,7 @@ public final class PeerRouter {
             }
             return false;
         }
-        Route route = routesByPeerId.get(peerId);
+        Route route = findOrCreateRoute(peerId);
         if (route == null) {
             return false;
         }
@@ -187,7 +220,7 @@ public final class PeerRouter {
             unconfirmedPeerIds.clear(peerId);
             recordDirectMessage(route);
         } else if (!isDirect) {
-            recordInboundRelay(route, senderId);
+            recordInboundRelay(peerId, route, senderId);
         }
         if (envelope.content() instanceof PeerMessage.RouteProbe probe) {
             if (envelope.incarnation() != route.probeIncarnation || probe.sequence() > route.probeSequence) {
@@ -197,8 +230,14 @@ public final class PeerRouter {
                 route.probedAtMicros = getNowMicros();
                 route.heardAtMicros = route.probedAtMicros;
                 setOutboundRelay(peerId, route, probe.inboundRelayId());
+                if (probe.inboundRelayId() == NO_PATH) {
+                    recordUse(route);
+                }
             }
             return false;
+        }
+        if (needsOnDemandRoute(peerId, envelope.content())) {
+            recordUse(route);
         }
         return isCurrent;
     }
@@ -214,18 +253,97 @@ public final class PeerRouter {
                     && getNowMicros() - route.probedAtMicros > config.failureTimeoutMicros()) {
                 setOutboundRelay(peerId, route, DIRECT);
             }
-            boolean isUp = reportingNodes.contains(peerId) || isRecent(route.heardAtMicros);
-            if (route.outboundRelayId != DIRECT
-                    || isRecent(route.inboundHeardAtMicros)
-                    || (isUp && !isHeardDirectly(route))) {
+            if (isProbeDue(peerId, route, reportingNodes)) {
                 sendProbe(peerId, route, map, reportingNodes);
             }
         });
+        routesByPeerId.entrySet().stream()
+                .filter(entry -> !shardPeerIds.get(entry.getKey()) && isIdle(entry.getValue()))
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(this::removeRoute);
+    }
+
+    private boolean isProbeDue(int peerId, Route route, NodeSet reportingNodes) {
+        boolean isUp = reportingNodes.contains(peerId) || isRecent(route.heardAtMicros);
+        boolean isInDoubt = route.outboundRelayId != DIRECT
+                || isRecent(route.inboundHeardAtMicros)
+                || (isUp && !isHeardDirectly(route));
+        if (shardPeerIds.get(peerId)) {
+            return isInDoubt;
+        }
+        // An end with no message of its own only answers, so that two idle ends never prolong each other's search.
+        boolean isInUse = isWithinIdleTimeout(route.messageSentAtMicros)
+                || (isWithinIdleTimeout(route.usedAtMicros) && isRecent(route.heardAtMicros));
+        return isInUse && (isInDoubt || (isUp && getNowMicros() - route.directSentAtMicros > silenceMicros / 2));
+    }
+
+    /** Aggregators relay the frontier themselves, and a status to a node that shares no shard is one of many clock samples. */
+    private boolean needsOnDemandRoute(int peerId, PeerMessage message) {
+        return !shardPeerIds.get(peerId)
+                && !(message instanceof PeerMessage.Status)
+                && !(message.unwrapContent() instanceof PeerMessage.FrontierMessage);
+    }
+
+    private void recordSentMessage(int peerId, PeerMessage message) {
+        Route route = needsOnDemandRoute(peerId, message) ? findOrCreateRoute(peerId) : null;
+        if (route == null) {
+            return;
+        }
+        if (!isWithinIdleTimeout(route.usedAtMicros)) {
+            // The silence begins when an answer could have arrived over a new connection.
+            ClusterMap map = mapSupplier.get();
+            route.directHeardAtMicros = getNowMicros()
+                    + 2L
+                            * map.getSiteOf(nodeId)
+                                    .roundTripMicros()
+                                    .get(map.getSiteOf(peerId).id());
+        }
+        route.messageSentAtMicros = getNowMicros();
+        route.usedAtMicros = route.messageSentAtMicros;
+        if (!relayedPeerIds.get(peerId)) {
+            route.directSentAtMicros = route.messageSentAtMicros;
+        }
+    }
+
+    private void recordUse(Route route) {
+        route.usedAtMicros = getNowMicros();
+        route.heardAtMicros = route.usedAtMicros;
+    }
+
+    private @Nullable Route findOrCreateRoute(int peerId) {
+        return routesByPeerId.computeIfAbsent(peerId, _ -> isRoutable(peerId) ? new Route() : null);
+    }
+
+    private void removeRoute(int peerId) {
+        routesByPeerId.remove(peerId);
+        shardPeerIds.clear(peerId);
+        relayedPeerIds.clear(peerId);
+        unconfirmedPeerIds.clear(peerId);
+    }
+
+    private boolean isRoutable(int peerId) {
+        ClusterMap map = mapSupplier.get();
+        return peerId != nodeId && map.findNode(peerId) != null && map.findNode(nodeId) != null;
+    }
+
+    private boolean isIdle(Route route) {
+        return !isWithinIdleTimeout(route.usedAtMicros)
+                && getNowMicros() - route.probedAtMicros > config.failureTimeoutMicros();
+    }
+
+    private boolean isWithinIdleTimeout(long timeMicros) {
+        return getNowMicros() - timeMicros <= IDLE_TIMEOUTS * config.failureTimeoutMicros();
+    }
+
+    private boolean isExcludedRelay(int peerId, int relayId) {
+        return relayId >= 0 && !RelayCandidates.keepsResidency(mapSupplier.get(), nodeId, peerId, relayId);
     }
 
     private void sendProbe(int peerId, Route route, ClusterMap map, NodeSet reportingNodes) {
         var probe = new PeerMessage.RouteProbe(tickCount, findInboundPath(route), route.nonce);
         sendEnvelope(peerId, route, peerId, probe);
+        route.directSentAtMicros = getNowMicros();
         if (relayedPeerIds.get(peerId)) {
             sendEnvelope(peerId, route, route.outboundRelayId, probe);
         }
@@ -275,8 +393,8 @@ public final class PeerRouter {
     }
 
     /** Keeps the first relay that works, because each change of the path reorders messages. */
-    private void recordInboundRelay(Route route, int relayId) {
-        if (!isRecent(route.inboundHeardAtMicros)) {
+    private void recordInboundRelay(int peerId, Route route, int relayId) {
+        if (!isRecent(route.inboundHeardAtMicros) && !isExcludedRelay(peerId, relayId)) {
             route.inboundRelayId = relayId;
             route.inboundSinceMicros = getNowMicros();
         }
@@ -285,7 +403,8 @@ public final class PeerRouter {
         }
     }
 
-    private void setOutboundRelay(int peerId, Route route, int relayId) {
+    private void setOutboundRelay(int peerId, Route route, int proposedRelayId) {
+        int relayId = isExcludedRelay(peerId, proposedRelayId) ? NO_PATH : proposedRelayId;
         if (Math.max(relayId, DIRECT) != Math.max(route.outboundRelayId, DIRECT)) {
             host.events()
                     .accept(new NodeEvent(

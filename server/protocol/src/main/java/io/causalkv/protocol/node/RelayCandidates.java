@@ -71,7 +71,7 @@ final class RelayCandidates {
             }
         }
         return relayIds.stream()
-                .filter(id -> keepsResidency(map.getSiteOf(id)))
+                .filter(id -> keepsResidency(map, source, destination, map.getSiteOf(id)))
                 .boxed()
                 .sorted(Comparator.comparingInt(id -> {
                     List<Integer> roundTripMicros = map.getSiteOf(id).roundTripMicros();
@@ -87,8 +87,13 @@ final class RelayCandidates {
                 .toList();
     }
 
-    /** Returns whether {@code relay} may hold every keyspace that both ends may hold. */
-    private boolean keepsResidency(Site relay) {
+    /** Returns whether {@code map} has the three nodes, and the relay may hold every keyspace that both ends may hold. */
+    static boolean keepsResidency(ClusterMap map, int sourceId, int destinationId, int relayId) {
+        return IntStream.of(sourceId, destinationId, relayId).allMatch(id -> map.findNode(id) != null)
+                && keepsResidency(map, map.getSiteOf(sourceId), map.getSiteOf(destinationId), map.getSiteOf(relayId));
+    }
+
+    private static boolean keepsResidency(ClusterMap map, Site source, Site destination, Site relay) {
         return map.getKeyspaces().stream()
                 .map(Keyspace::regions)
                 .filter(regions -> regions.contains(source.region()) && regions.contains(destination.region()))

@@ -25,6 +25,8 @@ import java.util.function.BiConsumer;
 public final class HandoffRequester implements DotCoverage {
     private static final int MAX_HANDOFFS = 1 << 18;
     private static final int MAX_DOTS_PER_REQUEST = 4096;
+    /** They take three failure timeouts, which is longer than the search for a relay. */
+    private static final int MAX_FAILED_ATTEMPTS = 6;
 
     private static final class Handoff {
         private int requirementOrigin;
@@ -33,6 +35,9 @@ public final class HandoffRequester implements DotCoverage {
 
         private int attemptCount;
         private int declineCount;
+        /** The requests since a requirement was last adopted, whether they were declined or not answered. */
+        private int failedAttemptCount;
+
         private long retryAtMicros;
         private boolean unreachable;
     }
@@ -109,6 +114,7 @@ public final class HandoffRequester implements DotCoverage {
         } else if (listCandidates(reply.dot()).contains(senderId)
                 && (handoff.requirementPosition == 0 || !tracker.getLiveNodes().contains(handoff.requirementOrigin))) {
             handoff.declineCount = 0;
+            handoff.failedAttemptCount = 0;
             handoff.requirementOrigin = senderId;
             handoff.requirementPosition = reply.position();
         }
@@ -129,11 +135,13 @@ public final class HandoffRequester implements DotCoverage {
 
     private void requestHandoff(Dot dot, Handoff handoff) {
         List<Integer> candidates = listCandidates(dot);
-        boolean allDeclined = handoff.declineCount >= candidates.size();
-        handoff.retryAtMicros =
-                node.getMonotonicMicros() + (allDeclined ? node.getTimeoutMicros() : node.getTimeoutMicros() / 2);
-        handoff.unreachable = allDeclined;
+        // A live member may have no route to this node. The writes that depend on the dot must settle nevertheless.
+        handoff.unreachable = handoff.declineCount >= candidates.size()
+                || handoff.failedAttemptCount >= Math.max(MAX_FAILED_ATTEMPTS, candidates.size());
+        handoff.retryAtMicros = node.getMonotonicMicros()
+                + (handoff.unreachable ? node.getTimeoutMicros() : node.getTimeoutMicros() / 2);
         if (!candidates.isEmpty()) {
+            handoff.failedAttemptCount++;
             int nodeId = candidates.get(handoff.attemptCount++ % candidates.size());
             unsentDots.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(dot);
         }

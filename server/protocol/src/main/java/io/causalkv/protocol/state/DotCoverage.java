@@ -10,9 +10,17 @@ public interface DotCoverage {
     /** No reachable replica holds the dot, so it stays explicit. */
     long UNREACHABLE = -2;
 
-    /** Returns the coverage that leaves each dot pending that needs a handoff. */
+    /**
+     * Returns the coverage that counts each dot as unreachable that needs a handoff. If such a dot were pending, a replay
+     * would keep every write that depends on it in memory.
+     */
     static DotCoverage createWithoutHandoffs(DurableState state) {
-        return (dot, frontier) -> state.coversDot(frontier, dot) ? dot.position() : PENDING;
+        return (dot, frontier) -> {
+            if (state.coversDot(frontier, dot)) {
+                return dot.position();
+            }
+            return dot.position() > frontier.getTimestamp() ? PENDING : UNREACHABLE;
+        };
     }
 
     /**
