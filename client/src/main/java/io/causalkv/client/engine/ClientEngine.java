@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +106,17 @@ public final class ClientEngine {
 
     /** Reads {@code keys} from one causally consistent snapshot. The results are in the order of the keys. */
     public void getValues(SessionState session, List<Key> keys, Callback<List<ReadResult>> callback) {
+        getValues(session, keys, addedBytes -> {}, callback);
+    }
+
+    /**
+     * As the method without a listener.
+     *
+     * @param memoryListener sees by how many bytes each result changes what the read holds, and may end the read with an
+     *     {@link InvalidInputException}
+     */
+    public void getValues(
+            SessionState session, List<Key> keys, LongConsumer memoryListener, Callback<List<ReadResult>> callback) {
         if (keys.isEmpty()) {
             callback.handleSuccess(List.of());
         } else if (keys.size() > MAX_MULTI_GET_KEYS) {
@@ -113,7 +125,8 @@ public final class ClientEngine {
                     String.format(
                             Locale.ROOT, "multi-get has %d keys; the limit is %d", keys.size(), MAX_MULTI_GET_KEYS));
         } else if (checkSession(session, keys.get(0), callback) && admitCall(callback)) {
-            new MultiGet(dispatcher, session, keys, dispatcher.callQuota.releaseOnOutcome(callback)).startRead();
+            new MultiGet(dispatcher, session, keys, memoryListener, dispatcher.callQuota.releaseOnOutcome(callback))
+                    .startRead();
         }
     }
 

@@ -3,6 +3,7 @@ package io.causalkv.client.engine;
 import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
 import io.causalkv.core.context.Context;
@@ -10,9 +11,11 @@ import io.causalkv.core.context.ReadValidity;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,7 @@ final class MultiGet {
     private final SessionState session;
     private final Context initialContext;
     private final List<Key> keys;
+    private final LongConsumer memoryListener;
     private final Callback<List<ReadResult>> callback;
     private final long deadlineMicros;
 
@@ -43,6 +47,9 @@ final class MultiGet {
     /** For each key, {@link ReadValidity#originsKnownUntil()}. */
     private final long[] originsKnownUntil;
 
+    /** The reads of the current round that were sent to a node. */
+    private final List<KeyRead> startedReads = new ArrayList<>();
+
     private Context united = Context.EMPTY;
     private long resultBytes;
     private int roundCount;
@@ -50,10 +57,16 @@ final class MultiGet {
     private boolean failed;
     private boolean usedNode;
 
-    MultiGet(Dispatcher dispatcher, SessionState session, List<Key> keys, Callback<List<ReadResult>> callback) {
+    MultiGet(
+            Dispatcher dispatcher,
+            SessionState session,
+            List<Key> keys,
+            LongConsumer memoryListener,
+            Callback<List<ReadResult>> callback) {
         this.dispatcher = dispatcher;
         this.session = session;
         this.keys = List.copyOf(keys);
+        this.memoryListener = memoryListener;
         this.callback = callback;
         initialContext = session.getContext();
         deadlineMicros = dispatcher.host.getMonotonicMicros() + dispatcher.config.timeoutMicros();
@@ -68,6 +81,7 @@ final class MultiGet {
 
     private void startRound(Context context, Request.ReadMode mode) {
         roundCount++;
+        startedReads.clear();
         // Every reply covers the context of its request, possibly with fewer dots.
         united = context.removeDots();
         pendingCount = 1;
@@ -103,11 +117,12 @@ final class MultiGet {
             if (!usedNode) {
                 dispatcher.recordCacheHit();
             }
+            releaseResults();
             callback.handleSuccess(results);
         } else if (roundCount < MAX_ROUND_COUNT && united.getDotCount() <= Limits.MAX_CONTEXT_DOTS) {
             startRound(united, Request.ReadMode.SNAPSHOT_REPEAT);
         } else {
-            callback.handleFailure(new Failure(
+            failRead(new Failure(
                     ErrorCode.SNAPSHOT_CONTENDED,
                     String.format(
                             Locale.ROOT,
@@ -115,6 +130,26 @@ final class MultiGet {
                             replies.length,
                             roundCount)));
         }
+    }
+
+    private void failRead(Failure failure) {
+        if (!failed) {
+            failed = true;
+            startedReads.forEach(Operation::cancelOperation);
+            releaseResults();
+            callback.handleFailure(failure);
+        }
+    }
+
+    /** An attempt that is still in flight keeps this object reachable. */
+    private void releaseResults() {
+        startedReads.clear();
+        Arrays.fill(replies, null);
+        Arrays.fill(invalidReplies, null);
+    }
+
+    private static long countBytes(Reply.@Nullable Value reply) {
+        return reply == null ? 0 : (long) reply.getValueSize() + reply.context().getByteCount();
     }
 
     private Context uniteInherited() {
@@ -143,6 +178,7 @@ final class MultiGet {
             Reply.Value cached = roundCount == 1 ? dispatcher.cache.findReply(key, context, isStable()) : null;
             if (cached == null) {
                 usedNode = true;
+                startedReads.add(this);
                 startOperation(nowMicros, MultiGet.this.deadlineMicros);
             } else {
                 addResult(cached);
@@ -181,6 +217,12 @@ final class MultiGet {
                 return;
             }
             Reply.Value previous = invalidReplies[index];
+            try {
+                memoryListener.accept(countBytes(value) - countBytes(previous));
+            } catch (InvalidInputException e) {
+                reportFailure(e.getCode(), String.valueOf(e.getMessage()));
+                return;
+            }
             if (previous != null
                     && previous.context().getEpoch() < value.context().getEpoch()) {
                 originsKnownUntil[index] = Math.max(originsKnownUntil[index], previous.validUntil());
@@ -193,10 +235,7 @@ final class MultiGet {
 
         @Override
         void reportFailure(ErrorCode code, String message) {
-            if (!failed) {
-                failed = true;
-                callback.handleFailure(new Failure(code, message));
-            }
+            failRead(new Failure(code, message));
         }
     }
 }

@@ -250,6 +250,13 @@ abstract class Operation {
         reportFailure(code, message);
     }
 
+    /** Ends the operation without a report, unless it has ended. */
+    final void cancelOperation() {
+        if (slot != INACTIVE) {
+            deactivateOperation();
+        }
+    }
+
     /** Sends an attempt to a replica that {@link Router} chose. */
     final void sendAttempt(NodeLink link, long nowMicros) {
         QueuePolicy.leaveQueue(this);

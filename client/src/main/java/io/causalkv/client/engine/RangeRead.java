@@ -29,8 +29,8 @@ final class RangeRead {
     private final int pageLimit;
     private final Consumer<List<ReadResult>> pageListener;
     private final Callback<List<ReadResult>> callback;
-    private final List<ReadResult> items = new ArrayList<>();
     private final long readDeadlineMicros;
+    private List<ReadResult> items = new ArrayList<>();
     private int snapshotCount;
 
     RangeRead(
@@ -55,6 +55,13 @@ final class RangeRead {
         snapshotCount++;
         items.clear();
         new PageRead(range, Request.Scan.NEW_SNAPSHOT, Operation.NO_NODE).startRead();
+    }
+
+    /** Forgets the items, because an attempt that is still in flight keeps this object reachable. */
+    private List<ReadResult> takeItems() {
+        List<ReadResult> taken = items;
+        items = new ArrayList<>();
+        return taken;
     }
 
     private final class PageRead extends Operation {
@@ -98,6 +105,7 @@ final class RangeRead {
             try {
                 pageListener.accept(page.items());
             } catch (InvalidInputException e) {
+                takeItems();
                 callback.handleFailure(new Failure(e.getCode(), String.valueOf(e.getMessage())));
                 return;
             }
@@ -107,7 +115,7 @@ final class RangeRead {
             } else {
                 session.applyRead(
                         context, received.page().context(), received.page().inherited());
-                callback.handleSuccess(items);
+                callback.handleSuccess(takeItems());
             }
         }
 
@@ -120,11 +128,12 @@ final class RangeRead {
                         String.format(
                                 Locale.ROOT,
                                 "only %d items of the range arrived within %d ms; raise the timeout, or read it page by page",
-                                items.size(),
+                                takeItems().size(),
                                 dispatcher.config.timeoutMicros() / 1000)));
             } else if (isContinuation && snapshotCount < MAX_SNAPSHOT_COUNT) {
                 startSnapshot();
             } else {
+                takeItems();
                 callback.handleFailure(new Failure(code, message));
             }
         }

@@ -173,6 +173,7 @@ final class NativePort implements ConnectionAcceptor.Port {
                         ErrorCode.UNREACHABLE, "this is node " + nodeId + ", not " + hello.nodeId());
             }
             boolean reserved = hello.administrative()
+                    && principal.isClusterAdmin()
                     && admission.administrativeConnections().tryAdmit(channel);
             if (!reserved && !admission.clientConnections().tryAdmit(channel)) {
                 throw new InvalidInputException(

@@ -1,8 +1,11 @@
 package io.causalkv.resp;
 
+import io.causalkv.core.wire.Fields;
 import io.causalkv.server.admission.RequestScheduler;
 import io.causalkv.server.security.Principal;
+import io.netty.channel.Channel;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the commands of one connection have set. */
@@ -17,9 +20,13 @@ final class ClientState {
     private boolean inTransaction;
     private boolean quitting;
 
-    ClientState(RespServer server, long id) {
+    /** Null once the connection counts as one of the node's clients. */
+    private @Nullable BooleanSupplier admission;
+
+    ClientState(RespServer server, Channel channel, long id) {
         this.server = server;
         this.id = id;
+        admission = server.getSecurity().isEnabled() ? server.awaitAuthentication(channel) : null;
         RequestScheduler scheduler = server.getScheduler();
         presence = new ClientPresence(scheduler::readTime, scheduler::findRecentPause);
         session = new ConnectionSession(server);
@@ -59,7 +66,13 @@ final class ClientState {
         return Objects.requireNonNull(principal);
     }
 
+    /** Throws, and ends the connection, if it is the first authentication and the node has its maximum of clients. */
     void setPrincipal(Principal principal) {
+        if (admission != null && !admission.getAsBoolean()) {
+            beginQuitting();
+            throw Fields.createMalformed(RespServer.TOO_MANY_CLIENTS);
+        }
+        admission = null;
         this.principal = principal;
     }
 

@@ -123,6 +123,9 @@ final class CommandInput {
                     break;
                 }
                 call = frame.refusal() == null && frame.arguments().isEmpty() ? null : Call.of(frame);
+                if (frame.isLast()) {
+                    discardInput();
+                }
             }
         } catch (InvalidInputException e) {
             discardInput();

@@ -1,5 +1,6 @@
 package io.causalkv.resp;
 
+import io.causalkv.client.engine.SessionState;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.wire.Fields;
@@ -14,8 +15,8 @@ final class CommandRunner {
     /** An estimate of the heap for a running command: its operation, its request and their callbacks. */
     private static final int COMMAND_OVERHEAD_BYTES = 768;
 
-    /** The same for each argument, since any of them may become an operation. */
-    private static final int OPERATION_OVERHEAD_BYTES = 128;
+    /** The same for each argument after the name, since any of them may become an operation with a key and an outcome. */
+    private static final int OPERATION_OVERHEAD_BYTES = 256;
 
     private static final int MAX_UNCHARGED_REPLY_BYTES = 1 << 10;
 
@@ -43,7 +44,7 @@ final class CommandRunner {
     static long estimateMemory(Call call) {
         return COMMAND_OVERHEAD_BYTES
                 + call.getByteCount()
-                + (long) OPERATION_OVERHEAD_BYTES * call.arguments().size();
+                + (long) OPERATION_OVERHEAD_BYTES * Math.max(0, call.arguments().size() - 1);
     }
 
     void startNextCall() {
@@ -60,17 +61,7 @@ final class CommandRunner {
                     slot.reserveMemory(Math.max(0, reply.getByteCount() - MAX_UNCHARGED_REPLY_BYTES));
                     slot.completeSlot(reply);
                 }
-                case Command.Import _ -> {
-                    busy = true;
-                    SessionCommands.runImport(client, call.arguments(), reply -> {
-                        busy = false;
-                        idleListener.run();
-                        slot.completeSlot(reply);
-                    });
-                    if (busy) {
-                        slot.chargeMemory(call.getByteCount());
-                    }
-                }
+                case Command.Import _ -> startImport(call, slot);
                 case Command.Run _ -> {
                     var run = SessionRun.parseCall(client, call.arguments());
                     admitCall(call, run.hasWrite(), slot);
@@ -115,6 +106,18 @@ final class CommandRunner {
             throw Fields.createMalformed("not run, because it follows MULTI, which is not supported; send DISCARD");
         }
         slot.reserveMemory(estimateMemory(call));
+    }
+
+    private void startImport(Call call, ReplyQueue.Slot slot) {
+        slot.reserveMemory(estimateMemory(call));
+        busy = true;
+        var execution = new Execution(client, client.getPrincipal(), new SessionState(), slot, reply -> {
+            busy = false;
+            idleListener.run();
+            slot.completeSlot(reply);
+        });
+        execution.runStep(() -> SessionCommands.runImport(
+                execution, client.getSession(), call.arguments().get(2)));
     }
 
     private void startInSession(Call call, Command.InSession command, ReplyQueue.Slot slot) {

@@ -3,6 +3,7 @@ package io.causalkv.resp;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.wire.Fields;
+import io.causalkv.server.security.Principal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -110,12 +111,14 @@ final class ConnectionCommands {
         if (!client.getServer().getSecurity().isEnabled()) {
             return user.equals(DEFAULT_USER);
         }
+        Principal principal;
         try {
-            client.setPrincipal(client.getServer().getSecurity().authenticate(user, Arguments.toText(password)));
-            return true;
+            principal = client.getServer().getSecurity().authenticate(user, Arguments.toText(password));
         } catch (InvalidInputException e) {
             return false;
         }
+        client.setPrincipal(principal);
+        return true;
     }
 
     /** Returns null for the empty name, which removes the name. */

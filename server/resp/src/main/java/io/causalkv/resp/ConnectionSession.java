@@ -2,12 +2,16 @@ package io.causalkv.resp;
 
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.context.Context;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** The session in which a connection's commands run, one at a time. */
 final class ConnectionSession {
+    /** The limit on connections allows for the session of an exported token, so that an idle connection has no charge. */
+    private static final int UNCHARGED_BYTES = 4 << 10;
+
     private enum Mode {
         /** The connection is part of the site's session. */
         SITE,
@@ -42,6 +46,10 @@ final class ConnectionSession {
         return Math.max(state.getContext().getByteCount(), unsharedPast.getByteCount());
     }
 
+    int getChargedBytes() {
+        return Math.max(0, getMemoryBytes() - UNCHARGED_BYTES);
+    }
+
     /** Returns to the site's session, behind the connection's earlier commands in it. */
     void joinSiteSession() {
         mode = Mode.SITE;
@@ -59,9 +67,16 @@ final class ConnectionSession {
         state = new SessionState(state.getContext(), state.getVersionFloor());
     }
 
+    /** Throws if the session would outgrow the memory that the node has for sessions. */
     void importState(SessionState imported) {
-        makePrivate();
-        state.mergeState(imported);
+        var merged = new SessionState(state.getContext(), state.getVersionFloor());
+        merged.mergeState(imported);
+        int addedBytes = merged.getContext().getByteCount() - UNCHARGED_BYTES - getChargedBytes();
+        if (addedBytes > 0 && !server.canAddSessionBytes(addedBytes)) {
+            throw new InvalidInputException(ErrorCode.OVERLOADED, "the node has no memory for a larger session");
+        }
+        mode = Mode.PRIVATE;
+        state = merged;
     }
 
     void recordFailedImport() {

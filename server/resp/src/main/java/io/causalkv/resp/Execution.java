@@ -10,11 +10,13 @@ import io.causalkv.core.Key;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.server.security.Principal;
 import io.causalkv.server.security.Right;
+import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One command that is running in a session. It ends with exactly one reply. */
 final class Execution {
@@ -25,9 +27,10 @@ final class Execution {
     private final Principal principal;
     private final SessionState session;
     private final ReplyQueue.Slot slot;
-    private final Consumer<RespValue> onReply;
     private boolean mayHaveWritten;
-    private boolean finished;
+
+    /** Null once the command has ended. */
+    private @Nullable Consumer<RespValue> onReply;
 
     /** {@code slot} is charged for the command's memory. */
     Execution(
@@ -85,7 +88,7 @@ final class Execution {
     /** Runs a part of the command, unless the command has ended. An exception ends it with an error. */
     void runStep(Runnable step) {
         try {
-            if (!finished) {
+            if (onReply != null) {
                 step.run();
             }
         } catch (RuntimeException e) {
@@ -96,6 +99,10 @@ final class Execution {
     /** Runs {@code step} as a task, so steps never nest. */
     void submitStep(Runnable step) {
         server.submitTask(() -> runStep(step));
+    }
+
+    void scheduleStep(Runnable step, long delayMillis) {
+        server.scheduleTask(() -> runStep(step), delayMillis);
     }
 
     /** Runs {@code query} between the protocol's events, and then the next step with its result. */
@@ -123,21 +130,33 @@ final class Execution {
                 });
             }
         };
-        for (int count = 0; count < MAX_PARALLEL_STEPS && remaining.hasNext() && !finished; count++) {
+        for (int count = 0; count < MAX_PARALLEL_STEPS && remaining.hasNext() && onReply != null; count++) {
             step.accept(remaining.next(), onDone);
         }
     }
 
     void finishWith(RespValue reply) {
-        if (!finished) {
-            finished = true;
-            onReply.accept(reply);
+        Consumer<RespValue> receiver = onReply;
+        if (receiver != null) {
+            onReply = null;
+            receiver.accept(reply);
         }
     }
 
     /** Returns a callback that runs {@code step} at once. A failure ends the command. */
     <T> Callback<T> handleWith(Consumer<T> step) {
-        return Callback.of(result -> runStep(() -> step.accept(result)), this::finishWithFailure);
+        return handleWith(step, this::finishWithFailure);
+    }
+
+    /**
+     * Returns a callback that runs one of two steps at once. It then forgets both, and with them the command's values,
+     * which would otherwise stay in the heap, uncharged, until the operation's last hedged attempt has ended.
+     */
+    <T> Callback<T> handleWith(Consumer<T> successStep, Consumer<Failure> failureStep) {
+        var steps = new ArrayDeque<Callback<T>>(List.of(Callback.of(successStep, failureStep)));
+        return Callback.of(
+                result -> runStep(() -> steps.remove().handleSuccess(result)),
+                failure -> runStep(() -> steps.remove().handleFailure(failure)));
     }
 
     /** Returns a callback that ends the command. */
@@ -145,24 +164,18 @@ final class Execution {
         return handleWith(result -> finishWith(replyBuilder.apply(result)));
     }
 
-    /** Returns a callback that submits the next step of the command. */
-    <T> Callback<T> continueWith(Consumer<T> step) {
-        return handleWith(result -> submitStep(() -> step.accept(result)));
-    }
-
     /** Reads {@code keys} from one snapshot, and ends the command. */
     void readKeys(List<Key> keys, Function<List<ReadResult>, RespValue> replyBuilder) {
         for (Key key : keys) {
             checkRight(key, Right.READ);
         }
-        Function<List<ReadResult>, RespValue> chargingBuilder = results -> {
-            reserveMemory(ReadCommands.countValueBytes(results));
-            return replyBuilder.apply(results);
-        };
         if (keys.size() == 1) {
-            getEngine().getValue(session, keys.getFirst(), replyWith(result -> chargingBuilder.apply(List.of(result))));
+            getEngine().getValue(session, keys.getFirst(), replyWith(result -> {
+                reserveMemory(ReadCommands.countValueBytes(List.of(result)));
+                return replyBuilder.apply(List.of(result));
+            }));
         } else {
-            getEngine().getValues(session, keys, replyWith(chargingBuilder));
+            getEngine().getValues(session, keys, this::reserveMemory, replyWith(replyBuilder));
         }
     }
 

@@ -22,19 +22,26 @@ final class HashScan {
     private final KeyRange allFields;
     private final ScanOptions options;
 
-    private HashScan(Execution execution, List<byte[]> arguments) {
+    private HashScan(Execution execution, KeyRange allFields, ScanOptions options) {
         this.execution = execution;
         cursors = execution.getServer().getScanCursors();
-        allFields = RedisKeys.toFieldRange(arguments.get(1));
-        options = ScanOptions.parseOptions(arguments);
+        this.allFields = allFields;
+        this.options = options;
     }
 
     static void runHscan(Execution execution, List<byte[]> arguments) {
-        new HashScan(execution, arguments).startScan(ScanCursors.parseCursor(arguments.get(2)));
+        KeyRange allFields = RedisKeys.findFieldRange(arguments.get(1));
+        ScanOptions options = ScanOptions.parseOptions(arguments);
+        long cursor = ScanCursors.parseCursor(arguments.get(2));
+        execution.checkRight(RedisKeys.toStringKey(arguments.get(1)), Right.READ);
+        if (allFields == null) {
+            execution.finishWith(createReply(ScanCursors.NONE, List.of()));
+        } else {
+            new HashScan(execution, allFields, options).startScan(cursor);
+        }
     }
 
     private void startScan(long cursor) {
-        execution.checkRight(allFields.start(), Right.READ);
         Key lastField = cursors.findField(allFields.start(), cursor);
         if (lastField != null || cursor == ScanCursors.NONE) {
             readFieldsAfter(lastField);
@@ -84,7 +91,8 @@ final class HashScan {
     }
 
     private void scanPage(KeyRange range, int limit, Consumer<ScanPage> step) {
-        execution.getEngine().scanRange(execution.getSession(), range, limit, execution.continueWith(step));
+        execution.submitStep(() ->
+                execution.getEngine().scanRange(execution.getSession(), range, limit, execution.handleWith(step)));
     }
 
     private void writeReply(long nextCursor, List<ReadResult> items) {
@@ -92,11 +100,13 @@ final class HashScan {
                 .filter(item ->
                         Glob.matchesPattern(options.pattern(), item.key().getSortKey()))
                 .toList();
-        RespValue reply = RespValue.ofArray(List.of(
-                RespValue.ofText(Long.toString(nextCursor)),
-                RespValue.ofArray(ScanCommands.listFields(matches, options.withValues()))));
+        RespValue reply = createReply(nextCursor, ScanCommands.listFields(matches, options.withValues()));
         execution.reserveMemory(reply.getByteCount());
         execution.finishWith(reply);
+    }
+
+    private static RespValue createReply(long nextCursor, List<RespValue> elements) {
+        return RespValue.ofArray(List.of(RespValue.ofText(Long.toString(nextCursor)), RespValue.ofArray(elements)));
     }
 
     private record ScanOptions(byte[] pattern, int count, boolean withValues) {

@@ -125,15 +125,15 @@ final class KeyDeletion {
     }
 
     private void scanPage(KeyRange range, int limit, Runnable onDone) {
-        Callback<ScanPage> callback = Callback.of(
-                page -> execution.runStep(() -> {
+        Callback<ScanPage> callback = execution.handleWith(
+                page -> {
                     addPage(range, page);
                     onDone.run();
-                }),
-                failure -> execution.runStep(() -> {
+                },
+                failure -> {
                     handleRefusedScan(range, failure);
                     onDone.run();
-                }));
+                });
         SessionState reader = importFrontier == null ? execution.getSession() : new SessionState(importFrontier, 0);
         execution.getEngine().scanRange(reader, range, limit, callback);
     }
@@ -218,12 +218,8 @@ final class KeyDeletion {
                                 ErrorCode.TIMEOUT,
                                 "an import is unfinished, and the frontier has not shown which fields it wrote during the command");
                     } else {
-                        execution
-                                .getServer()
-                                .scheduleTask(
-                                        () -> execution.runStep(
-                                                () -> awaitFrontier(minTimestamp, pollCount - 1, continuation)),
-                                        FRONTIER_POLL_MILLIS);
+                        execution.scheduleStep(
+                                () -> awaitFrontier(minTimestamp, pollCount - 1, continuation), FRONTIER_POLL_MILLIS);
                     }
                 });
     }

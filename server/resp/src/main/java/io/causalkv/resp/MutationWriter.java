@@ -86,11 +86,9 @@ final class MutationWriter {
             return;
         }
         Mutation mutation = mutations.getFirst();
-        Callback<Version> callback = Callback.of(
-                version -> execution.runStep(
-                        () -> handleOutcomes(List.of(new WriteOutcome(mutation.key(), version, null)))),
-                failure -> execution.runStep(
-                        () -> handleOutcomes(List.of(new WriteOutcome(mutation.key(), null, failure)))));
+        Callback<Version> callback = execution.handleWith(
+                version -> handleOutcomes(List.of(new WriteOutcome(mutation.key(), version, null))),
+                failure -> handleOutcomes(List.of(new WriteOutcome(mutation.key(), null, failure))));
         if (mutation.value() == null) {
             engine.deleteValue(session, mutation.key(), callback);
         } else {

@@ -6,6 +6,7 @@ import io.causalkv.core.Limits;
 import io.causalkv.core.wire.Fields;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps Redis keys to partitions. {@code KEYSPACE[@HOME]/REST} names the partition {@code REST}; any other key is a
@@ -29,9 +30,12 @@ final class RedisKeys {
         return toKey(redisKey, field);
     }
 
-    /** Returns the range of all fields of a hash. */
-    static KeyRange toFieldRange(byte[] redisKey) {
-        return new KeyRange(toKey(redisKey, new byte[] {0}), null);
+    /** Returns the range of all fields of a hash, or null if its key is so long that no field fits. */
+    static @Nullable KeyRange findFieldRange(byte[] redisKey) {
+        Key stringKey = toStringKey(redisKey);
+        return stringKey.getPartitionKey().length == Limits.MAX_KEY_BYTES
+                ? null
+                : new KeyRange(stringKey.withSortKey(new byte[] {0}), null);
     }
 
     private static Key toKey(byte[] redisKey, byte[] sortKey) {

@@ -105,12 +105,14 @@ final class ReplyQueue {
 
         /**
          * Charges memory that the command can do without. A small command at the head of the queue always gets it, since
-         * the connection's own backlog may have used up its guaranteed share.
+         * the connection's own backlog may have used up its guaranteed share. A large one gets it if it is alone.
          */
         void reserveMemory(long addedBytes) {
             if (addedBytes > 0
                     && !charge.canAdd(addedBytes)
-                    && !(slots.peek() == this && byteCount + addedBytes <= memory.getGuaranteedBytes())) {
+                    && !(slots.peek() == this
+                            && (byteCount + addedBytes <= memory.getGuaranteedBytes()
+                                    || charge.canAddAlone(addedBytes)))) {
                 throw new InvalidInputException(ErrorCode.OVERLOADED, "the node has no memory for the command");
             }
             chargeMemory(addedBytes);

@@ -4,6 +4,7 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Limits;
 import io.causalkv.resp.RespValue.ErrorReply;
 import io.causalkv.server.admission.MemoryAccount;
+import io.causalkv.server.admission.ReadAllocator;
 import io.causalkv.server.admission.RequestScheduler;
 import io.causalkv.server.metrics.ServerMetrics.Counter;
 import io.netty.buffer.ByteBuf;
@@ -34,7 +35,13 @@ final class RespConnection extends ChannelInboundHandlerAdapter
     private static final int TURN_REPLY_BYTES = 256 << 10;
     private static final int MAX_UNANSWERED_COMMANDS = 4096;
     private static final int MAX_WAITING_INPUT_BYTES = 32 << 10;
-    private static final int MAX_UNAUTHENTICATED_BYTES = 4 << 10;
+    private static final int MAX_READ_BYTES = 64 << 10;
+
+    /** For a read, a command and the unsent replies. */
+    static final int MAX_UNAUTHENTICATED_BYTES = 4 << 10;
+
+    /** The limit on connections allows for these buffers, so that sockets without a password cannot exhaust the account. */
+    private static final int UNCHARGED_UNAUTHENTICATED_BYTES = 4 * MAX_UNAUTHENTICATED_BYTES;
 
     /** For input and for replies. Generous, because many clients send a whole pipeline before they read any reply. */
     private static final int MAX_BUFFERED_BYTES = 32 << 20;
@@ -44,9 +51,6 @@ final class RespConnection extends ChannelInboundHandlerAdapter
 
     /** After this time without a new command, the input is read ahead, so that the node sees its end. */
     private static final long READ_AHEAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-    /** The limit on connections allows for a session of this size, so that an idle connection has no charge. */
-    private static final int UNCHARGED_SESSION_BYTES = 2 << 10;
 
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -78,13 +82,14 @@ final class RespConnection extends ChannelInboundHandlerAdapter
     private long incompleteSinceNanos = NEVER;
     private long unsentSinceNanos = NEVER;
     private long lastStartNanos;
+    private long sessionBytes;
 
     RespConnection(RespServer server, Channel channel, long id) {
         this.channel = channel;
         scheduler = server.getScheduler();
         memory = server.getMemory();
         charge = memory.createCharge(this);
-        client = new ClientState(server, id);
+        client = new ClientState(server, channel, id);
         output = new RespOutput(channel, scheduler, this::handleSent);
         replies = new ReplyQueue(this, memory, charge);
         runner = new CommandRunner(client, input, replies, this::handleProgress);
@@ -242,6 +247,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter
             incompleteSinceNanos = NEVER;
             lastStartNanos = scheduler.readTime();
             runner.startNextCall();
+            updateCharge();
             restrictedSinceNanos = isRestricted() ? restrictedSinceNanos : NEVER;
         }
         return Wait.TURN;
@@ -298,17 +304,19 @@ final class RespConnection extends ChannelInboundHandlerAdapter
     }
 
     private void updateCharge() {
+        long newSessionBytes = channel.isOpen() ? client.getSession().getChargedBytes() : 0;
+        client.getServer().addSessionBytes(newSessionBytes - sessionBytes);
+        sessionBytes = newSessionBytes;
+        long byteCount = input.getMemoryBytes() + replies.getMemoryBytes() + output.getUnsentBytes() + sessionBytes;
+        byteCount -= client.isAuthenticated() ? 0 : UNCHARGED_UNAUTHENTICATED_BYTES;
         // A restricted connection always has a charge, so that the account checks its progress.
-        long stateBytes = isRestricted() ? 1 : 0;
-        stateBytes += Math.max(0, client.getSession().getMemoryBytes() - UNCHARGED_SESSION_BYTES);
-        charge.setBytes(input.getMemoryBytes()
-                + replies.getMemoryBytes()
-                + output.getUnsentBytes()
-                + (channel.isOpen() ? stateBytes : 0));
+        charge.setBytes(Math.max(byteCount, isRestricted() && channel.isOpen() ? 1 : 0));
     }
 
     private void updateReading() {
-        int maxWaitingBytes = memory.isExhausted() ? 1 : MAX_WAITING_INPUT_BYTES;
+        ReadAllocator allocator = channel.config().getRecvByteBufAllocator();
+        allocator.setMaxReadBytes(client.isAuthenticated() ? MAX_READ_BYTES : MAX_UNAUTHENTICATED_BYTES);
+        int maxWaitingBytes = memory.isExhausted() || !client.isAuthenticated() ? 1 : MAX_WAITING_INPUT_BYTES;
         // Input that has ended is still read and dropped: closing a socket with unread bytes would lose the replies.
         boolean reads =
                 wait == Wait.INPUT || input.hasEnded() || input.getUnparsedBytes() < maxWaitingBytes || readsAhead();
@@ -341,7 +349,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter
             return RespErrors.createError(
                     ErrorCode.FRAME_TOO_LARGE, "command has more than " + Limits.MAX_FRAME_BYTES + " bytes");
         }
-        return commandBytes > memory.getGuaranteedBytes() && memory.isExhausted()
+        return commandBytes > memory.getGuaranteedBytes()
+                        && memory.isExhausted()
+                        && !(replies.getSlotCount() == 0 && charge.canAddAlone(argumentBytes))
                 ? RespErrors.createError(ErrorCode.OVERLOADED, "the node has no memory for the command")
                 : null;
     }

@@ -35,8 +35,9 @@ final class RespParser {
      * A parsed command.
      *
      * @param refusal the error reply if the command was too large, or null; {@code arguments} then has at most its name
+     * @param isLast whether the rest of the input must be dropped
      */
-    record Frame(List<byte[]> arguments, @Nullable ErrorReply refusal) {}
+    record Frame(List<byte[]> arguments, @Nullable ErrorReply refusal, boolean isLast) {}
 
     private final Admission admission;
     private List<byte[]> arguments = List.of();
@@ -82,7 +83,7 @@ final class RespParser {
                 return null;
             }
         }
-        var frame = new Frame(arguments, refusal);
+        var frame = new Frame(arguments, refusal, false);
         discardCommand();
         return frame;
     }
@@ -158,15 +159,19 @@ final class RespParser {
         return NEEDS_INPUT;
     }
 
-    private static @Nullable Frame parseInline(ByteBuf input) {
+    private @Nullable Frame parseInline(ByteBuf input) {
         int length = input.bytesBefore(Math.min(input.readableBytes(), MAX_INLINE_BYTES + 1), (byte) '\n');
-        if (length < 0) {
-            if (input.readableBytes() > MAX_INLINE_BYTES) {
-                throw Fields.createMalformed("too big inline request");
-            }
+        if (length < 0 && input.readableBytes() > MAX_INLINE_BYTES) {
+            throw Fields.createMalformed("too big inline request");
+        }
+        ErrorReply lineRefusal = admission.findRefusal(length < 0 ? input.readableBytes() : length, 0);
+        if (lineRefusal != null) {
+            // The name of an incomplete line may be unknown, although it decides what happens to later commands.
+            return new Frame(List.of(), lineRefusal, true);
+        } else if (length < 0) {
             return null;
         }
         CharSequence line = input.readCharSequence(length + 1, StandardCharsets.ISO_8859_1);
-        return new Frame(InlineCommand.splitLine(line.toString()), null);
+        return new Frame(InlineCommand.splitLine(line.toString()), null, false);
     }
 }

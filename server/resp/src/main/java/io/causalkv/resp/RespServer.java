@@ -6,7 +6,6 @@ import io.causalkv.client.engine.EngineConfig;
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.client.model.Address;
 import io.causalkv.client.token.TokenCodec;
-import io.causalkv.core.ErrorCode;
 import io.causalkv.core.map.Node;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.site.SiteSession;
@@ -23,12 +22,14 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -37,10 +38,13 @@ import org.jspecify.annotations.Nullable;
 /** What the connections of one node share. */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing a channel cannot fail in a way that matters.
 final class RespServer implements ConnectionAcceptor.Port {
-    private static final int MAX_READ_BYTES = 64 << 10;
-    private static final long TOKEN_RETRY_MILLIS = 50;
-    /** Within these 3 s the frontier covers a write, unless all of its copies are unreachable. */
-    private static final int TOKEN_RETRY_COUNT = 60;
+    static final String TOO_MANY_CLIENTS = "max number of clients reached";
+
+    /** Linux otherwise reports progress only after a third of a send buffer of megabytes has drained. */
+    private static final long MAX_UNSENT_SOCKET_BYTES = 128 << 10;
+
+    /** The sessions of connections may be idle for ever, so they get only this part of the clients' memory. */
+    private static final int SESSION_SHARE_DIVISOR = 4;
 
     private final NodeContext node;
     private final Node self;
@@ -50,6 +54,7 @@ final class RespServer implements ConnectionAcceptor.Port {
     private @Nullable ClientEngine engine;
     private @Nullable CompletableFuture<Void> allClosed;
     private long acceptedCount;
+    private long sessionBytes;
 
     RespServer(NodeContext node, Node self) {
         this.node = node;
@@ -113,25 +118,13 @@ final class RespServer implements ConnectionAcceptor.Port {
         return engine;
     }
 
-    /** Reports the token's session: within the call, unless the frontier must first cover it or its time needs a check. */
+    /** Reports the token's session: within the call, unless its time needs a check. */
     void decodeToken(Principal principal, byte[] token, Callback<SessionState> callback) {
-        decodeToken(principal, token, callback, TOKEN_RETRY_COUNT);
-    }
-
-    private void decodeToken(Principal principal, byte[] token, Callback<SessionState> callback, int retryCount) {
         getEngine()
                 .importToken(
                         timeMicros -> tokens.decodeToken(
                                 principal, TokenCodec.decodeBase64(Arguments.toText(token)), timeMicros),
-                        Callback.of(callback::handleSuccess, failure -> {
-                            if (failure.code() == ErrorCode.REPLICA_BEHIND && retryCount > 0) {
-                                scheduleTask(
-                                        () -> decodeToken(principal, token, callback, retryCount - 1),
-                                        TOKEN_RETRY_MILLIS);
-                            } else {
-                                callback.handleFailure(failure);
-                            }
-                        }));
+                        callback);
     }
 
     /** Encodes {@code session} exactly, whatever its size. */
@@ -148,16 +141,17 @@ final class RespServer implements ConnectionAcceptor.Port {
     public void configureChannel(Channel channel) {
         // One read in each iteration, so that a deep pipeline does not hold up replication.
         channel.config()
-                .setRecvByteBufAllocator(new ReadAllocator(node.getAdmission().memory(), MAX_READ_BYTES, 1));
+                .setRecvByteBufAllocator(new ReadAllocator(getMemory(), RespConnection.MAX_UNAUTHENTICATED_BYTES, 1));
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        if (channel instanceof EpollSocketChannel socket) {
+            socket.config().setTcpNotSentLowAt(MAX_UNSENT_SOCKET_BYTES);
+        }
     }
 
     @Override
     public void acceptChannel(Channel channel) {
-        if (!node.getAdmission().clientConnections().tryAdmit(channel)) {
-            getScheduler().addCount(Counter.REJECTED_CONNECTIONS, 1);
-            channel.writeAndFlush(
-                            Unpooled.copiedBuffer("-ERR max number of clients reached\r\n", StandardCharsets.US_ASCII))
+        if (!getSecurity().isEnabled() && !tryAdmit(channel)) {
+            channel.writeAndFlush(Unpooled.copiedBuffer("-ERR " + TOO_MANY_CLIENTS + "\r\n", StandardCharsets.US_ASCII))
                     .addListener(ChannelFutureListener.CLOSE);
             return;
         }
@@ -169,6 +163,33 @@ final class RespServer implements ConnectionAcceptor.Port {
             reportIfAllClosed();
         });
         channel.pipeline().addLast(connection);
+    }
+
+    /** Returns the check that moves a new {@code channel} to the clients' quota once it has authenticated. */
+    BooleanSupplier awaitAuthentication(Channel channel) {
+        Runnable remover = node.getAcceptor().awaitAuthentication(channel);
+        return () -> {
+            boolean admitted = tryAdmit(channel);
+            if (admitted) {
+                remover.run();
+            }
+            return admitted;
+        };
+    }
+
+    private boolean tryAdmit(Channel channel) {
+        boolean admitted = node.getAdmission().clientConnections().tryAdmit(channel);
+        getScheduler().addCount(Counter.REJECTED_CONNECTIONS, admitted ? 0 : 1);
+        return admitted;
+    }
+
+    /** Records a change of the memory that is charged for the connections' sessions. */
+    void addSessionBytes(long addedBytes) {
+        sessionBytes += addedBytes;
+    }
+
+    boolean canAddSessionBytes(long addedBytes) {
+        return sessionBytes + addedBytes <= node.getAdmission().limits().memoryBytes() / SESSION_SHARE_DIVISOR;
     }
 
     /** Closes each connection once its started commands have been answered. */

@@ -93,9 +93,11 @@ final class ScanCommands {
 
     private static void replyWithHash(
             Execution execution, List<byte[]> arguments, Function<List<ReadResult>, RespValue> replyBuilder) {
+        execution.checkRight(RedisKeys.toStringKey(arguments.get(1)), Right.READ);
+        KeyRange fields = RedisKeys.findFieldRange(arguments.get(1));
         collectItems(
                 execution,
-                List.of(RedisKeys.toFieldRange(arguments.get(1))),
+                fields == null ? List.of() : List.of(fields),
                 Extent.ALL_ITEMS,
                 items -> execution.finishWith(replyBuilder.apply(items)));
     }
@@ -132,14 +134,15 @@ final class ScanCommands {
                                 ranges.next(),
                                 Limits.MAX_SCAN_ITEMS,
                                 page -> execution.reserveMemory(countBytes(page)),
-                                execution.continueWith(this::finishRange));
+                                execution.handleWith(this::finishRange));
             }
         }
 
         private void findFirstItem(KeyRange range) {
-            execution.getEngine().scanRange(execution.getSession(), range, 1, execution.continueWith(page -> {
+            execution.getEngine().scanRange(execution.getSession(), range, 1, execution.handleWith(page -> {
                 if (page.items().isEmpty() && page.remainingRange() != null) {
-                    findFirstItem(page.remainingRange());
+                    KeyRange remainingRange = page.remainingRange();
+                    execution.submitStep(() -> findFirstItem(remainingRange));
                 } else {
                     // Only the key is needed, and the memory of the command's arguments covers it.
                     finishRange(page.items().stream()
@@ -156,7 +159,7 @@ final class ScanCommands {
                         ErrorCode.FRAME_TOO_LARGE, "the command reads more than " + Limits.MAX_RANGE_BYTES + " bytes");
             }
             items.addAll(added);
-            scanNextRange();
+            execution.submitStep(this::scanNextRange);
         }
 
         private static long countBytes(List<ReadResult> items) {

@@ -1,42 +1,47 @@
 package io.causalkv.resp;
 
-import io.causalkv.client.engine.Callback;
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.core.ErrorCode;
-import io.causalkv.server.admission.MemoryAccount;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** SESSION EXPORT, IMPORT and RESET. */
 final class SessionCommands {
+    private static final long TOKEN_RETRY_MILLIS = 50;
+    /** Within these 3 s the frontier covers a write, unless all of its copies are unreachable. */
+    private static final int TOKEN_RETRY_COUNT = 60;
+
     private SessionCommands() {}
 
     static void runExport(Execution execution, List<byte[]> arguments) {
-        RespServer server = execution.getServer();
-        server.getEngine()
+        execution
+                .getEngine()
                 .compactSession(
                         execution.getSession(),
-                        Callback.of(
-                                compacted ->
-                                        execution.finishWith(server.encodeToken(execution.getPrincipal(), compacted)),
-                                failure -> execution.finishWith(RespErrors.createError(failure))));
+                        execution.replyWith(
+                                compacted -> execution.getServer().encodeToken(execution.getPrincipal(), compacted)));
     }
 
-    static void runImport(ClientState client, List<byte[]> arguments, Consumer<RespValue> onReply) {
-        MemoryAccount memory = client.getServer().getMemory();
-        if (memory.isExhausted() && client.getSession().getMemoryBytes() > memory.getGuaranteedBytes()) {
-            onReply.accept(RespErrors.createError(ErrorCode.OVERLOADED, "the node has no memory for a larger session"));
-            return;
-        }
-        Consumer<SessionState> onDecoded = imported -> {
-            client.getSession().importState(imported);
-            onReply.accept(RespValue.Status.OK);
-        };
-        client.getServer()
-                .decodeToken(
-                        client.getPrincipal(),
-                        arguments.get(2),
-                        Callback.of(onDecoded, failure -> onReply.accept(RespErrors.createError(failure))));
+    static void runImport(Execution execution, ConnectionSession session, byte[] token) {
+        decodeToken(execution, token, imported -> {
+            session.importState(imported);
+            execution.finishWith(RespValue.Status.OK);
+        });
+    }
+
+    /** Passes the token's session to {@code step}: within the call, unless the frontier must first cover it or its time needs a check. */
+    static void decodeToken(Execution execution, byte[] token, Consumer<SessionState> step) {
+        decodeToken(execution, token, step, TOKEN_RETRY_COUNT);
+    }
+
+    private static void decodeToken(Execution execution, byte[] token, Consumer<SessionState> step, int retryCount) {
+        execution.getServer().decodeToken(execution.getPrincipal(), token, execution.handleWith(step, failure -> {
+            if (failure.code() == ErrorCode.REPLICA_BEHIND && retryCount > 0) {
+                execution.scheduleStep(() -> decodeToken(execution, token, step, retryCount - 1), TOKEN_RETRY_MILLIS);
+            } else {
+                execution.finishWith(RespErrors.createError(failure));
+            }
+        }));
     }
 
     static RespValue runReset(ClientState client, List<byte[]> arguments) {

@@ -1,6 +1,5 @@
 package io.causalkv.resp;
 
-import io.causalkv.client.engine.Callback;
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.core.wire.Fields;
 import io.causalkv.server.security.Principal;
@@ -59,24 +58,20 @@ final class SessionRun {
     }
 
     void startCommands(ReplyQueue.Slot slot) {
-        if (token.length == 0) {
-            advanceRun(slot);
-            return;
-        }
+        var run = new Execution(client, principal, session, slot, slot::completeSlot);
         Consumer<SessionState> onDecoded = imported -> {
+            run.reserveMemory(imported.getContext().getByteCount());
             session.mergeState(imported);
-            slot.chargeMemory(session.getContext().getByteCount());
-            advanceRun(slot);
+            advanceRun(run, slot);
         };
-        client.getServer()
-                .decodeToken(
-                        principal,
-                        token,
-                        Callback.of(onDecoded, failure -> slot.completeSlot(RespErrors.createError(failure))));
+        run.runStep(
+                token.length == 0
+                        ? () -> advanceRun(run, slot)
+                        : () -> SessionCommands.decodeToken(run, token, onDecoded));
     }
 
     /** Starts commands until one has to wait. A command that ends within its call continues the loop, not the stack. */
-    private void advanceRun(ReplyQueue.Slot slot) {
+    private void advanceRun(Execution run, ReplyQueue.Slot slot) {
         if (advancing) {
             return;
         }
@@ -85,24 +80,23 @@ final class SessionRun {
             Call call = calls.get(startedCount++);
             var execution = new Execution(client, principal, session, slot, reply -> {
                 replies.add(reply);
-                advanceRun(slot);
+                run.runStep(() -> advanceRun(run, slot));
             });
             execution.runStep(() -> startCall(call, execution));
         }
         advancing = false;
         if (replies.size() == startedCount) {
             // The token is the only record of the commands that have run, so it is returned even if it stays too long.
-            client.getServer()
-                    .getEngine()
+            run.getEngine()
                     .compactSession(
                             session,
-                            Callback.of(compacted -> finishRun(slot, compacted), _ -> finishRun(slot, session)));
+                            run.handleWith(compacted -> finishRun(run, compacted), _ -> finishRun(run, session)));
         }
     }
 
-    private void finishRun(ReplyQueue.Slot slot, SessionState finalState) {
+    private void finishRun(Execution run, SessionState finalState) {
         RespValue token = client.getServer().encodeToken(principal, finalState);
-        slot.completeSlot(RespValue.ofArray(List.of(token, RespValue.ofArray(replies))));
+        run.finishWith(RespValue.ofArray(List.of(token, RespValue.ofArray(replies))));
     }
 
     private boolean hasFailed() {

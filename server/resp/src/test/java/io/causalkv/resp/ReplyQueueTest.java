@@ -11,6 +11,7 @@ import io.causalkv.server.metrics.ServerMetrics;
 import io.causalkv.server.net.NodeLoop;
 import io.causalkv.server.security.Principal;
 import io.netty.buffer.Unpooled;
+import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,6 +76,22 @@ class ReplyQueueTest implements ReplyQueue.Owner {
 
         assertThat(sentReplies).containsExactly(RespValue.Status.OK);
         assertThat(abortCauses).hasSize(1);
+    }
+
+    @Test
+    void keepsNoReplyThatItHasSent() throws Exception {
+        addInput("GET a\r\n");
+        ReplyQueue.Slot slot = startCommand();
+        slot.completeSlot(new RespValue.Bulk(new byte[1 << 20]));
+
+        var reply = new WeakReference<>(sentReplies.removeFirst());
+
+        TestClusters.waitUntil(() -> {
+            System.gc();
+            return reply.refersTo(null);
+        });
+        slot.chargeMemory(1);
+        assertThat(queue.getMemoryBytes()).isZero();
     }
 
     @Test

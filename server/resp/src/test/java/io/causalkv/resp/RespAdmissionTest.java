@@ -2,8 +2,12 @@ package io.causalkv.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.client.engine.SessionState;
+import io.causalkv.client.token.TokenCodec;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.cluster.NodeInfo;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.context.Dot;
 import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.admin.NodeStatus;
 import java.io.IOException;
@@ -14,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -107,6 +112,73 @@ class RespAdmissionTest {
         try (var other = new RawClient(node.respPort())) {
             assertThat(other.runCommand("PING")).isEqualTo("+PONG");
         }
+    }
+
+    @Test
+    void survivesConcurrentMultiGetsAndCompletesALoneOneBeyondTheBuffers() throws Exception {
+        String value = "x".repeat(256 << 10);
+        var command = new ArrayList<>(List.of("MGET"));
+        for (int index = 0; index < 96; index++) {
+            command.add("multi" + index);
+            TestClusters.runUntilSuccess(node.respPort(), "SET multi" + index + " " + value);
+        }
+        String encoded = RawClient.encodeCommand(command.toArray(String[]::new));
+        openClients(100);
+
+        for (RawClient client : clients) {
+            client.sendText(encoded);
+            client.shutdownOutput();
+        }
+        for (RawClient client : clients) {
+            client.readToEnd();
+        }
+
+        assertThat(TestClusters.runUntilSuccess(node.respPort(), String.join(" ", command))
+                        .length())
+                .isEqualTo(96 * (value.length() + 2));
+    }
+
+    @Test
+    void completesALoneWriteBeyondTheBuffers() throws Exception {
+        String pair = " " + "x".repeat(3 << 20);
+
+        assertThat(TestClusters.runUntilSuccess(
+                        node.respPort(), "MSET lone1" + pair + " lone2" + pair + " lone3" + pair + " lone4" + pair))
+                .isEqualTo("+OK");
+    }
+
+    @Test
+    void leavesMemoryForOthersHoweverLargeTheImportedSessionsAre() throws Exception {
+        String genuine = TestClusters.runUntilSuccess(node.respPort(), "SET imported 1", "SESSION EXPORT");
+        Context past = TokenCodec.inspectText(genuine).context();
+        Dot[] dots = IntStream.range(0, 10_000)
+                .mapToObj(index -> new Dot(node.id(), past.getMaxPosition() + 1 + index, index))
+                .toArray(Dot[]::new);
+        String token = new TokenCodec(cluster.getMap().getClusterId(), List.of())
+                .encodeText(new SessionState(past.addDots(dots), 0));
+        openClients(50);
+
+        var replies = new ArrayList<String>();
+        for (RawClient client : clients) {
+            replies.add(client.runCommand("SESSION", "IMPORT", token).split(" ", -1)[0]);
+        }
+
+        assertThat(replies).containsOnly("+OK", "-OVERLOADED");
+        assertThat(fetchMetric("client_buffered_bytes")).isLessThan(fetchMetric("client_buffer_limit_bytes") / 2);
+    }
+
+    @Test
+    void keepsNoDotsForCommandsThatReachNoReplica() throws Exception {
+        openClients(20);
+
+        for (int index = 0; index < 200; index++) {
+            TestClusters.runUntilSuccess(node.respPort(), "SET dot" + index + " 1");
+            for (RawClient client : clients) {
+                client.runCommand("PERSIST", "dot");
+            }
+        }
+
+        assertThat(fetchMetric("client_buffered_bytes")).isLessThan(32 << 10);
     }
 
     @Test

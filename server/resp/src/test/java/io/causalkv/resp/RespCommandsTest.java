@@ -314,6 +314,15 @@ class RespCommandsTest {
     }
 
     @Test
+    void findsNoFieldsUnderAKeyOfTheMaximumLength() throws IOException {
+        String key = "k".repeat(Limits.MAX_KEY_BYTES);
+
+        assertThat(client.runPipeline(List.of(
+                        "SET " + key + " 1", "HGETALL " + key, "HLEN " + key, "HSCAN " + key + " 0", "DEL " + key)))
+                .containsExactly("+OK", "[]", ":0", "[0, []]", ":1");
+    }
+
+    @Test
     void keepsTheClientsTextOnTheErrorLine() throws IOException {
         assertThat(client.runCommand("A\r\n+OK")).isEqualTo("-ERR unknown command 'A  +OK', with args beginning with:");
     }

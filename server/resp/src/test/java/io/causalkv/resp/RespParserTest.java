@@ -3,6 +3,7 @@ package io.causalkv.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.InvalidInputException;
+import io.causalkv.resp.RespValue.ErrorReply;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
@@ -13,6 +14,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
 import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,6 +46,16 @@ class RespParserTest {
             })
     void refusesMalformedInput(String stream) {
         assertThat(parseStream(stream, 1)).containsExactly("malformed");
+    }
+
+    @Test
+    void asksForMemoryBeforeAnInlineCommandIsComplete() {
+        ErrorReply refusal = RespValue.ofError("no memory");
+        var parser = new RespParser((commandBytes, _) -> commandBytes > 50 ? refusal : null);
+        ByteBuf input = Unpooled.copiedBuffer("x".repeat(50), StandardCharsets.ISO_8859_1);
+
+        assertThat(parser.parseFrame(input)).isNull();
+        assertThat(parser.parseFrame(input.writeByte('x'))).isEqualTo(new RespParser.Frame(List.of(), refusal, true));
     }
 
     private static List<String> parseStream(String stream, int chunkBytes) {

@@ -21,10 +21,6 @@ import io.causalkv.server.security.SecurityStore;
 import io.lettuce.core.ClientOptions;
 import io.lettuce.core.RedisURI;
 import io.lettuce.core.SslOptions;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -56,11 +52,7 @@ class RespSecurityTest {
                 TestClusters.createOptions().setWanDelay(false).setSecure(true));
         port = TestClusters.getPort(cluster, "a");
         store = SecurityStore.open(cluster.getDirectory().resolve("security"));
-        SslContext context = SslContextBuilder.forClient()
-                .sslProvider(SslProvider.JDK)
-                .trustManager(store.getNodeFiles().getAuthorityFile().toFile())
-                .build();
-        socketFactory = ((JdkSslContext) context).context().getSocketFactory();
+        socketFactory = TestClusters.createSocketFactory(store);
         store.setUser("catalog", Map.of("listings", Right.WRITE));
         store.setUser("reports", Map.of("*", Right.READ, "reports", Right.WRITE));
         store.setUser("shop", Map.of("carts", Right.WRITE, "listings", Right.READ));

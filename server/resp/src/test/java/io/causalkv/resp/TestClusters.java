@@ -7,13 +7,19 @@ import io.causalkv.cluster.LocalCluster;
 import io.causalkv.cluster.NodeInfo;
 import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.server.security.SecurityStore;
 import io.causalkv.topology.TopologyReader;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLSocketFactory;
 
 /** Starts small clusters. In the one with four sites, each node lacks a quarter of the keys. */
 final class TestClusters {
@@ -77,6 +83,14 @@ final class TestClusters {
                                                 .equals(site)))
                         .findFirst()
                         .orElseThrow();
+    }
+
+    static SSLSocketFactory createSocketFactory(SecurityStore store) throws IOException {
+        SslContext context = SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(store.getNodeFiles().getAuthorityFile().toFile())
+                .build();
+        return ((JdkSslContext) context).context().getSocketFactory();
     }
 
     /** Repeats a pipeline on a new connection until no reply is an error, and returns its last reply. */

@@ -28,6 +28,7 @@ public record AdmissionControl(
                 new ConnectionQuota(limits.reservedConnectionCount()),
                 new MemoryAccount(
                         limits.memoryBytes(),
+                        limits.loneRequestBytes(),
                         TimeUnit.MILLISECONDS.toNanos(configured.stallTimeoutMillis()),
                         clientConnections),
                 new RequestScheduler(

@@ -16,18 +16,24 @@ import io.causalkv.storage.io.DescriptorLimit;
  * @param handshakeCount native connections that have not sent their hello
  * @param requestCount requests in flight
  * @param memoryBytes the limit of the {@link MemoryAccount}
+ * @param loneRequestBytes what one request may hold beyond that limit while the others hold little
  */
 public record AdmissionLimits(
         int clientConnectionCount,
         int reservedConnectionCount,
         int handshakeCount,
         int requestCount,
-        long memoryBytes) {
+        long memoryBytes,
+        long loneRequestBytes) {
     /** A connection's objects take about 4 KiB, and an incomplete TLS record up to 16 KiB of direct memory. */
     private static final int HEAP_BYTES_PER_CONNECTION = 32 << 10;
 
     private static final int HEAP_BYTES_PER_REQUEST = 8 << 10;
     private static final int HEAP_BYTES_PER_BUFFERED_BYTE = 8;
+
+    /** The largest result of 64 MiB, with its arguments and its overhead. */
+    private static final int MAX_LONE_REQUEST_BYTES = 96 << 20;
+
     private static final int MAX_RESERVED_CONNECTIONS = 256;
     private static final int MAX_HANDSHAKES = 1024;
 
@@ -43,6 +49,7 @@ public record AdmissionLimits(
                 (int) Math.min(MAX_RESERVED_CONNECTIONS, descriptorCount / 32),
                 (int) Math.min(MAX_HANDSHAKES, descriptorCount / 16),
                 (int) Math.min(configured.maxRequestsInFlight(), heapBytes / HEAP_BYTES_PER_REQUEST),
-                Math.min(configured.clientBufferBytes(), heapBytes / HEAP_BYTES_PER_BUFFERED_BYTE));
+                Math.min(configured.clientBufferBytes(), heapBytes / HEAP_BYTES_PER_BUFFERED_BYTE),
+                Math.min(MAX_LONE_REQUEST_BYTES, heapBytes * 3 / 8));
     }
 }

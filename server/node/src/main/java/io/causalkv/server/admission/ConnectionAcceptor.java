@@ -88,6 +88,17 @@ public final class ConnectionAcceptor implements Closeable {
         return Sockets.bindSocket(bootstrap, address, protocolName);
     }
 
+    /**
+     * Counts an accepted {@code channel} among the handshakes, of which the oldest may be closed, until it closes or the
+     * returned action runs.
+     */
+    @SuppressWarnings("FutureReturnValueIgnored") // Closing a channel cannot fail in a way that matters.
+    public Runnable awaitAuthentication(Channel channel) {
+        Runnable remover = pending.addSocket(channel::close);
+        channel.closeFuture().addListener(_ -> remover.run());
+        return remover;
+    }
+
     @Override
     public void close() {
         if (handshakeLoops != null) {
@@ -104,7 +115,7 @@ public final class ConnectionAcceptor implements Closeable {
         }
         var handshake = new TlsHandshake(channel, sslContext, timeoutMillis, nodeLoop, port::acceptChannel);
         channel.pipeline().addLast(handshake);
-        pending.addHandshake(handshake);
+        handshake.addEndListener(pending.addSocket(handshake::abortHandshake));
         queues.computeIfAbsent(channel.eventLoop(), HandshakeQueue::new).addHandshake(handshake);
     }
 }

@@ -11,6 +11,9 @@ import java.util.concurrent.TimeUnit;
  * <p>Below the limit, any connection may take what it needs. Above it, the account is <em>exhausted</em>, and each
  * connection may hold only its guaranteed share, so small requests still succeed. The shares add up to at most the
  * limit again.
+ *
+ * <p>A valid request may need more than the limit. It gets it while all other connections together hold at most half of
+ * the limit, which is true for at most one such request at a time.
  */
 public final class MemoryAccount {
     private static final int MIN_GUARANTEED_BYTES = 2 << 10;
@@ -26,6 +29,7 @@ public final class MemoryAccount {
     }
 
     private final long limitBytes;
+    private final long loneRequestBytes;
     private final long stallTimeoutNanos;
     private final ConnectionQuota connections;
 
@@ -34,8 +38,9 @@ public final class MemoryAccount {
 
     private long usedBytes;
 
-    MemoryAccount(long limitBytes, long stallTimeoutNanos, ConnectionQuota connections) {
+    MemoryAccount(long limitBytes, long loneRequestBytes, long stallTimeoutNanos, ConnectionQuota connections) {
         this.limitBytes = limitBytes;
+        this.loneRequestBytes = loneRequestBytes;
         this.stallTimeoutNanos = stallTimeoutNanos;
         this.connections = connections;
     }
@@ -88,6 +93,11 @@ public final class MemoryAccount {
         /** Returns whether the connection may hold {@code additionalBytes} more than it does. */
         public boolean canAdd(long additionalBytes) {
             return usedBytes + additionalBytes <= limitBytes || byteCount + additionalBytes <= getGuaranteedBytes();
+        }
+
+        /** Returns whether the connection's oldest request may hold {@code additionalBytes} more beyond the limit. */
+        public boolean canAddAlone(long additionalBytes) {
+            return usedBytes - byteCount <= limitBytes / 2 && byteCount + additionalBytes <= loneRequestBytes;
         }
 
         public void addBytes(long additionalBytes) {

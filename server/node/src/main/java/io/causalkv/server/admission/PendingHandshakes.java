@@ -4,13 +4,13 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
 /**
- * Bounds the sockets whose TLS handshake has not ended. They may use the descriptors that clients leave free, because
+ * Bounds the sockets whose TLS handshake or whose authentication has not ended. They may use the descriptors that clients leave free, because
  * after a restart all clients arrive at once. Thread-safe.
  */
 final class PendingHandshakes {
     private final int maxSocketCount;
     private final ConnectionQuota clientConnections;
-    private final SequencedSet<TlsHandshake> handshakes = new LinkedHashSet<>();
+    private final SequencedSet<Runnable> closers = new LinkedHashSet<>();
 
     /** {@code maxSocketCount} bounds the handshakes and the admitted clients together. */
     PendingHandshakes(int maxSocketCount, ConnectionQuota clientConnections) {
@@ -18,21 +18,24 @@ final class PendingHandshakes {
         this.clientConnections = clientConnections;
     }
 
-    /** At the limit it closes the oldest socket, so that idle ones cannot lock out peers and working clients. */
-    void addHandshake(TlsHandshake handshake) {
+    /**
+     * Counts the socket that {@code closer} closes, and returns the action that ends this. At the limit it closes the
+     * oldest socket, so that idle ones cannot lock out peers and working clients.
+     */
+    Runnable addSocket(Runnable closer) {
         int maxCount = maxSocketCount - clientConnections.getCount();
-        TlsHandshake evicted;
+        Runnable evicted;
         synchronized (this) {
-            handshakes.add(handshake);
-            evicted = handshakes.size() > maxCount ? handshakes.removeFirst() : null;
+            closers.add(closer);
+            evicted = closers.size() > maxCount ? closers.removeFirst() : null;
         }
-        handshake.addEndListener(() -> removeHandshake(handshake));
         if (evicted != null) {
-            evicted.abortHandshake();
+            evicted.run();
         }
+        return () -> removeSocket(closer);
     }
 
-    private synchronized void removeHandshake(TlsHandshake handshake) {
-        handshakes.remove(handshake);
+    private synchronized void removeSocket(Runnable closer) {
+        closers.remove(closer);
     }
 }

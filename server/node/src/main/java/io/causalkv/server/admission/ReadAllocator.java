@@ -12,7 +12,7 @@ public final class ReadAllocator extends DefaultMaxMessagesRecvByteBufAllocator 
     private static final int MIN_READ_BYTES = 2 << 10;
 
     private final MemoryAccount memory;
-    private final int maxReadBytes;
+    private int maxReadBytes;
     private boolean exempt;
 
     /** {@code maxReadCount} bounds the reads of one socket in one iteration of the loop. */
@@ -20,6 +20,10 @@ public final class ReadAllocator extends DefaultMaxMessagesRecvByteBufAllocator 
         super(maxReadCount);
         this.memory = memory;
         this.maxReadBytes = maxReadBytes;
+    }
+
+    public void setMaxReadBytes(int value) {
+        maxReadBytes = value;
     }
 
     /** Lifts the limit for the socket of a peer, which clients must not slow down. */

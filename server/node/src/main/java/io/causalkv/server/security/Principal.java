@@ -51,8 +51,12 @@ public final class Principal {
         }
     }
 
+    public boolean isClusterAdmin() {
+        return includes(getRights().onAllKeyspaces, Right.ADMIN);
+    }
+
     public void checkClusterAdmin() {
-        if (!includes(getRights().onAllKeyspaces, Right.ADMIN)) {
+        if (!isClusterAdmin()) {
             throw createForbidden(Right.ADMIN, "all keyspaces");
         }
     }

@@ -19,13 +19,13 @@ class AdmissionLimitsTest {
     void lowersLimitsForSmallHeap() {
         AdmissionLimits limits = AdmissionLimits.deriveLimits(ServerLimits.DEFAULT, 256L << 20, 1 << 20);
 
-        assertThat(limits).isEqualTo(new AdmissionLimits(8192, 256, 1024, 32_768, 32L << 20));
+        assertThat(limits).isEqualTo(new AdmissionLimits(8192, 256, 1024, 32_768, 32L << 20, 96L << 20));
     }
 
     @Test
     void neverRaisesConfiguredLimits() {
         AdmissionLimits limits = AdmissionLimits.deriveLimits(ServerLimits.DEFAULT, 64L << 30, 1 << 20);
 
-        assertThat(limits).isEqualTo(new AdmissionLimits(65_536, 256, 1024, 65_536, 128L << 20));
+        assertThat(limits).isEqualTo(new AdmissionLimits(65_536, 256, 1024, 65_536, 128L << 20, 96L << 20));
     }
 }

@@ -13,7 +13,21 @@ class MemoryAccountTest {
     private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final ConnectionQuota connections = new ConnectionQuota(CONNECTION_COUNT);
-    private final MemoryAccount memory = new MemoryAccount(LIMIT_BYTES, STALL_TIMEOUT_NANOS, connections);
+    private final MemoryAccount memory =
+            new MemoryAccount(LIMIT_BYTES, 3 * LIMIT_BYTES, STALL_TIMEOUT_NANOS, connections);
+
+    @Test
+    void letsOneRequestAtATimeExceedTheLimit() {
+        MemoryAccount.Charge first = memory.createCharge(_ -> {});
+        MemoryAccount.Charge second = memory.createCharge(_ -> {});
+        second.setBytes(LIMIT_BYTES / 2);
+        assertThat(first.canAddAlone(2 * LIMIT_BYTES)).isTrue();
+
+        first.setBytes(2 * LIMIT_BYTES);
+
+        assertThat(second.canAddAlone(1)).isFalse();
+        assertThat(first.canAddAlone(LIMIT_BYTES + 1)).isFalse();
+    }
 
     @Test
     void boundsMemoryWhenAllConnectionsReadAtTheirMaximumSize() {
