@@ -67,8 +67,13 @@ public final class ChangedPartitions {
             return;
         }
         for (Replica replica : node.state().getReplicas()) {
-            if (replica.listPeers().stream()
-                    .anyMatch(peer -> liveNodes.contains(peer.nodeId()) && !newLiveNodes.contains(peer.nodeId()))) {
+            // A replica that is copied again keeps rows above its settled bounds, and does not merge them a second
+            // time.
+            if (replica.isInitialized()
+                    && replica.hasAllRows()
+                    && replica.listPeers().stream()
+                            .anyMatch(peer ->
+                                    liveNodes.contains(peer.nodeId()) && !newLiveNodes.contains(peer.nodeId()))) {
                 recordingsByShardId.putIfAbsent(replica.getShard().id(), new Recording(replica));
             }
         }
