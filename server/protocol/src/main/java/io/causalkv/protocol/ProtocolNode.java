@@ -152,7 +152,7 @@ public final class ProtocolNode {
         replaySettler = new Settler(node.state(), DotCoverage.createWithoutHandoffs(node.state()));
         checkpointer = new Checkpointer(node.state(), host.log(), host.store());
         compactor = new ContextCompactor(node, handoffRequester);
-        siteSession = new SiteSession(node, compactor, handoffRequester, verifier, maps);
+        siteSession = new SiteSession(node, compactor, handoffRequester, verifier, maps, frontier);
         parked = new ParkedRequests(node);
         readAdmission = new ReadAdmission(node, frontier, verifier, losses, repair, parked);
         gets = new GetService(node, readAdmission, compactor);

@@ -169,7 +169,7 @@ public final class Simulation {
         var trigger = new FaultTrigger(cluster, testbed.faults(), scenario.kind());
         cluster.addObserver(trigger);
         if (scenario.kind() == ScenarioKind.ADVERSARIAL_FRONTIER) {
-            new FrontierAdversary(cluster).runUntil(events.getNowMicros() + durationMicros);
+            new FrontierAdversary(cluster, scenario.startsCold()).runUntil(events.getNowMicros() + durationMicros);
         }
         TopologyChanger changer = scenario.kind().changesTopology()
                 ? new TopologyChanger(cluster, testbed.faults()).scheduleChanges(scenario.kind(), durationMicros)

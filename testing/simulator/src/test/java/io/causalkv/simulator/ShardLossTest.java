@@ -16,6 +16,7 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.core.wire.Request.ReadMode;
 import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.protocol.ShardCondition;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.Row;
@@ -84,6 +85,24 @@ class ShardLossTest {
         restartNodes(SimulatedNode::rebuildHost, 0, 1, 2);
 
         assertRefusedEverywhere(ErrorCode.RECOVERING, 0, 1, 2);
+    }
+
+    /** The nodes 3 to 5 are no peers of the rebuilt ones. With {@code nodesPerSite=2} each of those also has a running node at its site. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void refusesAShardWhoseHostsWereAllRebuiltAndHaveNoOtherPeer(int nodesPerSite) {
+        var disjoint = ScriptedCluster.startCluster(
+                ScriptedCluster.createMap(List.of(List.of(0, 1, 2), List.of(3, 4, 5)), nodesPerSite),
+                ProtocolConfig.DEFAULT);
+        ScriptedCluster.Session session = disjoint.openSession(3);
+        session.putValue(MESSAGE);
+        disjoint.injectFault(Fault.NodeAction.KILL, 6 * SECOND, 0, 1, 2);
+        List.of(0, 1, 2).forEach(nodeId -> disjoint.getNode(nodeId).rebuildHost());
+
+        disjoint.runFor(20 * SECOND);
+
+        assertThat(session.getRefusal(MESSAGE).code()).isEqualTo(ErrorCode.RECOVERING);
+        assertThat(disjoint.getNode(0).getProtocol().listShardConditions()).allMatch(ShardCondition::lost);
     }
 
     @Test
@@ -202,6 +221,7 @@ class ShardLossTest {
         returning.remountVolume();
         if (restartsFirst) {
             cluster.cutLinks(5 * SECOND, 0, 1, 2);
+            cluster.runFor(SECOND);
             returning.startNode();
             cluster.runFor(3 * SECOND);
             returning.killNode();

@@ -192,10 +192,11 @@ class SiteSessionTest {
         assertThat(putValue(FIRST_NODE, MESSAGE)).isPresent();
         cluster.injectFault(LinkAction.dropMessages(Scope.EVERYTHING, Direction.BOTH), 15 * SECOND, FIRST_NODE);
         growSite(nodeCount);
-        cluster.runFor(5 * SECOND);
+        cluster.runFor(2 * SECOND);
+        assertThat(getVersion(FIRST_NODE, MESSAGE)).isPresent();
+        cluster.runFor(3 * SECOND);
 
         assertThat(putValue(SECOND_NODE, MESSAGE)).isEmpty();
-        assertThat(getVersion(FIRST_NODE, MESSAGE)).isPresent();
 
         cluster.runFor(10 * SECOND);
         Version written = putValue(SECOND_NODE, MESSAGE).orElseThrow();
@@ -339,6 +340,37 @@ class SiteSessionTest {
         cluster.runFor(5 * SECOND);
 
         assertThat(putValue(SECOND_NODE, MESSAGE)).isPresent();
+        assertThat(getValue(FIRST_NODE, MESSAGE)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesAtANodeThatWasRemovedWhileItWasCutOff(boolean isPaused) {
+        startSite(1);
+        assertThat(putValue(FIRST_NODE, MESSAGE)).isPresent();
+        cluster.injectFault(
+                LinkAction.dropMessages(Scope.ofNodes(0, 1, 2, 3, 4, SECOND_NODE), Direction.BOTH),
+                60 * SECOND,
+                FIRST_NODE);
+        if (isPaused) {
+            cluster.injectFault(NodeAction.PAUSE, 12 * SECOND, FIRST_NODE);
+        }
+        ClusterMap grown = createMap(2);
+        List<Node> nodes = grown.getNodes().stream()
+                .filter(node -> node.id() != FIRST_NODE)
+                .toList();
+        ClusterMap successor = RegistrarTerm.recordTerms(
+                cluster.getCluster().getMap(),
+                grown.createSuccessor(
+                        grown.getSites(), nodes, grown.getKeyspaces(), grown.getShards(), grown.getRings()),
+                nodes);
+        cluster.getCluster().commitMap(successor);
+        cluster.getNode(0).runAction(protocol -> protocol.installMap(successor));
+        cluster.runFor(10 * SECOND);
+        assertThat(putValue(SECOND_NODE, MESSAGE)).isPresent();
+        cluster.runFor(3 * SECOND);
+
+        assertThat(cluster.getNode(FIRST_NODE).isRunning()).isTrue();
         assertThat(getValue(FIRST_NODE, MESSAGE)).isEmpty();
     }
 

@@ -9,6 +9,7 @@ import io.causalkv.protocol.message.NodeStates;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.TickClock;
+import io.causalkv.protocol.state.Replica;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,11 @@ public final class FrontierTracker {
         return view.aggregators();
     }
 
+    /** Returns the timestamp of the highest frontier that this process has heard of, whether or not the log has it. */
+    public long getHeardTimestamp() {
+        return frontier.getTimestamp();
+    }
+
     public boolean isConnected() {
         return view.connected() && node.getMonotonicMicros() - viewAtMicros <= node.getTimeoutMicros();
     }
@@ -121,6 +127,9 @@ public final class FrontierTracker {
     }
 
     public void handleMessage(int senderId, PeerMessage.FrontierMessage message) {
+        if (message instanceof PeerMessage.SiteReport report) {
+            adoptProofOfShard(report.frontier());
+        }
         switch (message) {
             case PeerMessage.NodeReport report when aggregator != null -> aggregator.handleNodeReport(senderId, report);
             case PeerMessage.NodeReport _ -> {}
@@ -178,6 +187,15 @@ public final class FrontierTracker {
         }
         if (aggregator != null) {
             adoptView(aggregator.runTick(node.state().getFrontier(), shuttingDown));
+        }
+    }
+
+    /** Takes the frontier of another site only if it proves that a NEW replica's shard has existed before. */
+    private void adoptProofOfShard(Context other) {
+        for (Replica replica : node.state().getReplicas()) {
+            if (replica.hasExistedBefore(other)) {
+                raiseFrontier(other);
+            }
         }
     }
 

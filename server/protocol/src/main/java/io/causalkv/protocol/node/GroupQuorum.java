@@ -10,13 +10,19 @@ import java.util.stream.IntStream;
 /** Decides whether a node hears from enough failure groups to be outside any two that have failed together. */
 public final class GroupQuorum {
     private final ClusterMap map;
+    private final int groupCount;
     private final int requiredCount;
 
     /** Creates the quorum among the sites of {@code nodeIds}: three groups, or two where there are fewer than five. */
     public GroupQuorum(ClusterMap map, IntStream nodeIds) {
         this.map = map;
-        int groupCount = countIndependentSites(nodeIds, 5);
+        groupCount = countIndependentSites(nodeIds, 5);
         requiredCount = Math.min(groupCount, Math.clamp(groupCount - 2L, 2, 3));
+    }
+
+    /** Returns whether the quorum can be met while any two groups are down. */
+    public boolean survivesTwoFailures() {
+        return groupCount - 2 >= requiredCount;
     }
 
     public boolean isMetBy(IntStream nodeIds) {

@@ -33,7 +33,8 @@ public final class ShardCreator {
     /** Must run after a commit, so that the records of its previous run have been applied. */
     public void createShards() {
         for (Replica replica : node.state().getReplicas()) {
-            if (replica.getPhase() == ReplicaPhase.NEW && hasRunBefore()) {
+            if (replica.getPhase() == ReplicaPhase.NEW
+                    && (hasRunBefore() || replica.hasExistedBefore(node.state().getFrontier()))) {
                 node.commits().stageRecord(replica.createPhaseChange(ReplicaPhase.EMPTY));
             } else if (replica.getPhase() == ReplicaPhase.COLLECTING && hasUsedStream(replica)) {
                 node.commits().stageRecord(replica.createPhaseChange(ReplicaPhase.RECOVERING));

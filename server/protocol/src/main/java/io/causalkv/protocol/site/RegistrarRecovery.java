@@ -112,14 +112,14 @@ final class RegistrarRecovery {
         return recoveredTermEpoch < registrars.termEpoch();
     }
 
-    /** A node that has replied has no valid lease left. One that has left the map grants no further one. */
+    /** A node that has replied has no valid lease left. One that has left the map soon fails the {@link MembershipCheck}. */
     private boolean haveEarlierTermsEnded() {
         long nowMicros = node.getMonotonicMicros();
         NodeSet missingIds = NodeSet.of(
                 listMemberIds().filter(id -> node.getMap().findNode(id) == null).toArray());
         if (removedIds == null || !removedIds.containsAll(missingIds)) {
             removedIds = missingIds;
-            removedLeasesEndMicros = nowMicros + environment.getGrantedLeaseMicros();
+            removedLeasesEndMicros = nowMicros + environment.getRemovedLeaseMicros();
         }
         if (!hasSilentMajorityInMap()) {
             boolean expired = hasAllTerms() && !hasEarlierMajority(id -> !repliedIds.contains(id));

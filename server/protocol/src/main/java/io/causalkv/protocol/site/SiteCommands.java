@@ -100,7 +100,7 @@ final class SiteCommands {
     void handleGrant(int registrarId, SiteSessionMessage.Grant grant) {
         if (holder == null) {
             environment.sendMessage(registrarId, registrars, new SiteSessionMessage.Release(grant.leaseId()));
-        } else {
+        } else if (environment.membership().confirmMembership()) {
             holder.handleGrant(registrarId, grant);
             finishCommands();
         }
@@ -228,6 +228,13 @@ final class SiteCommands {
     }
 
     private Refusal refuseWithoutMajority() {
+        if (!environment.membership().confirmMembership()) {
+            return new Refusal(
+                    ErrorCode.ISOLATED,
+                    "node " + node.id()
+                            + " hears from too few failure groups to know that no other node has taken over the site's session; a session with a token does not need them",
+                    false);
+        }
         return new Refusal(
                 ErrorCode.ISOLATED,
                 "the site's session needs a majority of the nodes " + registrars.nodeIds() + ", which are unreachable"

@@ -20,6 +20,7 @@ record SiteEnvironment(
         LocalNode node,
         ContextCompactor compactor,
         MapExchange maps,
+        MembershipCheck membership,
         PastRecords records,
         Queue<PeerMessage.SiteSession> localMessages,
         Runnable localDelivery) {
@@ -31,6 +32,11 @@ record SiteEnvironment(
     /** Returns for how long after it received a report a registrar honors the lease. Clock rates may differ by 12%. */
     long getGrantedLeaseMicros() {
         return getLeaseMicros() * 9 / 8;
+    }
+
+    /** Returns for how long a node that was removed as dead, but only cut off, may go on answering commands. */
+    long getRemovedLeaseMicros() {
+        return getGrantedLeaseMicros() * (membership.isRequired() ? 1 + MembershipCheck.MAX_FRONTIER_AGE_TIMEOUTS : 1);
     }
 
     long getRenewalIntervalMicros() {

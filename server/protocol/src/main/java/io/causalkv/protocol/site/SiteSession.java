@@ -5,6 +5,7 @@ import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Site;
+import io.causalkv.protocol.frontier.FrontierTracker;
 import io.causalkv.protocol.host.SitePastMirror;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.SiteSessionMessage;
@@ -48,12 +49,23 @@ public final class SiteSession {
     private @Nullable ClusterMap knownMap;
 
     public SiteSession(
-            LocalNode node, ContextCompactor compactor, DotCoverage coverage, DiskVerifier verifier, MapExchange maps) {
+            LocalNode node,
+            ContextCompactor compactor,
+            DotCoverage coverage,
+            DiskVerifier verifier,
+            MapExchange maps,
+            FrontierTracker tracker) {
         this.node = node;
         this.coverage = coverage;
         records = new PastRecords(node, verifier);
-        environment =
-                new SiteEnvironment(node, compactor, maps, records, new ArrayDeque<>(), this::deliverLocalMessages);
+        environment = new SiteEnvironment(
+                node,
+                compactor,
+                maps,
+                new MembershipCheck(node, tracker, maps),
+                records,
+                new ArrayDeque<>(),
+                this::deliverLocalMessages);
     }
 
     /** Call before the node starts. */
@@ -98,6 +110,7 @@ public final class SiteSession {
     }
 
     public void handleTick() {
+        environment.membership().confirmMembership();
         termsBySiteId.values().forEach(this::recoverMissingRecord);
         registrarsBySiteId.values().forEach(Registrar::handleTick);
         if (commands != null) {
@@ -116,6 +129,7 @@ public final class SiteSession {
             return;
         }
         knownMap = map;
+        environment.membership().followMap();
         Node self = map.findNode(node.id());
         if (self == null && commands != null) {
             commands.failCommands(refuseOutsideMap());

@@ -140,6 +140,17 @@ public final class Replica {
         return false;
     }
 
+    /**
+     * Returns whether the replica is NEW although {@code frontier} has passed the start of a founder's stream. No stream opens
+     * while a member is NEW, and no frontier passes all replicas of a shard, so the node's host has been rebuilt.
+     */
+    public boolean hasExistedBefore(Context frontier) {
+        return phase == ReplicaPhase.NEW
+                && shard.members().stream()
+                        .anyMatch(member ->
+                                member.isFounder() && frontier.getLimit(member.nodeId()) > member.startPosition());
+    }
+
     public boolean isReplaced() {
         return phase == ReplicaPhase.REPLACED;
     }

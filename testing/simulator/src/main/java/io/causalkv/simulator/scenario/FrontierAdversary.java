@@ -21,8 +21,10 @@ public final class FrontierAdversary {
     private final long maxLagMicros;
     private final long maxIntervalMicros;
     private final double capProbability;
+    private boolean hasAllShards;
 
-    public FrontierAdversary(SimulatedCluster cluster) {
+    public FrontierAdversary(SimulatedCluster cluster, boolean startsCold) {
+        hasAllShards = !startsCold;
         this.cluster = cluster;
         environment = cluster.getEnvironment();
         random = environment.random().splitSource();
@@ -35,7 +37,11 @@ public final class FrontierAdversary {
         environment.events().scheduleAfter(random.drawBetween(1, maxIntervalMicros), () -> {
             if (environment.getNowMicros() < endMicros) {
                 SimulatedNode node = random.drawElement(cluster.getNodes());
-                node.runAction(protocol -> raiseFrontier(node, protocol));
+                // A frontier that passes a shard before its creation makes that shard count as lost.
+                hasAllShards = hasAllShards || cluster.getNodes().stream().allMatch(SimulatedNode::hasRebuiltReplicas);
+                if (hasAllShards) {
+                    node.runAction(protocol -> raiseFrontier(node, protocol));
+                }
                 runUntil(endMicros);
             }
         });
