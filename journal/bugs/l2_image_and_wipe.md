@@ -11,3 +11,9 @@
 - **Cost:** one more sequential synchronous write of 4 KiB for each log batch; its effect on the main job is not measured here. A stalled host disk stalls the node.
   An old volume is always compared with its peers, and two in one shard need `accept-loss`.
 - **Tests:** `OldVolumeTest`, `BatchCounterFileTest`, `MissingVolumesTest.refusesTheShardIfOneVolumeIsAnOldCopyAndAnotherIsMissing`.
+
+## An image of the whole machine
+
+Open. The nodes have the same disks as after a power loss in which one disk failed, which must need no operator. Recommended: a member that is `EMPTY` at its first answer verifies nothing, so under the
+[condition of the closed stream](w2_old_disk_merged_token.md#an-image-of-the-whole-machine) the restarted replica counts as a second lost copy. To spare the operator, it could instead open a gap that only `accept-loss` closes, which refuses
+just the sessions that depend on the lost period, but holds back purges and topology changes meanwhile.

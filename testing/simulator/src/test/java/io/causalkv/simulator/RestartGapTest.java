@@ -19,7 +19,9 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.Row;
 import io.causalkv.simulator.host.SimulatedClient;
+import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Fault.Direction;
 import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -251,6 +254,59 @@ class RestartGapTest {
         assertThat(single.getCount("event.divergence_repaired")).isZero();
         assertThat(single.getCount("event.rollback_detected")).isOne();
         assertThat(reader.getValue(KEY).version()).isEqualTo(undecided.version());
+    }
+
+    /** Node 1 has the lost write undecided or settled, and is killed or only paused while the others use its time again. */
+    @ParameterizedTest
+    @CsvSource({"KILL,0", "KILL,1000", "PAUSE,0", "PAUSE,1000"})
+    void regainsWriteAboveTheGapOfAnImageAfterClusterTimeIsReused(NodeAction holderFault, int settleMillis) {
+        writer.putValue(KEY);
+        cluster.runFor(SECOND);
+        cluster.injectFault(NodeAction.POWER_LOSS, 22 * SECOND, 2, 3, 4);
+        cluster.runFor(SECOND);
+        cluster.getNode(0).takeBackup();
+        cluster.runFor(19 * SECOND);
+        Version lost = writer.putValue(KEY);
+        cluster.runFor(settleMillis * MILLISECOND);
+        cluster.injectFault(new Fault.ClockSkew(-20 * SECOND), 200 * SECOND, 0, 2, 3, 4);
+        cluster.injectFault(NodeAction.KILL, 30 * SECOND, 5);
+        cluster.injectFault(holderFault, 12 * SECOND, 1);
+        cluster.injectFault(NodeAction.OLD_DISK, SECOND, 0);
+        cluster.runFor(11 * SECOND);
+        Version reused = cluster.openSession(0).putValue(UNCHANGED_KEY);
+        assertThat(lost.isNewerThan(reused)).isTrue();
+
+        cluster.runFor(20 * SECOND);
+
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            assertThat(cluster.getNode(nodeId).findRow(KEY))
+                    .extracting(Row::version)
+                    .isEqualTo(lost);
+            assertThat(cluster.getNode(nodeId).findRow(UNCHANGED_KEY))
+                    .extracting(Row::version)
+                    .isEqualTo(reused);
+        }
+        assertThat(cluster.getCount("event.divergence_repaired")).isZero();
+        cluster.awaitConvergence();
+    }
+
+    /** Only node 1 sees the first gap of node 0, whose second gap then contains it. */
+    @Test
+    void resetsNoReplicaForTheGapOfARunThatTheOriginHasLost() {
+        writer.putValue(KEY);
+        cluster.runFor(SECOND);
+        cluster.getNode(0).takeBackup();
+        cluster.injectFault(NodeAction.POWER_LOSS, 9 * SECOND, 2, 3, 4);
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND, 0, 1, 5);
+        cluster.runFor(8 * SECOND);
+        assertThat(cluster.getCount("event.gap_opened")).isPositive();
+        cluster.injectFault(NodeAction.PAUSE, 12 * SECOND, 1, 5);
+        cluster.injectFault(NodeAction.OLD_DISK, SECOND, 0);
+        cluster.runFor(20 * SECOND);
+
+        cluster.awaitConvergence();
+
+        assertThat(cluster.getCount("event.rollback_detected")).isZero();
     }
 
     @Test

@@ -123,6 +123,13 @@ public final class GapTable {
         return false;
     }
 
+    /** Returns whether the table has, or has closed, a gap of {@code origin} that ends at {@code end}. */
+    public boolean knowsGap(int origin, long end) {
+        OriginGaps known = gapsByOrigin.get(origin);
+        return known != null
+                && (known.closedThrough >= end || known.openRanges.stream().anyMatch(range -> range.end == end));
+    }
+
     /** Returns whether {@code gaps} would add nothing to this table. */
     public boolean includesGaps(OriginGaps gaps) {
         OriginGaps known = gapsByOrigin.get(gaps.origin);

@@ -23,6 +23,7 @@ public sealed interface LogRecord
                 LogRecord.ReplayFinished,
                 LogRecord.SalvageFinished,
                 LogRecord.ReplicaMarked,
+                LogRecord.ReplicaReset,
                 LogRecord.FirstStarted,
                 LogRecord.PhaseChanged,
                 LogRecord.LossChanged,
@@ -100,6 +101,11 @@ public sealed interface LogRecord
 
     /** Sets the phase to {@link ReplicaPhase#fromFlags}, whatever it was. */
     record ReplicaMarked(int shardId, boolean initialized, boolean collecting) implements LogRecord {}
+
+    /** Discards a replica's watermarks, and keeps its rows and writes. It needs {@link #FEATURE_LEVEL}. */
+    record ReplicaReset(int shardId) implements LogRecord {
+        public static final int FEATURE_LEVEL = 3;
+    }
 
     /** Raises a replica's purge horizon to {@code purgeHorizon}, or as far as the purge holds allow. */
     record HorizonAdvanced(int shardId, long purgeHorizon) implements LogRecord {}

@@ -47,6 +47,7 @@ public final class LogRecordCodec {
     private static final int PHASE_CHANGED = 41;
     private static final int LOSS_CHANGED = 42;
     private static final int DISK_HISTORY = 43;
+    private static final int REPLICA_RESET = 44;
     private static final int SITE_PAST_ADVANCED = 60;
 
     private static final int GAPS_ADVANCED = 70;
@@ -121,6 +122,7 @@ public final class LogRecordCodec {
                         .writeBoolean(marked.initialized())
                         .writeBoolean(marked.collecting());
             case DiskHistory history -> DiskHistory.writeHistory(output.writeByte(DISK_HISTORY), history);
+            case LogRecord.ReplicaReset reset -> output.writeByte(REPLICA_RESET).writeInt(reset.shardId());
             case LogRecord.FirstStarted _ -> output.writeByte(FIRST_STARTED);
             case LogRecord.PhaseChanged changed -> {
                 writePhase(output.writeByte(PHASE_CHANGED).writeInt(changed.shardId()), changed.from());
@@ -174,6 +176,7 @@ public final class LogRecordCodec {
             case REPLICA_MARKED ->
                 new LogRecord.ReplicaMarked(input.readInt(), input.readBoolean(), input.readBoolean());
             case DISK_HISTORY -> DiskHistory.readHistory(input);
+            case REPLICA_RESET -> new LogRecord.ReplicaReset(input.readInt());
             case FIRST_STARTED -> new LogRecord.FirstStarted();
             case PHASE_CHANGED -> new LogRecord.PhaseChanged(input.readInt(), readPhase(input), readPhase(input));
             case LOSS_CHANGED -> new LogRecord.LossChanged(input.readInt(), readLoss(input));

@@ -12,6 +12,7 @@ import io.causalkv.protocol.node.PeerMonitor;
 import io.causalkv.protocol.state.Replica;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -20,6 +21,9 @@ import java.util.stream.Collectors;
 public final class LossMonitor {
     private final LocalNode node;
     private final PeerMonitor peers;
+    private final ForkDetector forks;
+    /** The replicas whose reset is staged. */
+    private final Set<Replica> forkedReplicas = new HashSet<>();
 
     private final Map<Integer, Long> incarnationByPeerId = new HashMap<>();
     /** The lost copies that the logged {@link ShardLoss#suspectedThrough} of each shard covers. */
@@ -35,6 +39,7 @@ public final class LossMonitor {
     public LossMonitor(LocalNode node, PeerMonitor peers) {
         this.node = node;
         this.peers = peers;
+        forks = new ForkDetector(node, peers);
     }
 
     /** Throws as {@link RemountRecovery#checkAcceptance} does. */
@@ -50,6 +55,11 @@ public final class LossMonitor {
                 watchedShardIds.set(theirs.shardId());
                 incarnationByPeerId.put(senderId, status.incarnation());
             }
+            if (replica != null
+                    && node.getMap().getProperties().featureLevel() >= LogRecord.ReplicaReset.FEATURE_LEVEL
+                    && forks.detectFork(replica, theirs, status)) {
+                stageReset(replica);
+            }
         }
     }
 
@@ -63,7 +73,7 @@ public final class LossMonitor {
     /** Must run after a commit, so that the records of its previous run have been applied. */
     public void updateLosses() {
         for (Replica replica : node.state().getReplicas()) {
-            if (isWatched(replica)) {
+            if (isWatched(replica) && !forkedReplicas.contains(replica)) {
                 updateLoss(replica);
             }
         }
@@ -111,6 +121,19 @@ public final class LossMonitor {
 
     LostCopies findLostCopies(Replica replica, Map<Integer, ReplicaStatus> statuses) {
         return new LostCopies(node.getMap(), replica, statuses);
+    }
+
+    /** Makes the replica copy the shard again, and then offer its own rows and writes, as a remounted one does. */
+    private void stageReset(Replica replica) {
+        int shardId = replica.getShard().id();
+        ShardLoss loss = replica.getLoss();
+        node.commits()
+                .stageRecord(new LogRecord.LossChanged(
+                        shardId, loss.withRemount(loss.remount().withPhase(Remount.Phase.HAS_LOST_WRITES))));
+        node.commits().stageRecord(new LogRecord.ReplicaReset(shardId));
+        forkedReplicas.add(replica);
+        node.commits().runAfterCommit(() -> forkedReplicas.remove(replica));
+        node.reportEvent(NodeEvent.Type.ROLLBACK_DETECTED, "shard=" + shardId + " cause=peer_reused_positions");
     }
 
     private ShardLoss extendLoss(Replica replica, long endPosition) {

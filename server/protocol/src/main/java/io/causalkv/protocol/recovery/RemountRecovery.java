@@ -64,15 +64,15 @@ record RemountRecovery(LocalNode node, Replica replica, Map<Integer, ReplicaStat
             return loss.withRemount(isFinished ? remount.withPhase(Remount.Phase.NONE) : remount);
         }
         // If cluster time was reused, the disk has writes above the recorded loss.
-        long endPosition = Math.max(loss.recordedThrough(), StreamCollector.computeOwnPositionBound(node));
+        long endPosition = replica.listRetainedWrites().stream()
+                .mapToLong(held -> held.entry().position())
+                .reduce(Math.max(loss.recordedThrough(), StreamCollector.computeOwnPositionBound(node)), Math::max);
         if (!canOfferRows(loss, endPosition)) {
             return loss.withRemount(remount);
         }
         // An undecided write may have been acknowledged. One below the purge horizon may have been deleted since.
         ShardRepair.mergeRetainedWrites(
-                node,
-                replica,
-                write -> write.position() <= endPosition && write.version().timestamp() > replica.getPurgeHorizon());
+                node, replica, write -> write.version().timestamp() > replica.getPurgeHorizon());
         return loss.withOfferedAt(
                         Math.max(loss.offeredAtMicros() + 1, node.clock().getTimeMicros()))
                 .withRemount(remount.withPhase(Remount.Phase.OFFERED));

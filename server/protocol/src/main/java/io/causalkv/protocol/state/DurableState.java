@@ -331,6 +331,12 @@ public final class DurableState {
                     replica.restorePhase(ReplicaPhase.fromFlags(marked.initialized(), marked.collecting()));
                 }
             }
+            case LogRecord.ReplicaReset reset -> {
+                Replica old = findReplica(reset.shardId());
+                if (old != null) {
+                    retainCopy(old, resetReplica(old), getLocators(old));
+                }
+            }
             case DiskHistory history -> diskHistory = history;
             case LogRecord.FirstStarted _ -> firstStart = true;
             case LogRecord.PhaseChanged changed -> {

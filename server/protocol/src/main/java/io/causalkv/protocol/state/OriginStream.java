@@ -95,6 +95,13 @@ public final class OriginStream {
         return gaps.getGaps();
     }
 
+    /** Returns whether the stream has been received up to {@code gapEnd}, and no open gap ends there or contains it. */
+    public boolean hasPassedWithoutGap(long gapEnd) {
+        return getReceived() >= gapEnd
+                && getReceived() != Watermarks.SEALED
+                && getGaps().stream().noneMatch(gap -> gap.start() < gapEnd && gapEnd <= gap.end());
+    }
+
     /** See {@link Watermarks#getGaplessComplete}. */
     public long getGaplessComplete() {
         return StreamGap.lowerToGapStart(complete, gaps.getGaps());

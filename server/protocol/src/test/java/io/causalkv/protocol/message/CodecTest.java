@@ -150,6 +150,7 @@ class CodecTest {
                 new LogRecord.FenceAdvanced(1, FENCE),
                 new PeerMessage.Append(1, 2, FROM, TO.withGaps(List.of(GAP)), List.of(), List.of()),
                 new LogRecord.FirstStarted(),
+                new LogRecord.ReplicaReset(1),
                 new DiskHistory(7, 8, List.of(new DiskHistory.Join(3, 9))),
                 new LogRecord.PhaseChanged(1, ReplicaPhase.NEW, ReplicaPhase.COLLECTING),
                 new LogRecord.LossChanged(1, LOSS),
