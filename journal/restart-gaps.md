@@ -96,6 +96,12 @@ Of 50,000 seeds of `HIDDEN_ROLLBACK` from 40,030,000, 16 failed. They ran before
 | a lost requirement | 1 | stale read |
 | a member with rows inside the gap also lacks a range | 5 | The gap stays open, and the range stays refused. Four reported it as lost |
 
+Old volumes are now [detected at the start](bugs/l2_image_and_wipe.md), so these remain only for images of a whole machine.
+
+**A witness that lacks a range.** In the seed that was traced, the witness's block was damaged before its peers had merged its rows inside the gap. They do not
+supply that range, because it may hold the only copy of a write, and a replica that lacks rows adds nothing to a gap. The old disk and the block are two lost
+copies, so reporting the range as lost is right, and the scenario should not require a recovery without `accept-loss`.
+
 **Time.** A gap ends at the present. If all reachable nodes restart with their clocks behind, they use the time of the lost period again
 ([cluster time](cluster-time.md#time-that-only-lost-disks-had-logged)), and a lost write can lie above the gap. Waiting for all members
 after a start from wall clocks would close this, and would break P4 after every full restart with a dead node. A margin only makes it rarer.

@@ -213,9 +213,13 @@ class RestartGapTest {
                 cluster.getCluster().getMap().getSites().get(isHotKeyInOtherShard ? 2 : 3),
                 EngineConfig.DEFAULT);
         writer.checked.moveToClient(client);
+        long refusalCount = cluster.getCount("reply.recovering") + cluster.getCount("reply.replica_behind");
         for (int readCount = 0; readCount < 60; readCount++) {
-            cluster.openSession(client).getValue(hotKey);
+            assertThat(cluster.openSession(client).getValue(hotKey).isFound()).isTrue();
         }
+        assertThat(cluster.getCount("reply.recovering") + cluster.getCount("reply.replica_behind"))
+                .as("the refusals, which a client would retry")
+                .isEqualTo(refusalCount);
 
         if (isHotKeyInOtherShard) {
             writer.getValue(hotKey);

@@ -197,11 +197,9 @@ public final class GetService {
                             result.toRepeatedContext(context, node.state().getFrontier()))
                     : result.toContext(compactor);
             ReadValidity validity = bounds.toValidity(selected == null ? context : context.addDot(selected.toDot()));
-            Refusal refusal = request.mode() == Request.ReadMode.CACHE_REFRESH
-                    ? Guard.checkCacheable(node.state(), replica, united)
-                    : null;
-            if (refusal != null) {
-                refuseRead(refusal);
+            if (request.mode() == Request.ReadMode.CACHE_REFRESH
+                    && !CacheGuard.isCacheable(node.state(), replica, united)) {
+                onReply.accept(CacheGuard.createUnusableReply(node.id(), request));
             } else if (validity.holdsUnder(
                     united, locator -> locator == request.key().getLocator())) {
                 sendReply(result, united);

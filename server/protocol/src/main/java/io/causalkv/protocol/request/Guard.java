@@ -7,7 +7,6 @@ import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.GapTable;
 import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.message.StreamGap;
-import io.causalkv.protocol.message.UnverifiedLimits;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.state.DurableState;
 import io.causalkv.protocol.state.OriginStream;
@@ -105,26 +104,6 @@ final class Guard {
             }
         }
         return missing;
-    }
-
-    /**
-     * Refuses a read for a cache, whose {@code result} would reach sessions that no node has checked for unverified limits. Such a
-     * session may depend on a lost write of the shard, or the union with {@code result} may hide that it depends on one.
-     */
-    static @Nullable Refusal checkCacheable(DurableState state, Replica replica, Context result) {
-        UnverifiedLimits unverified = state.getGaps().getUnverifiedLimits();
-        int shardId = replica.getShard().id();
-        boolean needsCheck = unverified.isPassedBy(result)
-                || unverified.affectsShard(gapShardId -> state.getMap().isDescendant(shardId, gapShardId))
-                || (replica.hasGap()
-                        && replica.getStreams().stream()
-                                .flatMap(stream -> stream.getGaps().stream())
-                                .anyMatch(gap -> gap.maxLimit() < gap.end()));
-        return needsCheck
-                ? Refusal.of(
-                        ErrorCode.RECOVERING,
-                        "the key cannot be cached until all peers of a restarted node have answered")
-                : null;
     }
 
     static Refusal refuseMissingRows(LocalNode node, Replica replica) {
