@@ -7,4 +7,4 @@
   the former allowance, because a client with few requests could otherwise not leave a node that answers only pings.
   The retry budget keeps its allowance too: without it, a single operation could not retry through a short outage.
 - **Cost:** once the budget is empty, a request leaves a silent node after 100 ms, and a stalled one after 500 ms, in place of 20 ms.
-- **Test:** `RoutingTest.hedgesOneInTwentyReadsOfANodeThatIsBusyWithEach` and `leavesANodeThatAnswersOnlyPingsAfterTheHedgesAreUsedUp`.
+- **Test:** `RoutingTest.hedgesOneInTwentyReadsOfANodeThatIsOftenBusy` and `leavesANodeThatAnswersOnlyPingsAfterTheHedgesAreUsedUp`.

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A connection pool to one cluster, shared by any number of {@link Session}s. Thread-safe; one per process is enough.
@@ -35,7 +36,7 @@ public final class CausalKvClient implements AutoCloseable {
     private final List<EngineThread> threads;
     private final CallbackExecutor callbacks;
     private final TokenCodec tokenCodec;
-    private final boolean exchangesTokens;
+    private final @Nullable ClusterTokenKeys clusterKeys;
     private final AtomicInteger sessionCount = new AtomicInteger();
 
     CausalKvClient(
@@ -43,12 +44,12 @@ public final class CausalKvClient implements AutoCloseable {
             List<EngineThread> threads,
             CallbackExecutor callbacks,
             TokenCodec tokenCodec,
-            boolean exchangesTokens) {
+            @Nullable ClusterTokenKeys clusterKeys) {
         this.callbacks = callbacks;
         this.group = group;
         this.threads = List.copyOf(threads);
         this.tokenCodec = tokenCodec;
-        this.exchangesTokens = exchangesTokens;
+        this.clusterKeys = clusterKeys;
     }
 
     public static ClientBuilder createBuilder() {
@@ -57,7 +58,7 @@ public final class CausalKvClient implements AutoCloseable {
 
     /** Returns a session with no past. This sends nothing, and a session needs no closing. */
     public Session openSession() {
-        return new Session(selectThread(), tokenCodec, exchangesTokens);
+        return new Session(new SessionTokens(selectThread(), tokenCodec, clusterKeys));
     }
 
     /**

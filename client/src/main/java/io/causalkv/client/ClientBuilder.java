@@ -150,30 +150,22 @@ public final class ClientBuilder {
                 clusterId = thread.awaitMap().getClusterId();
                 threadConfig = config.withSite(thread.getBoundSite()).withClusterId(clusterId);
             }
-            return new CausalKvClient(
-                    group,
-                    threads,
-                    callbacks,
-                    new TokenCodec(clusterId, loadTokenKeys(threads.get(0)), unsignedTokensAccepted),
-                    usesClusterKeys());
+            ClusterTokenKeys clusterKeys =
+                    tokenKeys == null && sslContexts.get() != null ? loadTokenKeys(threads) : null;
+            List<TokenKey> fixedKeys = Objects.requireNonNullElse(tokenKeys, List.of());
+            var codec = new TokenCodec(
+                    clusterId, clusterKeys == null ? () -> fixedKeys : clusterKeys::getKeys, unsignedTokensAccepted);
+            return new CausalKvClient(group, threads, callbacks, codec, clusterKeys);
         } catch (RuntimeException e) {
             CausalKvClient.stopThreads(group, threads, callbacks);
             throw e;
         }
     }
 
-    private boolean usesClusterKeys() {
-        return tokenKeys == null && sslContexts.get() != null;
-    }
-
-    private Supplier<List<TokenKey>> loadTokenKeys(EngineThread thread) {
-        if (!usesClusterKeys()) {
-            List<TokenKey> fixedKeys = Objects.requireNonNullElse(tokenKeys, List.of());
-            return () -> fixedKeys;
-        }
+    private ClusterTokenKeys loadTokenKeys(List<EngineThread> threads) {
         var clusterKeys = new ClusterTokenKeys();
-        thread.watchTokenKeys(clusterKeys);
+        threads.forEach(thread -> thread.watchTokenKeys(clusterKeys));
         clusterKeys.awaitKeys(config.timeoutMicros());
-        return clusterKeys::getKeys;
+        return clusterKeys;
     }
 }

@@ -13,8 +13,17 @@ import java.util.concurrent.TimeUnit;
 
 /** The token keys that a secured cluster derives for the client's user, as an engine last fetched them. Thread-safe. */
 final class ClusterTokenKeys implements Callback<byte[]> {
+    /** Above the interval at which an engine in use fetches the keys. */
+    private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(4);
+
     private final CompletableFuture<Optional<Failure>> firstOutcome = new CompletableFuture<>();
     private volatile List<TokenKey> keys = List.of();
+    private volatile long fetchedNanos;
+
+    /** Returns whether the keys must be fetched before their next use, because a rotation may have revoked them. */
+    boolean isStale() {
+        return System.nanoTime() - fetchedNanos > MAX_AGE_NANOS;
+    }
 
     List<TokenKey> getKeys() {
         return keys;
@@ -38,6 +47,7 @@ final class ClusterTokenKeys implements Callback<byte[]> {
     @Override
     public void handleSuccess(byte[] payload) {
         keys = TokenKeysCodec.decodeSecrets(payload).stream().map(TokenKey::new).toList();
+        fetchedNanos = System.nanoTime();
         firstOutcome.complete(Optional.empty());
     }
 

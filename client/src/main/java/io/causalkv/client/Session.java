@@ -1,18 +1,13 @@
 package io.causalkv.client;
 
-import io.causalkv.client.engine.Callback;
-import io.causalkv.client.engine.ClientEngine;
 import io.causalkv.client.engine.SessionState;
-import io.causalkv.client.engine.TokenBudget;
 import io.causalkv.client.model.CausalKvException;
 import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.Mutation;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.client.model.ScanPage;
 import io.causalkv.client.model.WriteOutcome;
-import io.causalkv.client.token.TokenCodec;
 import io.causalkv.core.ErrorCode;
-import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Utf8;
@@ -44,16 +39,12 @@ public final class Session {
     private static final int PAGE_ITEMS = 1000;
 
     private final EngineThread thread;
-    private final TokenCodec tokenCodec;
-    /** Whether a node is asked about a token that {@code tokenCodec} has no key for. */
-    private final boolean exchangesTokens;
-
+    private final SessionTokens tokens;
     private final SessionState state = new SessionState();
 
-    Session(EngineThread thread, TokenCodec tokenCodec, boolean exchangesTokens) {
-        this.thread = thread;
-        this.tokenCodec = tokenCodec;
-        this.exchangesTokens = exchangesTokens;
+    Session(SessionTokens tokens) {
+        this.tokens = tokens;
+        thread = tokens.thread();
     }
 
     /** Reads a key. An absent key is a result, and a refused read is an exception; neither is reported as the other. */
@@ -191,26 +182,22 @@ public final class Session {
      *     CLOSED or OVERLOADED if the client cannot wait for them. The session remains usable.
      */
     public String exportToken() {
-        String token = tryEncodeToken();
-        return token != null ? token : tokenCodec.encodeText(thread.runTask(this::compactState));
+        return tokens.exportToken(state);
     }
 
     public CompletableFuture<String> exportTokenAsync() {
-        String token = tryEncodeToken();
-        return token != null
-                ? CompletableFuture.completedFuture(token)
-                : thread.submitTask(this::compactState).thenApply(tokenCodec::encodeText);
+        return tokens.exportTokenAsync(state);
     }
 
     /**
      * Adds the causal past in {@code token} to this session's. An invalid token leaves the session unchanged. On a
      * secured cluster, a node verifies the token of another user. A node is also asked about a token that is ahead of the
-     * client's estimate of the cluster's time. Either can fail with a retryable code, as a read can.
+     * client's estimate of the cluster's time, and for the keys if the client has been idle. Each can fail with a retryable code, as a read can.
      *
      * @throws CausalKvException with the code TOKEN_INVALID, UNSUPPORTED_VERSION, FOREIGN_CLUSTER or TOKEN_FROM_FUTURE
      */
     public void importToken(String token) {
-        EngineThread.Task<Session> task = beginImport(token);
+        EngineThread.Task<Session> task = tokens.beginImport(token, state, this);
         if (task != null) {
             thread.runTask(task);
         }
@@ -219,7 +206,7 @@ public final class Session {
     /** As {@link #importToken}, without blocking. The result is this session. */
     public CompletableFuture<Session> importTokenAsync(String token) {
         try {
-            EngineThread.Task<Session> task = beginImport(token);
+            EngineThread.Task<Session> task = tokens.beginImport(token, state, this);
             return task == null ? CompletableFuture.completedFuture(this) : thread.submitTask(task);
         } catch (CausalKvException e) {
             return CompletableFuture.failedFuture(e);
@@ -228,7 +215,7 @@ public final class Session {
 
     /** Adds the causal past of {@code other}, a session of the same cluster, to this session's. */
     public void mergeSession(Session other) {
-        if (other.tokenCodec.getClusterId() != tokenCodec.getClusterId()) {
+        if (other.tokens.codec().getClusterId() != tokens.codec().getClusterId()) {
             throw new CausalKvException(
                     new Failure(ErrorCode.FOREIGN_CLUSTER, "the sessions belong to different clusters"));
         }
@@ -279,48 +266,5 @@ public final class Session {
 
     private static KeyRange toPartitionRange(Key key) {
         return new KeyRange(key.withSortKey(new byte[0]), null);
-    }
-
-    /** Returns a task that imports the token, or null if it is imported already. */
-    private EngineThread.@Nullable Task<Session> beginImport(String token) {
-        byte[] bytes;
-        SessionState imported;
-        try {
-            bytes = TokenCodec.decodeBase64(token);
-            imported = exchangesTokens ? tokenCodec.tryDecodeBytes(bytes, 0) : tokenCodec.decodeBytes(bytes, 0);
-        } catch (InvalidInputException e) {
-            throw new CausalKvException(new Failure(e.getCode(), String.valueOf(e.getMessage())));
-        }
-        if (imported == null) {
-            return (engine, callback) -> engine.exchangeToken(
-                    bytes,
-                    Callback.of(exchanged -> finishImport(engine, exchanged, callback), callback::handleFailure));
-        }
-        if (TokenCodec.isAheadOfTime(imported, thread.getClusterTimeMicros())) {
-            return (engine, callback) -> finishImport(engine, bytes, callback);
-        }
-        state.mergeState(imported);
-        return null;
-    }
-
-    private void finishImport(ClientEngine engine, byte[] token, Callback<Session> callback) {
-        engine.importToken(
-                timeMicros -> tokenCodec.decodeBytes(token, timeMicros),
-                Callback.of(
-                        imported -> {
-                            state.mergeState(imported);
-                            callback.handleSuccess(this);
-                        },
-                        callback::handleFailure));
-    }
-
-    /** Returns null if the session does not fit a token without a compaction. */
-    private @Nullable String tryEncodeToken() {
-        var snapshot = new SessionState(state.getContext(), state.getVersionFloor());
-        return TokenBudget.fitsToken(snapshot.getContext()) ? tokenCodec.encodeText(snapshot) : null;
-    }
-
-    private void compactState(ClientEngine engine, Callback<SessionState> callback) {
-        engine.compactSession(state, callback);
     }
 }

@@ -228,12 +228,13 @@ public final class ClientEngine {
     }
 
     /**
-     * Reports the state to encode as the token of {@code session}: at once the session itself if it fits a token, and
+     * Reports the state to encode as the token of {@code session}: at once a copy if that fits a token, and
      * otherwise, within 3 seconds, a compacted copy. Fails with TOO_MANY_DEPENDENCIES if no copy fits.
      */
     public void compactSession(SessionState session, Callback<SessionState> callback) {
-        if (TokenBudget.fitsToken(session.getContext())) {
-            callback.handleSuccess(session);
+        SessionState snapshot = TokenBudget.findFittingSnapshot(session);
+        if (snapshot != null) {
+            callback.handleSuccess(snapshot);
         } else {
             startTask(new TokenCompaction(dispatcher, session, callback));
         }
@@ -259,6 +260,13 @@ public final class ClientEngine {
     public void watchTokenKeys(Callback<byte[]> listener) {
         dispatcher.tokenKeys.startFetching(listener);
         dispatcher.pings.requestPing();
+    }
+
+    /** Succeeds once the listener of {@link #watchTokenKeys} has received the keys again. */
+    public void refreshTokenKeys(long maxWaitMicros, Callback<Boolean> callback) {
+        if (admitCall(callback)) {
+            startTask(new TokenKeyRefresh(dispatcher, maxWaitMicros, dispatcher.callQuota.releaseOnOutcome(callback)));
+        }
     }
 
     /** Reports within a second whether an available site answers. It never fails. */

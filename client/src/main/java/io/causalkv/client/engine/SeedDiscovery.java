@@ -34,6 +34,9 @@ final class SeedDiscovery {
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private long nextConnectMicros = Long.MIN_VALUE;
 
+    /** A permanent refusal. It ends the engine only if no other seed supplies a map: one node may have old files. */
+    private @Nullable Failure refusal;
+
     private record Waiter(Callback<ClusterMap> callback, long deadlineMicros) {}
 
     SeedDiscovery(Dispatcher dispatcher) {
@@ -60,6 +63,9 @@ final class SeedDiscovery {
                     .ifPresent(seed -> seed.openConnection(nowMicros));
         }
         boolean allFailed = seeds.stream().allMatch(seed -> seed.connection == null && seed.failureReason != null);
+        if (allFailed && refusal != null && dispatcher.findMap() == null) {
+            dispatcher.stopEngine(refusal);
+        }
         while (!waiters.isEmpty()
                 && (allFailed || nowMicros >= waiters.element().deadlineMicros())) {
             waiters.remove().callback().handleFailure(describeFailure());
@@ -67,6 +73,9 @@ final class SeedDiscovery {
     }
 
     Failure describeFailure() {
+        if (refusal != null) {
+            return refusal;
+        }
         return new Failure(
                 ErrorCode.UNREACHABLE,
                 seeds.stream()
@@ -190,11 +199,10 @@ final class SeedDiscovery {
                 }
                 dispatcher.installMap(current.map(), node == null ? 0 : node.siteId());
             } else if (reply instanceof Reply.Failure failure) {
-                if (failure.code().isRetryable() || failure.code() == ErrorCode.FOREIGN_CLUSTER || map != null) {
-                    failConnection(failure.message());
-                } else {
-                    dispatcher.stopEngine(new Failure(failure.code(), address + ": " + failure.message()));
+                if (!failure.code().isRetryable() && failure.code() != ErrorCode.FOREIGN_CLUSTER && map == null) {
+                    refusal = new Failure(failure.code(), address + ": " + failure.message());
                 }
+                failConnection(failure.message());
             }
         }
 

@@ -10,6 +10,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fits a context into a token of under 1,024 characters by making it cover more writes. That never permits a stale
@@ -32,6 +33,12 @@ public final class TokenBudget {
         ByteBuf encoded = Unpooled.buffer(MAX_CONTEXT_BYTES);
         ContextCodec.writeContext(encoded, context);
         return encoded.writerIndex() <= MAX_CONTEXT_BYTES;
+    }
+
+    /** Returns a copy of {@code session}, which no concurrent operation enlarges, or null if it does not fit a token. */
+    public static @Nullable SessionState findFittingSnapshot(SessionState session) {
+        var snapshot = new SessionState(session.getContext(), session.getVersionFloor());
+        return fitsToken(snapshot.getContext()) ? snapshot : null;
     }
 
     /** Returns a context that covers {@code context}, and that fits a token unless too many dots cannot be merged. */

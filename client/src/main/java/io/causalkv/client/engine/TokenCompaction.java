@@ -11,7 +11,10 @@ import io.causalkv.core.map.ClusterMap;
  * do not fit, the compaction fails.
  */
 final class TokenCompaction implements PolledTask {
-    /** By this age, the frontier has covered a dot or its handoff, unless all of the dot's copies are unreachable. */
+    /**
+     * Within this time, the frontier covers a dot or its handoff, unless all of the dot's copies are unreachable. It applies to
+     * an old dot too, because a node starts the handoff only when it is first asked.
+     */
     static final long MAX_WAIT_MICROS = 3_000_000;
 
     private final Dispatcher dispatcher;
@@ -61,11 +64,7 @@ final class TokenCompaction implements PolledTask {
         long nowMicros = dispatcher.host.getMonotonicMicros();
         nextRequestMicros = nowMicros + Operation.RECHECK_MICROS;
         failureCount += compacted ? 0 : 1;
-        Context context = copy.getContext();
-        boolean hasRecentDot = context.getDotCount() > 0
-                && context.getDot(context.getDotCount() - 1).position()
-                        > dispatcher.view.getClusterTime(nowMicros) - MAX_WAIT_MICROS;
-        if (compacted && (TokenBudget.fitsToken(context) || !hasRecentDot)) {
+        if (compacted && TokenBudget.fitsToken(copy.getContext())) {
             finishCompaction();
         }
     }

@@ -15,6 +15,19 @@ final class TokenKeyFetcher {
 
     private @Nullable Callback<byte[]> listener;
     private long nextFetchMicros = Long.MAX_VALUE;
+    private long replyCount;
+    private @Nullable Failure lastRefusal;
+
+    /** Returns how many outcomes the listener has received. */
+    long getReplyCount() {
+        return replyCount;
+    }
+
+    /** Returns the last outcome if it was a failure, and otherwise null. */
+    @Nullable
+    Failure getRefusal() {
+        return lastRefusal;
+    }
 
     void startFetching(Callback<byte[]> newListener) {
         listener = newListener;
@@ -36,9 +49,11 @@ final class TokenKeyFetcher {
         nextFetchMicros = nowMicros + REFRESH_INTERVAL_MICROS;
         if (reply instanceof Reply.AdminResult result) {
             listener.handleSuccess(result.payload());
+            lastRefusal = null;
         } else if (reply instanceof Reply.Failure refusal) {
-            listener.handleFailure(
-                    new Failure(refusal.code(), "cannot fetch the user's token keys: " + refusal.message()));
+            lastRefusal = new Failure(refusal.code(), "cannot fetch the user's token keys: " + refusal.message());
+            listener.handleFailure(lastRefusal);
         }
+        replyCount++;
     }
 }

@@ -148,11 +148,9 @@ class RoutingTest extends EngineFixture {
     }
 
     @Test
-    void hedgesOneInTwentyReadsOfANodeThatIsBusyWithEach() {
-        cluster.nodes.get(0).serviceMicros = 35_000;
-        cluster.nodes.get(1).serviceMicros = 35_000;
-
+    void hedgesOneInTwentyReadsOfANodeThatIsOftenBusy() {
         for (int index = 0; index < 800; index++) {
+            cluster.nodes.get(0).serviceMicros = index % 2 == 0 ? 35_000 : 0;
             runGet().getResult();
         }
 
@@ -180,6 +178,19 @@ class RoutingTest extends EngineFixture {
         runPut().getResult();
 
         assertThat(getBoundSite()).isEqualTo("s2");
+    }
+
+    @Test
+    void reportsASeedsPermanentRefusalOnlyIfNoOtherSuppliesTheMap() {
+        EngineConfig config = CONFIG.withSeeds(List.of(new Address("host", 4), new Address("host", 1)));
+        cluster.nodes.get(3).interceptor =
+                request -> new Reply.Failure(request.id(), ErrorCode.UNAUTHENTICATED, "unknown user");
+        restartEngine(config);
+        assertThat(runPut().getResult()).isEqualTo(runGet().getResult().version());
+
+        cluster.nodes.get(0).mode = Mode.STOPPED;
+        restartEngine(config);
+        assertThat(runGet().getFailure().code()).isEqualTo(ErrorCode.UNAUTHENTICATED);
     }
 
     @Test

@@ -14,6 +14,9 @@ import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Ring;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -119,6 +122,29 @@ class StaleStateTest extends EngineFixture {
         cluster.runFor(1_000_000);
         cluster.liveNodes = NodeSet.of(0, 1);
         assertThat(runGet().getFailure().code()).isEqualTo(ErrorCode.VERSION_AHEAD);
+    }
+
+    @Test
+    void fetchesTheTokenKeysOnDemand() {
+        var receivedKeys = new ArrayList<byte[]>();
+        engine.watchTokenKeys(
+                Callback.of(receivedKeys::add, failure -> assertThat(failure).isNull()));
+        serveTokenKeys(new byte[] {1});
+        cluster.runFor(35_000_000);
+        serveTokenKeys(new byte[] {2});
+
+        Outcome<Boolean> refresh = cluster.runOperation(callback -> engine.refreshTokenKeys(1_000_000, callback));
+
+        assertThat(refresh.getResult()).isTrue();
+        assertThat(receivedKeys).last().isEqualTo(new byte[] {2});
+        cluster.nodes.forEach(node -> node.mode = Mode.STOPPED);
+        refresh = cluster.runOperation(callback -> engine.refreshTokenKeys(1_000_000, callback));
+        assertThat(refresh.getFailure().code()).isEqualTo(ErrorCode.UNREACHABLE);
+    }
+
+    private void serveTokenKeys(byte[] payload) {
+        cluster.nodes.get(0).interceptor =
+                request -> request instanceof Request.Admin ? new Reply.AdminResult(request.id(), payload) : null;
     }
 
     private void addHome() {

@@ -11,6 +11,8 @@ import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -60,6 +62,35 @@ class TokenBudgetTest {
 
         assertThat(outcomes).containsExactly(ErrorCode.TOO_MANY_DEPENDENCIES);
         assertThat(session.getContext().getDotCount()).isEqualTo(400);
+    }
+
+    @Test
+    void waitsForTheHandoffOfOldDots() {
+        var cluster = new FakeCluster();
+        ClientEngine engine = cluster.startEngine(EngineConfig.DEFAULT);
+        cluster.runFor(8_000_000);
+        long handoffMicros = cluster.getClusterTime() + 1_000_000;
+        cluster.nodes.forEach(node -> node.interceptor =
+                request -> request instanceof Request.Compact compact && cluster.getClusterTime() < handoffMicros
+                        ? new Reply.Done(request.id(), compact.context())
+                        : null);
+        var session = new SessionState(createContext(0, 100, 1), 0);
+
+        Outcome<SessionState> outcome = cluster.runOperation(callback -> engine.compactSession(session, callback));
+
+        assertThat(outcome.getResult().getContext().getDots()).isEmpty();
+    }
+
+    @Test
+    void reportsACopyThatLaterOperationsDoNotEnlarge() {
+        var cluster = new FakeCluster();
+        ClientEngine engine = cluster.startEngine(EngineConfig.DEFAULT);
+        var session = new SessionState();
+
+        Outcome<SessionState> outcome = cluster.runOperation(callback -> engine.compactSession(session, callback));
+        session.mergeState(new SessionState(createContext(0, 400, 1), 0));
+
+        assertThat(CODEC.encodeText(outcome.getResult())).hasSizeLessThan(1024);
     }
 
     private static boolean hasShardDot(Context context, Dot dot) {

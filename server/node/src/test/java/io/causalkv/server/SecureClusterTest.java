@@ -103,6 +103,20 @@ class SecureClusterTest {
     }
 
     @Test
+    void importsNoTokenWithKeysThatItCannotRefresh() throws Exception {
+        CausalKvClient disconnected = connectClient("shop");
+        Session session = disconnected.openSession();
+        String token = session.exportToken();
+        disconnected.close();
+
+        Thread.sleep(Duration.ofMillis(4100)); // Longer than the maximum age of the keys.
+
+        expectError(ErrorCode.CLOSED, () -> disconnected.resumeSession(token));
+        assertThat(session.exportToken()).isEqualTo(token);
+        assertThat(session.exportTokenAsync().join()).isEqualTo(token);
+    }
+
+    @Test
     void refusesCompactionToUserWithNoRight() throws Exception {
         try (NodeConnection connection =
                 store.readCredentials("monitor").openConnection(cluster.getAddress(0), TestCluster.TIMEOUT)) {
