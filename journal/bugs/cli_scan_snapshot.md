@@ -7,5 +7,5 @@
   The YCSB binding uses `getPartition`. It also returns a failed `exportToken` after an insert as a status; no test covers that.
 - **Cost:** a result of several pages is transferred twice; the time was not measured. One above 64 MiB is refused with the number of
   items that fit. A shorter result would have looked complete to a script that reads only standard output.
-- **Test:** `SessionCommandsTest.scansUpToTheLimitAndRefusesMoreThanASnapshot` in `cli`. Against a concurrent writer:
+- **Test:** `SnapshotScanTest` and `SessionCommandsTest.scansUpToTheLimitAndRefusesMoreThanASnapshot` in `cli`. Against a concurrent writer:
   `scansSeveralPagesFromOneSnapshot`, and `CoreWorkloadTest.readsARecordOfSeveralPagesFromOneSnapshot`.

@@ -15,6 +15,7 @@ import io.causalkv.core.wire.Request;
 import io.causalkv.simulator.scenario.Fault;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +69,21 @@ class RangeSnapshotTest {
 
     @Test
     void doublesThePagesOfALargeRange() {
+        assertThat(listPageSizes(_ -> 0)).containsExactly(1, 1, 2, 4, 8, 8, 1);
+    }
+
+    @Test
+    void keepsThePagesOfASlowClientSmall() {
+        assertThat(listPageSizes(_ -> 2 * SECOND)).containsOnly(1);
+    }
+
+    @Test
+    void keepsTheSnapshotWhileALargePageIsInTransit() {
+        assertThat(listPageSizes(itemCount -> itemCount == 8 ? 16 * SECOND : 0)).startsWith(1, 1, 2, 4, 8, 1);
+    }
+
+    /** Reads 25 items of 1 MiB, and returns the item count of each page. */
+    private List<Integer> listPageSizes(IntToLongFunction transferMicrosByItemCount) {
         for (int index = 0; index < 25; index++) {
             var versions = new ArrayList<Version>();
             writer.checked.putValue(
@@ -92,9 +108,9 @@ class RangeSnapshotTest {
             itemCounts.add(reply.page().items().size());
             snapshotId = reply.snapshotId();
             sortKey = reply.page().nextSortKey();
+            cluster.runFor(transferMicrosByItemCount.applyAsLong(itemCounts.getLast()));
         }
-
-        assertThat(itemCounts).containsExactly(1, 1, 2, 4, 8, 8, 1);
+        return itemCounts;
     }
 
     private void startRead(int siteId) {

@@ -20,7 +20,7 @@ import java.util.function.Predicate;
  * with that of the reads in progress. When memory is short, the snapshots of slow clients are evicted.
  */
 final class RangeSnapshots {
-    /** For how many failure timeouts a snapshot waits for the request of its next page. */
+    /** For how many failure timeouts a snapshot waits for the request of its next page, for each MiB of the last one. */
     private static final int IDLE_TIMEOUTS = 5;
 
     /** Pages double up to this size, so that the largest range takes few round trips. One more value still fits a frame. */
@@ -38,6 +38,7 @@ final class RangeSnapshots {
         private int sentCount;
 
         private long advancedAtMicros;
+        private long lastPageBytes;
 
         /** One failure timeout after the start, and one more for each {@link ScanService#MAX_PAGE_BYTES} of new items sent. */
         private long evictableAtMicros;
@@ -104,8 +105,10 @@ final class RangeSnapshots {
     }
 
     void removeIdleSnapshots() {
-        long minAdvancedMicros = node.getMonotonicMicros() - IDLE_TIMEOUTS * node.getTimeoutMicros();
-        removeSnapshots(snapshot -> snapshot.advancedAtMicros < minAdvancedMicros);
+        removeSnapshots(snapshot -> node.getMonotonicMicros() - snapshot.advancedAtMicros
+                > IDLE_TIMEOUTS
+                        * node.getTimeoutMicros()
+                        * Math.max(1, snapshot.lastPageBytes / ScanService.MAX_PAGE_BYTES));
     }
 
     Refusal refuseForMemory() {
@@ -155,7 +158,12 @@ final class RangeSnapshots {
         long sentBytes = items.subList(0, startIndex).stream()
                 .mapToLong(RangeSnapshots::countPageBytes)
                 .sum();
-        long maxPageBytes = Math.clamp(sentBytes, ScanService.MAX_PAGE_BYTES, MAX_LATER_PAGE_BYTES);
+        // A later page is at most what the client receives in a failure timeout, at the rate of the last one.
+        long receivableBytes = snapshot.lastPageBytes
+                * node.getTimeoutMicros()
+                / Math.max(1, node.getMonotonicMicros() - snapshot.advancedAtMicros);
+        long maxPageBytes =
+                Math.clamp(Math.min(sentBytes, receivableBytes), ScanService.MAX_PAGE_BYTES, MAX_LATER_PAGE_BYTES);
         int endIndex = startIndex;
         for (long pageBytes = 0;
                 endIndex < items.size() && endIndex - startIndex < request.limit() && pageBytes < maxPageBytes;
@@ -167,6 +175,7 @@ final class RangeSnapshots {
             snapshot.evictableAtMicros += node.getTimeoutMicros() * newBytes / ScanService.MAX_PAGE_BYTES;
             snapshot.advancedAtMicros = node.getMonotonicMicros();
             snapshot.sentCount = endIndex;
+            snapshot.lastPageBytes = newBytes;
         }
         if (endIndex < items.size()) {
             snapshots.put(snapshotId, snapshot);
