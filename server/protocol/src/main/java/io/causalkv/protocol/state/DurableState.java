@@ -69,6 +69,8 @@ public final class DurableState {
     private long snapshotBytes;
     /** A bound on those that have settled since, which the snapshot keeps on the heap. */
     private long retainedBytes;
+    /** The rows of the last step of {@link Settler}. The store may have no room for them, and then no step follows. */
+    private long lastStepBytes;
 
     /** The damage that reads must respect although its records are not durable yet. */
     private final List<LogRecord.StoreDamaged> unloggedDamage = new ArrayList<>();
@@ -188,7 +190,8 @@ public final class DurableState {
 
     /** Returns whether the writes on the heap, and {@code stagedBytes} more, exceed what replication may add to. */
     public boolean exceedsReplicationLimit(long stagedBytes) {
-        return getUnsettledBytes() + retainedBytes + stagedBytes > REPLICATION_LIMIT_RATIO * config.maxUnsettledBytes();
+        return getUnsettledBytes() + retainedBytes + lastStepBytes + stagedBytes
+                > REPLICATION_LIMIT_RATIO * config.maxUnsettledBytes();
     }
 
     public RowWatchers getRowWatchers() {
@@ -199,6 +202,10 @@ public final class DurableState {
     void mergeRow(Row row) {
         store.mergeRow(row);
         rowWatchers.notifyWatchers(row);
+    }
+
+    void setLastStepBytes(long byteCount) {
+        lastStepBytes = byteCount;
     }
 
     void countSettledBytes(int byteCount) {

@@ -17,11 +17,6 @@ public final class Settler {
 
     private static final int STEP_PER_ARRIVAL = 3;
 
-    /** A step ends once it has stored this share of {@code maxUnsettledBytes}, since the store may be full by then. */
-    private static final int STEP_SHARE_DIVISOR = 8;
-
-    private static final long MIN_STEP_BYTES = 1 << 20;
-
     /** The share of {@code maxUnsettledBytes} for the {@link SettledKeys} of all streams. */
     private static final int KEY_SHARE_DIVISOR = 4;
 
@@ -30,7 +25,7 @@ public final class Settler {
     private final Predicate<UnsettledWrite> trySettle = this::trySettle;
     private int nextReplicaIndex;
     private long lastWriteCount;
-    private long remainingStepBytes;
+    private long stepBytes;
 
     public Settler(DurableState state, DotCoverage coverage) {
         this.state = state;
@@ -44,26 +39,20 @@ public final class Settler {
      */
     public boolean settleSomeWrites() {
         long arrivalCount = countWrites() - lastWriteCount;
-        boolean hasMore = settleWrites(
-                Math.clamp(STEP_PER_ARRIVAL * arrivalCount, MIN_STEP_COUNT, MAX_STEP_COUNT), computeStepBytes());
+        stepBytes = 0;
+        boolean hasMore = settleWrites(Math.clamp(STEP_PER_ARRIVAL * arrivalCount, MIN_STEP_COUNT, MAX_STEP_COUNT));
+        state.setLastStepBytes(stepBytes);
         lastWriteCount = countWrites();
         return hasMore;
     }
 
     /** Examines up to {@code maxCount} writes that the frontier has passed, and returns whether more may remain. */
     public boolean settleWrites(int maxCount) {
-        return settleWrites(maxCount, Long.MAX_VALUE);
-    }
-
-    private boolean settleWrites(int maxCount, long maxBytes) {
-        remainingStepBytes = maxBytes;
         List<Replica> replicas = state.getReplicas();
         long timestamp = state.getSettleFrontier().getTimestamp();
         boolean hasCap = state.getFrontier().getCapCount() > 0;
         int remainingCount = maxCount;
-        for (int visitedCount = 0;
-                visitedCount < replicas.size() && remainingCount > 0 && remainingStepBytes > 0;
-                visitedCount++) {
+        for (int visitedCount = 0; visitedCount < replicas.size() && remainingCount > 0; visitedCount++) {
             nextReplicaIndex = (nextReplicaIndex + 1) % replicas.size();
             Replica replica = replicas.get(nextReplicaIndex);
             boolean hasAbsentPeer = hasCap || !replica.listFences().isEmpty();
@@ -72,35 +61,27 @@ public final class Settler {
                 stream.getSettledKeys().setRecording(hasAbsentPeer);
                 stream.getSettledKeys()
                         .setMaxBytes(replicaKeyBytes / replica.getStreams().size());
-                while (remainingCount > 0
-                        && remainingStepBytes > 0
-                        && stream.settleWrites(timestamp, 1, trySettle) == 1) {
-                    remainingCount--;
-                }
+                remainingCount -= stream.settleWrites(timestamp, remainingCount, trySettle);
             }
         }
-        return remainingCount == 0 || remainingStepBytes <= 0;
+        return remainingCount == 0;
     }
 
     /** Retries the writes that wait for a handoff or for a cap to be lifted. */
     public void settleBlockedWrites() {
-        remainingStepBytes = computeStepBytes();
         state.setHiddenWrites(HiddenWrites.NONE);
         for (Replica replica : state.getReplicas()) {
             replica.getStreams().forEach(stream -> stream.settleBlockedWrites(this::retryBlockedWrite));
         }
+        state.setLastStepBytes(stepBytes);
     }
 
     private boolean retryBlockedWrite(UnsettledWrite write) {
         if (state.getFrontier().containsLimits(write.getEntry().dependencies())) {
-            return remainingStepBytes > 0 && trySettle(write);
+            return trySettle(write);
         }
         state.setHiddenWrites(state.getHiddenWrites().addWrite(write));
         return false;
-    }
-
-    private long computeStepBytes() {
-        return Math.max(MIN_STEP_BYTES, state.getMaxUnsettledBytes() / STEP_SHARE_DIVISOR);
     }
 
     private long countWrites() {
@@ -144,7 +125,7 @@ public final class Settler {
             residualDots = List.copyOf(unreachableDots);
         }
         if (covered) {
-            remainingStepBytes -= write.getByteCount();
+            stepBytes += write.getByteCount();
             state.mergeRow(new Row(entry.key(), entry.version(), entry.value(), position, residualDots));
         }
         return covered;

@@ -70,13 +70,18 @@ class SettlerTest {
         assertThat(state.getUnsettledBytes()).isPositive();
     }
 
+    /** A full store stops the steps, and holds the rows of the last one on the heap. */
     @Test
-    void endsAStepOfLargeValuesByBytes() {
-        applyWrites(20, index -> Key.of("items", "key" + index), new byte[1 << 20]);
+    void countsTheRowsOfAStepTowardTheReplicationLimitUntilTheNextStep() {
+        applyWrites(100, index -> Key.of("items", "key" + index), new byte[1 << 20]);
         advanceFrontier();
 
-        assertThat(settler.settleSomeWrites()).isTrue();
-        assertThat(state.getReplicas().getFirst().getTable().getWriteCount()).isEqualTo(16);
+        settler.settleSomeWrites();
+        assertThat(state.getUnsettledBytes()).isZero();
+        assertThat(state.exceedsReplicationLimit(0)).isTrue();
+
+        settler.settleSomeWrites();
+        assertThat(state.exceedsReplicationLimit(0)).isFalse();
     }
 
     @Test
