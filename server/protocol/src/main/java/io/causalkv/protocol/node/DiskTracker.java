@@ -92,6 +92,10 @@ public final class DiskTracker {
         // A crash keeps a prefix of the batch, so the new id must follow the other records.
         if (isRolledBack || history.diskId() == NO_DISK) {
             stageHistory(new DiskHistory(incarnation, history.timeOriginMicros(), history.joins()));
+        } else if (store != null
+                && counter.getSequence(history.diskId()) < host.log().getSequence()) {
+            // This batch raises the counter before the node announces what it has replayed.
+            stageHistory(history);
         }
         if (isPrimary && !isRolledBack) {
             primaryDiskId = history.diskId();
