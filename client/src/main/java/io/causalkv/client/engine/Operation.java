@@ -224,6 +224,8 @@ abstract class Operation {
         lastingRefusalMask = attempt.lastingRefusal && !needsLastResort
                 ? lastingRefusalMask | memberBit
                 : lastingRefusalMask & ~memberBit;
+        // A pass that began while this attempt was in flight need not repeat it.
+        triedMask |= lastingRefusalMask & memberBit;
         refusedPermanently |= !code.isRetryable();
         recordAttemptFailure(code, mayHaveRun);
         if (slot == INACTIVE || (!refusedPermanently && !wasLatest)) {

@@ -12,12 +12,19 @@ import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.simulator.host.MessageFilter;
+import io.causalkv.simulator.scenario.Fault.Direction;
+import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
+import io.causalkv.simulator.scenario.Scope;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A session depends on a write that only the failed nodes 0 and 1 hold, and reads at node 2. */
 class StrandedWriteTest {
@@ -64,6 +71,28 @@ class StrandedWriteTest {
         writer.getRefusal(STRANDED_KEY);
 
         assertThat(cluster.getCluster().getTrueTimeMicros() - startMicros).isLessThan(60 * MILLISECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void asksEachSurvivorOnceWhicheverRefusesLast(int slowNodeId) {
+        writer.moveToSite(5);
+        writer.getRefusal(STRANDED_KEY);
+        cluster.injectFault(LinkAction.holdMessages(Scope.EVERYTHING, Direction.INBOUND), 10 * MILLISECOND, slowNodeId);
+        var askedNodeIds = new ArrayList<Integer>();
+        cluster.getCluster().setFilter(new MessageFilter() {
+            @Override
+            public Request filterRequest(int nodeId, Request request) {
+                if (request instanceof Request.Get) {
+                    askedNodeIds.add(nodeId);
+                }
+                return request;
+            }
+        });
+
+        writer.getRefusal(STRANDED_KEY);
+
+        assertThat(askedNodeIds).containsExactlyInAnyOrder(2, 3);
     }
 
     @Test
