@@ -6,7 +6,7 @@
 - **Cause:** The replay counted every dot above a cap or inside a gap as pending, so it kept each write that depends on one in
   memory.
 - **Fix:** `DotCoverage.createWithoutHandoffs` counts such a dot as unreachable, as a node does that knows no live member. The
-  write is stored with the dot. A write whose own dot is not covered still waits.
+  write is stored with the dot. A write whose own dot is not covered still waits, and is retried during the replay.
 - **Cost:** A replayed row may keep a dot that a handoff had replaced, so its readers ask for that handoff again; not measured.
 - **Test:** `ProtocolNodeTest.settlesEveryWriteThatTheCappedFrontierCoversDuringReplay`. It replaces a test that required the
   dependent write to stay in memory.

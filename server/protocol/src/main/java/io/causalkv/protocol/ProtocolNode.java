@@ -73,6 +73,8 @@ import org.jspecify.annotations.Nullable;
 public final class ProtocolNode {
 
     private static final int GARBAGE_INTERVAL_TICKS = 24;
+    /** The replay retries its blocked writes at one of this many advances of the frontier. */
+    private static final int REPLAY_RETRY_INTERVAL = 32;
 
     private final LocalNode node;
     private final ClusterMap initialMap;
@@ -114,6 +116,7 @@ public final class ProtocolNode {
 
     private List<Replica> knownReplicas = List.of();
     private int knownEpoch = -1;
+    private long replayedFrontierCount;
     private long tickCount;
     private boolean tickAwaitsCommit;
     private boolean shuttingDown;
@@ -159,7 +162,7 @@ public final class ProtocolNode {
         scans = new ScanService(node, readAdmission, compactor);
         writes = new WriteService(node, frontier, verifier, streams, compactor, parked, holds);
         partitionTombstones = new PartitionTombstones(node, holds, readAdmission, gets, writes);
-        resubmitter = new Resubmitter(node, frontier, writes);
+        resubmitter = new Resubmitter(node, peers, frontier, writes);
     }
 
     /** Applies one record of the log. Call it for each, in order, before {@link #start()}. */
@@ -167,6 +170,9 @@ public final class ProtocolNode {
         node.state().applyRecord(record);
         if (record instanceof LogRecord.FrontierAdvanced) {
             replaySettler.settleWrites(Integer.MAX_VALUE);
+            if (replayedFrontierCount++ % REPLAY_RETRY_INTERVAL == 0) {
+                replaySettler.settleBlockedWrites();
+            }
         }
     }
 
@@ -296,7 +302,7 @@ public final class ProtocolNode {
 
     /** Call every {@link ProtocolConfig#tickMicros()}. */
     public void handleTick() {
-        node.router().sendProbes(getMap(), frontier.isConnected() ? frontier.getReportingNodes() : NodeSet.EMPTY);
+        node.router().sendProbes(frontier.isConnected() ? frontier.getReportingNodes() : NodeSet.EMPTY);
         siteSession.handleTick();
         scans.handleTick();
         parked.retryRequests();

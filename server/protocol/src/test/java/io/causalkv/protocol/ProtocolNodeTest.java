@@ -54,5 +54,11 @@ class ProtocolNodeTest {
                 .containsExactly(
                         tuple(covered.version(), List.of()), tuple(needsHandoff.version(), cappedDependency.getDots()));
         assertThat(node.listUnsettled()).singleElement().returns(aboveCap, held -> held.entry());
+
+        for (long timestamp = 1001; timestamp < 1100; timestamp++) {
+            Context uncapped = Context.of(0, timestamp);
+            node.replayRecord(new LogRecord.FrontierAdvanced(uncapped, uncapped));
+        }
+        assertThat(node.listUnsettled()).isEmpty();
     }
 }

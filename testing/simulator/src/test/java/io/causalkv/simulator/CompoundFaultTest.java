@@ -37,10 +37,8 @@ class CompoundFaultTest {
     private static final Key KEY = ScriptedCluster.getKeys(0).getFirst();
     private static final long OUTAGE_MICROS = 20 * SECOND;
 
-    /** Versions expire before the failure timeout, so no resubmission can replace a write. */
-    private final ScriptedCluster cluster = ScriptedCluster.startCluster(
-            ScriptedCluster.createMap(List.of(List.of(0, 1, 2), List.of(0, 2, 3, 4))),
-            ScriptedCluster.createConfig(600 * MILLISECOND, 256 << 10, 16));
+    private final ScriptedCluster cluster = ScriptedCluster.startWithoutResubmissions(
+            ScriptedCluster.createMap(List.of(List.of(0, 1, 2), List.of(0, 2, 3, 4))));
 
     @Test
     void showsHandedOffWriteAtOriginThatCatchesUpFromPeersWithoutItsGap() {

@@ -24,9 +24,6 @@ import org.junit.jupiter.api.Test;
 class FenceTest {
     private static final Key KEY = ScriptedCluster.getKeys(0).getFirst();
     private static final long OUTAGE_MICROS = 100 * SECOND;
-    /** Versions expire before the failure timeout, so no resubmission succeeds. */
-    private static final ProtocolConfig SHORT_AGE_CONFIG =
-            ScriptedCluster.createConfig(600 * MILLISECOND, 256 << 10, 16);
 
     @Test
     void liftsCapAndResumesWritesWithOneFollower() {
@@ -43,7 +40,7 @@ class FenceTest {
 
     @Test
     void abortsWriteThatArrivesAfterPromise() {
-        var cluster = ScriptedCluster.startCluster(ScriptedCluster.MAP, SHORT_AGE_CONFIG);
+        var cluster = ScriptedCluster.startWithoutResubmissions(ScriptedCluster.MAP);
         sendDelayedWrite(cluster);
         cluster.injectFault(NodeAction.DISK_STALL, 7 * SECOND, 0);
         assertWriteIsAborted(cluster);
@@ -51,7 +48,7 @@ class FenceTest {
 
     @Test
     void abortsFencedWriteDuringCollection() {
-        var cluster = ScriptedCluster.startCluster(ScriptedCluster.MAP, SHORT_AGE_CONFIG);
+        var cluster = ScriptedCluster.startWithoutResubmissions(ScriptedCluster.MAP);
         sendDelayedWrite(cluster);
         cluster.injectFault(NodeAction.DISK_STALL, 7 * SECOND, 0);
         cluster.runFor(6 * SECOND);
@@ -62,7 +59,7 @@ class FenceTest {
     @Test
     void repeatsPromiseAfterDiskLoss() {
         for (long downMicros = 0; downMicros < 120 * MILLISECOND; downMicros += 5 * MILLISECOND) {
-            var cluster = ScriptedCluster.startCluster(ScriptedCluster.MAP, SHORT_AGE_CONFIG);
+            var cluster = ScriptedCluster.startWithoutResubmissions(ScriptedCluster.MAP);
             sendDelayedWrite(cluster);
             cluster.injectFault(NodeAction.DISK_STALL, 9 * SECOND, 0);
             cluster.runFor(6 * SECOND);
@@ -74,7 +71,7 @@ class FenceTest {
 
     @Test
     void waitsForDecisionOfReceivedWrite() {
-        var cluster = ScriptedCluster.startCluster(ScriptedCluster.MAP, SHORT_AGE_CONFIG);
+        var cluster = ScriptedCluster.startWithoutResubmissions(ScriptedCluster.MAP);
         cluster.testbed
                 .environment()
                 .events()
@@ -188,7 +185,7 @@ class FenceTest {
 
     @Test
     void withholdsFencedWriteAtMemberThatJoinedLater() {
-        var cluster = ScriptedCluster.startCluster(ScriptedCluster.MAP, SHORT_AGE_CONFIG);
+        var cluster = ScriptedCluster.startWithoutResubmissions(ScriptedCluster.MAP);
         sendDelayedWrite(cluster);
         cluster.injectFault(NodeAction.DISK_STALL, 10 * SECOND, 0);
         cluster.runFor(6 * SECOND);

@@ -89,6 +89,16 @@ final class ScriptedCluster {
         return new ScriptedCluster(map, config, keys);
     }
 
+    /**
+     * Starts a cluster in which no resubmission can replace a write: versions expire before the failure timeout, and
+     * feature level 2 makes no exception for resubmissions.
+     */
+    static ScriptedCluster startWithoutResubmissions(ClusterMap map) {
+        return startCluster(
+                map.withProperties(map.getProperties().withFeatureLevel(2)),
+                createConfig(600 * MILLISECOND, 256 << 10, 16));
+    }
+
     static ClusterMap createMap(List<List<Integer>> replicaSets) {
         return createMap(replicaSets, 1);
     }

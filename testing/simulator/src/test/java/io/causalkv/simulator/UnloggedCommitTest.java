@@ -32,10 +32,8 @@ class UnloggedCommitTest {
     private static final Key KEY = ScriptedCluster.getKeys(0).getFirst();
     private static final long OUTAGE_MICROS = 20 * SECOND;
 
-    /** Versions expire before the failure timeout, so no resubmission can replace the write. */
-    private final ScriptedCluster cluster = ScriptedCluster.startCluster(
-            ScriptedCluster.createMap(List.of(List.of(0, 1, 2), List.of(0, 3, 4))),
-            ScriptedCluster.createConfig(600 * MILLISECOND, 256 << 10, 16));
+    private final ScriptedCluster cluster = ScriptedCluster.startWithoutResubmissions(
+            ScriptedCluster.createMap(List.of(List.of(0, 1, 2), List.of(0, 3, 4))));
 
     private final Request.Write write = cluster.createPut(KEY);
 

@@ -243,7 +243,7 @@ public final class PeerRouter {
     }
 
     /** Call every tick. Probes the routes that are in doubt. {@code reportingNodes} are those that are known to be up. */
-    public void sendProbes(ClusterMap map, NodeSet reportingNodes) {
+    public void sendProbes(NodeSet reportingNodes) {
         clock.recordTick();
         if (++tickCount % PROBE_INTERVAL_TICKS != 0) {
             return;
@@ -254,7 +254,7 @@ public final class PeerRouter {
                 setOutboundRelay(peerId, route, DIRECT);
             }
             if (isProbeDue(peerId, route, reportingNodes)) {
-                sendProbe(peerId, route, map, reportingNodes);
+                sendProbe(peerId, route, reportingNodes);
             }
         });
         routesByPeerId.entrySet().stream()
@@ -340,7 +340,7 @@ public final class PeerRouter {
         return relayId >= 0 && !RelayCandidates.keepsResidency(mapSupplier.get(), nodeId, peerId, relayId);
     }
 
-    private void sendProbe(int peerId, Route route, ClusterMap map, NodeSet reportingNodes) {
+    private void sendProbe(int peerId, Route route, NodeSet reportingNodes) {
         var probe = new PeerMessage.RouteProbe(tickCount, findInboundPath(route), route.nonce);
         sendEnvelope(peerId, route, peerId, probe);
         route.directSentAtMicros = getNowMicros();
@@ -354,6 +354,7 @@ public final class PeerRouter {
             route.searchedAtMicros = getNowMicros();
             // A peer that is down has left reportingNodes by this time, so no connection is opened for it.
             boolean mayConnect = getNowMicros() - route.searchingSinceMicros > config.failureTimeoutMicros();
+            ClusterMap map = mapSupplier.get();
             if (route.candidates == null || route.candidates.getEpoch() != map.getEpoch()) {
                 route.candidates = new RelayCandidates(map, nodeId, peerId);
             }

@@ -7,7 +7,10 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.protocol.frontier.FrontierTracker;
 import io.causalkv.protocol.host.Lane;
 import io.causalkv.protocol.message.Entry;
+import io.causalkv.protocol.message.ReplicaStatus;
+import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.node.PeerMonitor;
 import io.causalkv.protocol.request.WriteService;
 import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
@@ -19,19 +22,26 @@ import java.util.Map;
 
 /**
  * Writes the undecided entries of a capped origin again, as ordinary retries with the same version, because the origin
- * may have acknowledged some of them. Each version is resubmitted until one attempt commits.
+ * may have acknowledged some of them. Each version is resubmitted until one attempt commits, even after
+ * the maximum version age; see {@link ResubmissionBarrier}.
  */
 public final class Resubmitter {
     private static final int MAX_ATTEMPTS_PER_PASS = 2048;
     private static final long FINISHED = Long.MAX_VALUE;
+    /** From this level, every replica has a {@link ResubmissionBarrier}. */
+    private static final int BARRIER_FEATURE_LEVEL = 3;
+
+    private record UndecidedWrite(Replica replica, int origin, Entry.Write entry) {}
 
     private final LocalNode node;
+    private final PeerMonitor peers;
     private final FrontierTracker tracker;
     private final WriteService writes;
     private Map<Version, Long> retryAtMicros = new HashMap<>();
 
-    public Resubmitter(LocalNode node, FrontierTracker tracker, WriteService writes) {
+    public Resubmitter(LocalNode node, PeerMonitor peers, FrontierTracker tracker, WriteService writes) {
         this.node = node;
+        this.peers = peers;
         this.tracker = tracker;
         this.writes = writes;
     }
@@ -39,29 +49,54 @@ public final class Resubmitter {
     public void resubmitWrites() {
         Map<Version, Long> previous = retryAtMicros;
         retryAtMicros = new HashMap<>();
-        var dueEntries = new ArrayList<Entry.Write>();
-        for (Entry.Write entry : listUndecidedWrites()) {
+        var dueEntries = new ArrayList<UndecidedWrite>();
+        for (UndecidedWrite write : listUndecidedWrites()) {
+            Entry.Write entry = write.entry;
             long dueMicros = previous.getOrDefault(entry.version(), 0L);
             boolean isDue = dueMicros <= node.getMonotonicMicros() && dueEntries.size() < MAX_ATTEMPTS_PER_PASS;
             long nextMicros = isDue ? node.getMonotonicMicros() + 2 * node.getTimeoutMicros() : dueMicros;
             if (retryAtMicros.putIfAbsent(entry.version(), nextMicros) == null && isDue) {
-                dueEntries.add(entry);
+                dueEntries.add(write);
             }
         }
-        for (Entry.Write entry : dueEntries) {
-            writes.handleResubmission(entry, reply -> {
-                if (!(reply instanceof Reply.Failure failure) || failure.code() == ErrorCode.VERSION_EXPIRED) {
+        for (UndecidedWrite write : dueEntries) {
+            Entry.Write entry = write.entry;
+            writes.handleResubmission(entry, isPurgeBlocked(write), reply -> {
+                if (!(reply instanceof Reply.Failure failure)) {
                     retryAtMicros.replace(entry.version(), FINISHED);
-                } else {
+                } else if (failure.code() != ErrorCode.VERSION_EXPIRED) {
                     retryAtMicros.replace(entry.version(), node.getMonotonicMicros() + node.getTimeoutMicros() / 4);
                 }
             });
         }
     }
 
-    private List<Entry.Write> listUndecidedWrites() {
+    /**
+     * A write within the maximum age of its own position holds the purge horizons below its version while it is undecided.
+     * A peer in another failure group must lack the decision too, in case this node has an old disk.
+     */
+    private boolean isPurgeBlocked(UndecidedWrite write) {
+        long timestamp = write.entry.version().timestamp();
+        return node.getMap().getProperties().featureLevel() >= BARRIER_FEATURE_LEVEL
+                && write.entry.position() - timestamp <= node.config().maxVersionAgeMicros()
+                && write.replica.getPurgeHorizon() < timestamp
+                && write.replica.listPeers().stream()
+                        .map(peer -> peers.findLatestStatus(peer.nodeId(), write.replica))
+                        .allMatch(status -> status == null || status.purgeHorizon() < timestamp)
+                && write.replica.listPeers().stream()
+                        .anyMatch(peer ->
+                                peer.isSecondCopyFor(node.id(), node.getMap()) && lacksDecision(peer.nodeId(), write));
+    }
+
+    private boolean lacksDecision(int peerId, UndecidedWrite write) {
+        ReplicaStatus status = peers.isResponsive(peerId) ? peers.findStatus(peerId, write.replica) : null;
+        Watermarks stream = status == null || !status.initialized() ? null : status.findStream(write.origin);
+        return stream != null && stream.complete() < write.entry.position();
+    }
+
+    private List<UndecidedWrite> listUndecidedWrites() {
         Context frontier = node.state().getFrontier();
-        var entries = new ArrayList<Entry.Write>();
+        var entries = new ArrayList<UndecidedWrite>();
         for (Replica replica : node.state().getReplicas()) {
             for (OriginStream stream : replica.getStreams()) {
                 int origin = stream.getOrigin();
@@ -77,7 +112,7 @@ public final class Resubmitter {
                         write != null && write.getPosition() <= frontier.getTimestamp();
                         write = stream.findNextWrite(write.getPosition())) {
                     if (!write.isCommitted()) {
-                        entries.add(write.getEntry());
+                        entries.add(new UndecidedWrite(replica, origin, write.getEntry()));
                     }
                 }
             }

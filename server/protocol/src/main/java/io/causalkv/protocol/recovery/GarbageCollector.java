@@ -12,8 +12,10 @@ import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.PeerMonitor;
+import io.causalkv.protocol.outage.ResubmissionBarrier;
 import io.causalkv.protocol.state.HoldTable;
 import io.causalkv.protocol.state.Replica;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Collectors;
 
@@ -21,6 +23,7 @@ import java.util.stream.Collectors;
 public final class GarbageCollector {
     private final LocalNode node;
     private final PeerMonitor peers;
+    private final Map<Integer, ResubmissionBarrier> barriersByShardId = new HashMap<>();
 
     public GarbageCollector(LocalNode node, PeerMonitor peers) {
         this.node = node;
@@ -30,6 +33,7 @@ public final class GarbageCollector {
     /** Keeps everything above {@code retainedPosition} in any case. */
     public void collectGarbage(long retainedPosition) {
         long neededPosition = retainedPosition;
+        barriersByShardId.keySet().removeIf(shardId -> node.state().findReplica(shardId) == null);
         for (Replica replica : node.state().getReplicas()) {
             raisePurgeHorizon(replica);
             for (Member peer : replica.listPeers()) {
@@ -58,6 +62,7 @@ public final class GarbageCollector {
      * A tombstone at or below the horizon is durably settled at every replica, left out or not, and so is every older
      * version of its key, because a write's position exceeds its timestamp by at most the maximum version age.
      * The writes of an import are the exception, so its hold limits the horizon when the record is applied.
+     * So are resubmissions, for which a {@link ResubmissionBarrier} waits.
      */
     private void raisePurgeHorizon(Replica replica) {
         Map<Integer, ReplicaStatus> statuses = peers.findAllStatuses(replica);
@@ -74,10 +79,9 @@ public final class GarbageCollector {
                         || status.loss().isOpen())) {
             return;
         }
-        long checkpointedPosition = statuses.values().stream()
-                .mapToLong(ReplicaStatus::checkpointedPosition)
-                .min()
-                .orElseThrow();
+        long checkpointedPosition = barriersByShardId
+                .computeIfAbsent(replica.getShard().id(), _ -> new ResubmissionBarrier(node))
+                .advanceSettledPosition(statuses.values());
         long horizon =
                 Math.min(checkpointedPosition, node.state().getSettleFrontier().getTimestamp())
                         - node.config().maxVersionAgeMicros();

@@ -220,6 +220,14 @@ public final class OriginStream {
                 .toList();
     }
 
+    /** Returns the size of the blocked writes, and of those up to {@code position} that {@code complete} has not passed. */
+    public long countStalledBytes(long position) {
+        return blockedWrites.stream().mapToLong(UnsettledWrite::getByteCount).sum()
+                + IntStream.range(findFirstAbove(complete), findFirstAbove(position))
+                        .mapToLong(index -> writes.get(index).getByteCount())
+                        .sum();
+    }
+
     /** Returns the position up to which every committed write is settled. */
     public long getSettledThrough() {
         long position = writes.size() == 0 ? complete : Math.min(complete, writes.getSortKey(0) - 1);

@@ -130,7 +130,7 @@ class PeerRouterTest implements HostClock {
     private void runTicks(int tickCount, long intervalMicros) {
         for (int index = 0; index < tickCount; index++) {
             nowMicros += intervalMicros;
-            router.sendProbes(map, NodeSet.of(0, 1, 2, 3));
+            router.sendProbes(NodeSet.of(0, 1, 2, 3));
         }
     }
 

@@ -1,0 +1,12 @@
+# The writes in flight at each crash filled the unsettled table while a replica was down
+
+- **Found by:** an independent tester (a model).
+- **How it showed:** With a third replica down, two or three crashes of an origin with 30 MiB in flight made both survivors answer
+  every write with `OVERLOADED`.
+- **Cause:** A write inside an open gap stays in the unsettled table until all members have merged the gap, and counted toward the
+  limit for client writes.
+- **Fix:** That of [undecided_writes_fill_table](undecided_writes_fill_table.md). It is partial here: the writes of further
+  crashes in one outage still add up, and at 2.5 times the limit the refusals return. To remove that, transfers would have to take
+  the values of such writes from the store.
+- **Cost:** As there.
+- **Test:** `StalledWriteTest.acceptsWritesWhileWritesInsideGapsFillTheTable`.

@@ -1,0 +1,11 @@
+# The writes in flight of failed origins made the survivors refuse every write
+
+- **Found by:** an independent tester (a model).
+- **How it showed:** Two origins failed with 30 MiB of undecided writes each. Their idle peers answered every write with
+  `OVERLOADED` for the whole outage.
+- **Cause:** Such a write stays in the unsettled table until its origin returns, and counted toward the limit for client writes
+  and resubmissions.
+- **Fix:** `StalledWrites` leaves up to 1.5 times `max_unsettled_bytes` of writes that wait for the end of a fault out of that
+  limit. The values stay in memory, so a node still refuses writes once it holds 2.5 times the limit.
+- **Cost:** Client writes can raise the table to 2.5 times the limit, which is below what replication could already add.
+- **Test:** `StalledWriteTest.acceptsWritesWhileUndecidedWritesOfFailedOriginsFillTheTable`.

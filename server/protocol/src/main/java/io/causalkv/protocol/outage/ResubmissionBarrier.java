@@ -1,0 +1,66 @@
+package io.causalkv.protocol.outage;
+
+import io.causalkv.protocol.message.ReplicaStatus;
+import io.causalkv.protocol.message.Watermarks;
+import io.causalkv.protocol.node.LocalNode;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+
+/**
+ * Keeps the purge horizon of one shard below every version that a {@link Resubmitter} has written again and that has not
+ * settled everywhere, however old that version is.
+ *
+ * <p>A write is resubmitted only while a replica lacks its decision. Once all replicas have it, every resubmission has a
+ * position below the present. The horizon may pass the write when all replicas have durably settled that position too.
+ */
+public final class ResubmissionBarrier {
+    private static final int MAX_SAMPLES = 256;
+
+    /** No write at or below {@code decidedPosition} has a resubmission above {@code maxResubmissionPosition}. */
+    private record Sample(long decidedPosition, long maxResubmissionPosition) {}
+
+    private final LocalNode node;
+    private final Deque<Sample> samples = new ArrayDeque<>();
+    private long passedPosition;
+
+    public ResubmissionBarrier(LocalNode node) {
+        this.node = node;
+    }
+
+    /**
+     * Returns a position up to which every write is durably settled at all replicas, and so are its resubmissions.
+     *
+     * @param statuses those of all replicas of the shard
+     */
+    public long advanceSettledPosition(Collection<ReplicaStatus> statuses) {
+        addSample(statuses);
+        long checkpointedPosition = statuses.stream()
+                .mapToLong(ReplicaStatus::checkpointedPosition)
+                .min()
+                .orElseThrow();
+        while (!samples.isEmpty() && samples.getFirst().maxResubmissionPosition <= checkpointedPosition) {
+            passedPosition = samples.removeFirst().decidedPosition;
+        }
+        return Math.min(passedPosition, checkpointedPosition);
+    }
+
+    private void addSample(Collection<ReplicaStatus> statuses) {
+        long presentPosition = Math.max(
+                node.clock().getTimeMicros(),
+                statuses.stream().mapToLong(ReplicaStatus::getMaxReceived).max().orElseThrow());
+        long decidedPosition = statuses.stream()
+                .flatMap(status -> status.streams().stream())
+                .mapToLong(Watermarks::getGaplessComplete)
+                .reduce(presentPosition, Math::min);
+        if (decidedPosition <= (samples.isEmpty() ? passedPosition : samples.getLast().decidedPosition)) {
+            return;
+        }
+        if (samples.size() == MAX_SAMPLES) {
+            samples.removeLast();
+        }
+        // A position may be ahead of the clock, and a resubmission may rely on a status that is one timeout old.
+        samples.add(new Sample(
+                decidedPosition, presentPosition + node.config().maxClockAheadMicros() + node.getTimeoutMicros()));
+    }
+}
