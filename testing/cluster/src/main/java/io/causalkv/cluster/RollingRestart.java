@@ -2,13 +2,13 @@ package io.causalkv.cluster;
 
 import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.admin.AdminException;
 import io.causalkv.server.admin.Json;
 import io.causalkv.server.admin.NodeStatus;
-import io.causalkv.topology.placement.Availability;
 import io.causalkv.topology.placement.PlacementReport;
 import java.io.IOException;
 import java.time.Duration;
@@ -23,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Restarts nodes step by step. A step begins only if it makes no key unreadable or unwritable. */
 public final class RollingRestart {
@@ -81,29 +82,20 @@ public final class RollingRestart {
     }
 
     private void waitUntilSafe(List<Node> nodes, Consumer<String> progress) throws IOException {
-        if (isSafeToStop(nodes)) {
+        String problem = findProblem(nodes);
+        if (problem == null) {
             return;
         }
-        String problem = "stopping %s would make keys unavailable, because other replicas are not serving"
-                .formatted(formatNames(nodes));
+        problem = "stopping %s would make keys unavailable, because %s".formatted(formatNames(nodes), problem);
         progress.accept("Waiting: " + problem);
-        if (!Polling.waitUntil(() -> isSafeToStop(nodes), stepTimeout)) {
+        if (!Polling.waitUntil(() -> findProblem(nodes) == null, stepTimeout)) {
             throw new IOException(problem);
         }
     }
 
-    private boolean isSafeToStop(List<Node> nodes) throws IOException {
-        Set<Integer> stoppedIds = nodes.stream().map(Node::id).collect(Collectors.toSet());
-        List<Node> peers = map.getShards().stream()
-                .filter(shard -> shard.members().stream().anyMatch(member -> stoppedIds.contains(member.nodeId())))
-                .flatMap(shard -> shard.members().stream())
-                .map(member -> map.getNode(member.nodeId()))
-                .distinct()
-                .toList();
-        Set<Integer> servingIds = findServingNodes(peers);
-        return Availability.computeAvailability(map, servingIds::contains)
-                .equals(Availability.computeAvailability(
-                        map, id -> servingIds.contains(id) && !stoppedIds.contains(id)));
+    private @Nullable String findProblem(List<Node> nodes) throws IOException {
+        return new StopCheck(map, fetchServingStatuses(map.getNodes()))
+                .findProblem(NodeSet.of(nodes.stream().mapToInt(Node::id).toArray()));
     }
 
     private void restartAndWait(List<Node> nodes) throws IOException {
@@ -148,8 +140,12 @@ public final class RollingRestart {
         return statuses;
     }
 
-    /** A ping would not do: it reports a node as available once any one of its replicas serves reads. */
     private Set<Integer> findServingNodes(List<Node> nodes) throws IOException {
+        return fetchServingStatuses(nodes).keySet();
+    }
+
+    /** A ping would not do: it reports a node as available once any one of its replicas serves reads. */
+    private Map<Integer, NodeStatus> fetchServingStatuses(List<Node> nodes) throws IOException {
         List<NodeStatus> statuses = fetchStatuses(nodes);
         if (statuses.stream().anyMatch(status -> status.epoch() > map.getEpoch())) {
             throw new IOException(
@@ -157,8 +153,7 @@ public final class RollingRestart {
         }
         return statuses.stream()
                 .filter(NodeStatus::available)
-                .map(NodeStatus::nodeId)
-                .collect(Collectors.toSet());
+                .collect(Collectors.toMap(NodeStatus::nodeId, status -> status, (first, _) -> first));
     }
 
     private IOException createTimeout(String problem) {

@@ -115,9 +115,13 @@ public final class PeerRouter {
         return incarnation;
     }
 
-    /** Returns the peers that this node reaches only through a relay. */
-    public NodeSet getRelayedPeerIds() {
-        return NodeSet.copyOf(relayedPeerIds);
+    /** Returns the relay of each peer that this node reaches only through one. */
+    public Map<Integer, Integer> getRelayIdsByPeerId() {
+        var relayIds = new TreeMap<Integer, Integer>();
+        relayedPeerIds.stream()
+                .forEach(peerId ->
+                        relayIds.put(peerId, Objects.requireNonNull(routesByPeerId.get(peerId)).outboundRelayId));
+        return relayIds;
     }
 
     /** Returns whether a message that may be from {@code peerId} is arriving, directly or from its relay. */

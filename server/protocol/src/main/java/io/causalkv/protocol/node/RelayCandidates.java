@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  * <p>Shards join the nodes at the same relative index of their sites, and relays are taken from that index too. A node
  * therefore relays only to a few others, however large the cluster is and however many links seem to have failed.
  */
-final class RelayCandidates {
+public final class RelayCandidates {
     /** In a cluster of up to this many nodes, a connection between any two costs little. */
     private static final int MAX_FULL_MESH_NODES = 64;
     /** In a larger cluster. The second replaces one that is down, or that is the source or the destination. */
@@ -35,7 +35,7 @@ final class RelayCandidates {
     /** For each site, in order of preference. */
     private final List<List<Integer>> siteCandidateIds;
 
-    RelayCandidates(ClusterMap map, int sourceId, int destinationId) {
+    public RelayCandidates(ClusterMap map, int sourceId, int destinationId) {
         this.map = map;
         isFullMesh = map.getNodes().size() <= MAX_FULL_MESH_NODES;
         source = map.getSiteOf(sourceId);
@@ -62,7 +62,7 @@ final class RelayCandidates {
      *
      * @param mayConnect whether to include nodes that need a new connection to the source or to the destination
      */
-    List<Integer> listRelayIds(NodeSet reportingNodes, boolean mayConnect) {
+    public List<Integer> listRelayIds(NodeSet reportingNodes, boolean mayConnect) {
         NodeSet eligibleIds = reportingNodes.subtract(endpointIds);
         BitSet relayIds = sharedMemberIds.intersectWith(eligibleIds).toBitSet();
         if (mayConnect || isFullMesh) {

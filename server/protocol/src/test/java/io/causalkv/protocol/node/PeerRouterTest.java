@@ -92,7 +92,7 @@ class PeerRouterTest implements HostClock {
         runTicks(12, TICK_MICROS);
         receiveRelayedProbe(1);
         runTicks(2, TICK_MICROS);
-        assertThat(router.getRelayedPeerIds()).isEqualTo(NodeSet.of(PEER_ID));
+        assertThat(router.getRelayIdsByPeerId()).containsOnlyKeys(PEER_ID);
 
         map = map.createSuccessor(
                 map.getSites(),
@@ -101,7 +101,7 @@ class PeerRouterTest implements HostClock {
                 map.getShards(),
                 map.getRings());
         router.setPeerIds(Set.of(PEER_ID));
-        assertThat(router.getRelayedPeerIds()).isEqualTo(NodeSet.EMPTY);
+        assertThat(router.getRelayIdsByPeerId()).isEmpty();
 
         // The peer still has the old map.
         probedNodeIds.clear();

@@ -1,0 +1,71 @@
+package io.causalkv.cluster;
+
+import static io.causalkv.topology.placement.PlacementReport.formatNode;
+
+import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Node;
+import io.causalkv.protocol.node.GroupQuorum;
+import io.causalkv.protocol.node.RelayCandidates;
+import io.causalkv.server.admin.NodeStatus;
+import io.causalkv.topology.placement.Availability;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Decides from the statuses of all serving nodes, by id, whether the others stay available while some are stopped. */
+record StopCheck(ClusterMap map, Map<Integer, NodeStatus> statuses) {
+    /** Returns why the others need one of {@code stoppedIds}, or null if they do not. */
+    @Nullable
+    String findProblem(NodeSet stoppedIds) {
+        NodeSet servingIds =
+                NodeSet.of(statuses.keySet().stream().mapToInt(id -> id).toArray());
+        NodeSet remainingIds = servingIds.subtract(stoppedIds);
+        if (!Availability.computeAvailability(map, servingIds::contains)
+                .equals(Availability.computeAvailability(map, remainingIds::contains))) {
+            return "other replicas are not serving";
+        }
+        var quorum = new GroupQuorum(map, map.getNodes().stream().mapToInt(Node::id));
+        if (quorum.isMetBy(servingIds.stream()) && !quorum.isMetBy(remainingIds.stream())) {
+            return "too few independent failure groups would be serving";
+        }
+        for (int sourceId : remainingIds.stream().toArray()) {
+            for (Map.Entry<Integer, Integer> route :
+                    getRelayIdsByPeerId(sourceId).entrySet()) {
+                if (remainingIds.contains(route.getKey())
+                        && stoppedIds.contains(route.getValue())
+                        && !hasRelay(sourceId, route.getKey(), remainingIds)) {
+                    return "the link from %s to %s has failed, and no other node is known to reach both"
+                            .formatted(formatNode(map, sourceId), formatNode(map, route.getKey()));
+                }
+            }
+        }
+        return null;
+    }
+
+    private boolean hasRelay(int sourceId, int destinationId, NodeSet remainingIds) {
+        return new RelayCandidates(map, sourceId, destinationId)
+                .listRelayIds(remainingIds, true).stream()
+                        .anyMatch(relayId -> hasDirectLink(sourceId, relayId) && hasDirectLink(relayId, destinationId));
+    }
+
+    /** Only nodes that share a shard test their link. */
+    private boolean hasDirectLink(int sourceId, int destinationId) {
+        return !getRelayIdsByPeerId(sourceId).containsKey(destinationId)
+                && map.getShards().stream()
+                        .anyMatch(
+                                shard -> shard.findMember(sourceId) != null && shard.findMember(destinationId) != null);
+    }
+
+    private Map<Integer, Integer> getRelayIdsByPeerId(int nodeId) {
+        return Objects.requireNonNull(statuses.get(nodeId))
+                .diagnostics()
+                .path("relay_ids_by_peer_id")
+                .properties()
+                .stream()
+                .collect(Collectors.toMap(
+                        route -> Integer.valueOf(route.getKey()),
+                        route -> route.getValue().asInt()));
+    }
+}

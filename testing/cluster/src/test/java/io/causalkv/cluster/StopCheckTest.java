@@ -1,0 +1,55 @@
+package io.causalkv.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.server.admin.Json;
+import io.causalkv.server.admin.NodeStatus;
+import io.causalkv.topology.NodeAddress;
+import io.causalkv.topology.TopologyReader;
+import io.causalkv.topology.placement.Placement;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class StopCheckTest {
+    @Test
+    void allowsStoppingARelayOnlyIfAnotherNodeReachesBothEnds() {
+        ClusterMap map = createMap("a: , b: , c: , d: ", "replicas: 4");
+
+        assertThat(createCheck(map, 4, Map.of(1, Map.of(2, 0))).findProblem(NodeSet.of(0)))
+                .isNull();
+        StopCheck check = createCheck(map, 4, Map.of(1, Map.of(2, 0), 3, Map.of(2, 1)));
+        assertThat(check.findProblem(NodeSet.of(0))).contains("the link from b/0 to c/0 has failed");
+        assertThat(check.findProblem(NodeSet.of(2))).isNull();
+    }
+
+    @Test
+    void keepsAQuorumOfFailureGroupsAlthoughTwoReplicasWouldRemain() {
+        ClusterMap map = createMap(
+                "a: {region: eu}, b: {region: eu}, c: {region: eu}, d: {region: na}, e: {region: na}", "regions: [eu]");
+
+        assertThat(createCheck(map, 4, Map.of()).findProblem(NodeSet.of(0))).isNull();
+        assertThat(createCheck(map, 3, Map.of()).findProblem(NodeSet.of(0))).contains("failure groups");
+    }
+
+    private static ClusterMap createMap(String sites, String policy) {
+        return Placement.createMap(
+                TopologyReader.parseText("test", "sites: {%s}\ndefault_keyspace: {%s}".formatted(sites, policy)),
+                1,
+                1,
+                (nodeId, _, _) -> new NodeAddress("127.0.0.1", 7400 + nodeId, 0, 0, 0));
+    }
+
+    /** The nodes with ids below {@code servingCount} are serving. */
+    private static StopCheck createCheck(
+            ClusterMap map, int servingCount, Map<Integer, Map<Integer, Integer>> routesByNodeId) {
+        var statuses = new HashMap<Integer, NodeStatus>();
+        for (int nodeId = 0; nodeId < servingCount; nodeId++) {
+            Object diagnostics = Map.of("relay_ids_by_peer_id", routesByNodeId.getOrDefault(nodeId, Map.of()));
+            statuses.put(nodeId, new NodeStatus(nodeId, "", 0, 0, 0, true, 0, 0, Map.of(), Json.toTree(diagnostics)));
+        }
+        return new StopCheck(map, statuses);
+    }
+}
