@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -70,23 +71,47 @@ final class LostWriteReturner {
         ClusterMap map = node.getMap();
         List<LossExtent> extents = fetchOpenLosses(map);
         try (var holds = new ClusterHolds(map, this::connectToNode, "")) {
-            // An interrupted attempt has left its hold, which is needed only while some loss is open.
-            String namePrefix = "lost-writes.node-" + nodeId + ".";
-            for (PurgeHold hold : holds.listHolds()) {
-                if (hold.isActive() && hold.name().startsWith(namePrefix)) {
+            Optional<PurgeHold> hold = updateHold(
+                    holds,
+                    extents.stream().mapToLong(LossExtent::endPosition).max().orElse(0));
+            boolean isComplete = true;
+            for (LossExtent extent : extents) {
+                try {
+                    long rowCount = new RetainedRowSender(node, map, extent, this::connectToNode).sendRows();
+                    holds.waitUntilWritesAreVisible();
+                    returnedThrough.put(extent.shardId(), extent.endPosition());
+                    LOGGER.info("event=lost_writes_returned shard={} rows={}", extent.shardId(), rowCount);
+                } catch (IOException exception) {
+                    isComplete = false;
+                    LOGGER.warn(
+                            "event=lost_writes_not_returned shard={} cause=\"{}\"",
+                            extent.shardId(),
+                            exception.toString());
+                }
+            }
+            if (isComplete && hold.isPresent()) {
+                holds.publishHold(hold.get().withFinishedPart(0));
+            }
+        }
+    }
+
+    /** Returns a hold up to {@code maxTimestamp}, or none for 0. It reuses that of a failed attempt, and cancels any other. */
+    private Optional<PurgeHold> updateHold(ClusterHolds holds, long maxTimestamp) throws IOException {
+        String namePrefix = "lost-writes.node-" + nodeId + ".";
+        Optional<PurgeHold> reused = Optional.empty();
+        for (PurgeHold hold : holds.listHolds()) {
+            if (hold.isActive() && hold.name().startsWith(namePrefix)) {
+                if (reused.isEmpty() && maxTimestamp > 0 && hold.maxTimestamp() >= maxTimestamp) {
+                    reused = Optional.of(holds.publishHold(hold));
+                } else {
                     holds.cancelHold(hold);
                 }
             }
-            for (LossExtent extent : extents) {
-                PurgeHold hold = holds.createHold(
-                        ClusterHolds.createUniqueName(namePrefix), PurgeHold.OLDEST_TIMESTAMP, extent.endPosition(), 1);
-                long rowCount = new RetainedRowSender(node, map, extent, this::connectToNode).sendRows();
-                holds.waitUntilWritesAreVisible();
-                holds.publishHold(hold.withFinishedPart(0));
-                returnedThrough.put(extent.shardId(), extent.endPosition());
-                LOGGER.info("event=lost_writes_returned shard={} rows={}", extent.shardId(), rowCount);
-            }
         }
+        return reused.isPresent() || maxTimestamp == 0
+                ? reused
+                : Optional.of(holds.createHold(
+                        ClusterHolds.createUniqueName(namePrefix), PurgeHold.OLDEST_TIMESTAMP, maxTimestamp, 1));
     }
 
     /** Returns the losses that still need this node's rows. Also installs newer maps, which no peer sends to a removed node. */

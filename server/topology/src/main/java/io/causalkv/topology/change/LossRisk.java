@@ -30,7 +30,10 @@ public record LossRisk(int shardId, List<Integer> nodeIds, boolean recoverable) 
 
     static Optional<LossRisk> findRisk(
             ClusterMap map, Shard shard, NodeSet deadNodes, Map<Integer, NodeProgress> reports) {
-        if (shard.members().stream().noneMatch(member -> member.isServing() && deadNodes.contains(member.nodeId()))) {
+        if (shard.members().stream()
+                .noneMatch(member -> member.isParticipant()
+                        && map.getProperties().mayHoldAcknowledgedWrites(member)
+                        && deadNodes.contains(member.nodeId()))) {
             return Optional.empty();
         }
         List<Integer> lostNodeIds = shard.members().stream()

@@ -87,6 +87,29 @@ class ChangeStepperTest {
     }
 
     @Test
+    void reportsTheRiskOfTwoDeadJoiningMembersOnlyAfterAReset() {
+        cluster.target = cluster.createPlanner()
+                .replaceNode(0, NONE)
+                .replaceNode(1, NONE)
+                .createTarget();
+        while (findMember(4).isEmpty()) {
+            cluster.runStep();
+        }
+        cluster.downNodeIds.addAll(List.of(3, 4));
+        Target target = cluster.createPlanner()
+                .replaceNode(3, NONE)
+                .replaceNode(4, NONE)
+                .markDead(3)
+                .markDead(4)
+                .createTarget();
+
+        assertThat(LossRisk.findRisks(cluster.map, target, cluster.createReports()))
+                .isEmpty();
+        assertThat(LossRisk.findRisks(cluster.map.createResetSuccessor(4096), target, cluster.createReports()))
+                .containsExactly(new LossRisk(0, List.of(3, 4), true));
+    }
+
+    @Test
     void dropsLeavingMembersTogetherAlthoughTheyCannotWriteACheckpoint() {
         cluster.target = cluster.createPlanner()
                 .replaceNode(0, NONE)

@@ -73,6 +73,7 @@ public final class SimulatedNode {
 
     private BatchCounter batchCounter = BatchCounter.EMPTY;
     private boolean declaredDead;
+    private boolean removedAsDead;
     /** The true time of the last rollback of the disk, or 0. The lost disk had nothing that is much later. */
     private long rollbackTimeMicros;
 
@@ -336,6 +337,15 @@ public final class SimulatedNode {
     /** Records that the operator has given the node up, so that its disk counts as lost even if the node returns. */
     public void declareDead() {
         declaredDead = true;
+    }
+
+    /** Records that a submitted change names the node as dead, whether or not it hands its replicas over after all. */
+    public void recordRemovalAsDead() {
+        removedAsDead = true;
+    }
+
+    public boolean isRemovedAsDead() {
+        return removedAsDead;
     }
 
     /** Returns whether the node has yet to rebuild its replicas after it started on an empty or old disk. */

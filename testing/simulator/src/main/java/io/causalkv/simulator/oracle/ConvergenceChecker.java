@@ -72,7 +72,8 @@ public final class ConvergenceChecker {
     /** Finds a row on a node that is no member of the row's shard, and that was not removed as dead. */
     public Optional<String> findDroppedCopy() {
         return findInNodes(node -> node.getRows().stream()
-                .filter(_ -> !cluster.getMap().getProperties().deadNodeIds().contains(node.getId()))
+                .filter(_ -> !node.isRemovedAsDead()
+                        || !cluster.getMap().getProperties().deadNodeIds().contains(node.getId()))
                 .filter(row -> cluster.getShard(row.key()).findMember(node.getId()) == null)
                 .findFirst()
                 .map(row -> node + " has not freed " + row));

@@ -80,6 +80,9 @@ public final class TopologyChanger {
 
     public void submitChange(UnaryOperator<ChangePlanner> edits) {
         target = edits.apply(new ChangePlanner(cluster.getMap(), target)).createTarget();
+        cluster.getNodes().stream()
+                .filter(node -> target.deadNodes().contains(node.getId()))
+                .forEach(SimulatedNode::recordRemovalAsDead);
     }
 
     /** Describes what the change waits for, or is empty if the cluster has reached the target. */
