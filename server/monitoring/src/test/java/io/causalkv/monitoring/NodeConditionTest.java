@@ -12,6 +12,7 @@ import io.causalkv.protocol.message.ReplicaPhase;
 import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.ShardLoss;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,7 +28,7 @@ final class NodeConditionTest {
         var replica = new NodeDiagnostics.ReplicaDiagnostics(
                 status, Member.Role.ACTIVE, 0, 0, 0, 0, false, -1, 0, List.of(new MissingRows(ranges, List.of())), 0);
         var condition = new NodeCondition(new NodeDiagnostics(
-                0, 0, 1, true, true, true, false, Context.EMPTY, NodeSet.of(0), 0, 0, 0, List.of(replica)));
+                0, 0, 1, true, true, true, false, Context.EMPTY, NodeSet.of(0), Map.of(), 0, 0, 0, List.of(replica)));
 
         assertThat(condition.getState()).isEqualTo(expectedState);
         assertThat(condition.countDamagedRanges()).isEqualTo(expectedRangeCount);

@@ -18,6 +18,7 @@ import io.causalkv.topology.AddressAllocator;
 import io.causalkv.topology.TopologyReader;
 import io.causalkv.topology.placement.Placement;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -177,6 +178,7 @@ class StatusBuilderTest {
                 false,
                 Context.EMPTY,
                 live,
+                Map.of(),
                 0,
                 0,
                 0,

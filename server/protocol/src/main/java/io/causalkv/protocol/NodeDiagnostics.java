@@ -6,6 +6,7 @@ import io.causalkv.core.map.Member;
 import io.causalkv.protocol.message.MissingRows;
 import io.causalkv.protocol.message.ReplicaStatus;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A node's condition at one instant, for status pages, metrics and the control plane.
@@ -13,6 +14,7 @@ import java.util.List;
  * @param timeMicros cluster time, or 0 if it is not established
  * @param available whether the node takes writes, and all of its replicas follow the frontier
  * @param liveNodes the nodes that report to the frontier
+ * @param relayIdsByPeerId the relay of each peer whose direct link has failed
  * @param logStallMicros for how long the current log batch has been in flight
  * @param pendingReadCount requests that wait for replication or for the disk
  */
@@ -26,6 +28,7 @@ public record NodeDiagnostics(
         boolean aggregator,
         Context frontier,
         NodeSet liveNodes,
+        Map<Integer, Integer> relayIdsByPeerId,
         long logStallMicros,
         int handoffCount,
         int pendingReadCount,

@@ -393,6 +393,7 @@ public final class ProtocolNode {
                 frontier.isAggregator(),
                 node.state().getFrontier(),
                 frontier.getReportingNodes(),
+                node.router().getRelayIdsByPeerId(),
                 node.commits().getBatchAgeMicros(),
                 handoffRequester.getHandoffCount(),
                 parked.getCount() + readAdmission.getDiskReadCount(),

@@ -7,11 +7,17 @@ import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.Session;
 import io.causalkv.client.model.Address;
 import io.causalkv.core.Key;
+import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
+import io.causalkv.server.admin.AdminClient;
+import io.causalkv.server.admin.NodeStatus;
 import io.causalkv.server.security.ClientCredentials;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -66,6 +72,30 @@ class RollingRestartTest {
                 .withMessageContaining("would make keys unavailable");
 
         assertThat(listPids()).isEqualTo(earlierPids);
+    }
+
+    @Test
+    void stopsNoNodeThatRelaysAFailedLink() throws IOException {
+        cluster.injectFaults(List.of(Fault.of(FaultAction.PARTITION, "site:b", "site:c")));
+        ClusterMap map = cluster.getMap();
+
+        assertThat(Polling.waitUntil(
+                        () -> String.valueOf(new StopCheck(map, fetchServingStatuses(map)).findProblem(NodeSet.of(0)))
+                                .contains("the link from b/0 to c/0 has failed"),
+                        Duration.ofSeconds(60)))
+                .isTrue();
+    }
+
+    private static Map<Integer, NodeStatus> fetchServingStatuses(ClusterMap map) throws IOException {
+        var statuses = new HashMap<Integer, NodeStatus>();
+        for (Node node : map.getNodes()) {
+            try (AdminClient admin = AdminClient.connect(
+                    ClientCredentials.NONE.openConnection(Address.of(node), Duration.ofSeconds(60)))) {
+                statuses.put(node.id(), admin.fetchStatus());
+            }
+        }
+        statuses.values().removeIf(status -> !status.available());
+        return statuses;
     }
 
     /** Writes and reads back with the client's default timeout, and throws at the first failure. */
