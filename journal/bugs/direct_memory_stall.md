@@ -7,4 +7,4 @@
 - **Fix:** `RequestWriter` keeps requests on the heap until the socket has less than 256 KiB unsent, and copies a large one in chunks.
   A large reply is assembled on the heap. Large values therefore succeed without direct memory of their size.
 - **Cost:** one more copy of each request of 64 KiB or more; not measured. A JVM without direct memory for a chunk still sleeps.
-- **Test:** `ClientTest.transfersValuesThatExceedItsDirectMemory`, which replaces a test that expected the refusal.
+- **Test:** `ClientTest.transfersValuesThatExceedItsDirectMemory`. `RequestWriterTest` covers the refusal of a request that cannot be allocated.

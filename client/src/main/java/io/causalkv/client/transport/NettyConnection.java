@@ -9,6 +9,7 @@ import io.causalkv.core.wire.Fields;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.ReplyCodec;
 import io.causalkv.core.wire.Request;
+import io.causalkv.core.wire.RequestCodec;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -122,7 +123,7 @@ final class NettyConnection implements Connection {
     /** One socket. */
     @SuppressWarnings("FutureReturnValueIgnored") // Failures reach failConnection through listeners and the pipeline.
     private final class Lane extends FrameDecoder {
-        private final RequestWriter writer = new RequestWriter(this::refuseRequest);
+        private final RequestWriter writer = new RequestWriter(RequestCodec::writeRequest, this::refuseRequest);
 
         private @Nullable Channel channel;
         private boolean connectStarted;
@@ -139,10 +140,9 @@ final class NettyConnection implements Connection {
         }
 
         /** Answers a request of which nothing was sent. Without its hello, the socket must send nothing else. */
-        private void refuseRequest(Request request, OutOfMemoryError cause) {
+        private void refuseRequest(Request request, Reply.Failure refusal) {
             requestCount--;
-            String message = "the client has no memory for the request: " + cause.getMessage();
-            loop.execute(() -> deliverReply(new Reply.Failure(request.id(), ErrorCode.OVERLOADED, message)));
+            loop.execute(() -> deliverReply(refusal));
             if (request instanceof Request.Hello) {
                 closeChannel();
             }

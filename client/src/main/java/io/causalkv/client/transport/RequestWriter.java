@@ -1,8 +1,9 @@
 package io.causalkv.client.transport;
 
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.wire.Frames;
+import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
-import io.causalkv.core.wire.RequestCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -21,7 +22,8 @@ final class RequestWriter {
     /** The engine's concurrency limit bounds the queue. */
     private final ArrayDeque<Request> queue = new ArrayDeque<>();
 
-    private final BiConsumer<Request, OutOfMemoryError> onRefusal;
+    private final BiConsumer<ByteBuf, Request> encoder;
+    private final BiConsumer<Request, Reply.Failure> onRefusal;
     private @Nullable Channel channel;
     private @Nullable FrameWriter writer;
 
@@ -31,7 +33,8 @@ final class RequestWriter {
     private boolean draining;
 
     /** Creates a writer that passes to {@code onRefusal} each request of which it sends nothing, for lack of memory. */
-    RequestWriter(BiConsumer<Request, OutOfMemoryError> onRefusal) {
+    RequestWriter(BiConsumer<ByteBuf, Request> encoder, BiConsumer<Request, Reply.Failure> onRefusal) {
+        this.encoder = encoder;
         this.onRefusal = onRefusal;
     }
 
@@ -54,8 +57,7 @@ final class RequestWriter {
         try {
             while (channel.isActive() && writer.getUnsentBytes() < MAX_UNSENT_BYTES) {
                 if (remainder != null) {
-                    writer.getBuffer().writeBytes(remainder, Math.min(remainder.readableBytes(), CHUNK_BYTES));
-                    remainder = remainder.isReadable() ? remainder : null;
+                    writeChunk(writer, remainder);
                 } else if (queue.isEmpty()) {
                     break;
                 } else {
@@ -73,15 +75,25 @@ final class RequestWriter {
     private void encodeRequest(FrameWriter target, Request request) {
         try {
             if (getPayloadSize(request) < CHUNK_BYTES) {
-                target.writeFrame(RequestCodec::writeRequest, request);
+                target.writeFrame(encoder, request);
             } else {
                 ByteBuf frame = Unpooled.buffer(); // An unpooled heap buffer needs no release.
-                Frames.writeFrame(frame, RequestCodec::writeRequest, request);
-                remainder = frame;
+                Frames.writeFrame(frame, encoder, request);
+                writeChunk(target, frame);
             }
         } catch (OutOfMemoryError e) {
-            onRefusal.accept(request, e);
+            onRefusal.accept(
+                    request,
+                    new Reply.Failure(
+                            request.id(),
+                            ErrorCode.OVERLOADED,
+                            "the client has no memory for the request: " + e.getMessage()));
         }
+    }
+
+    private void writeChunk(FrameWriter target, ByteBuf frame) {
+        target.getBuffer().writeBytes(frame, Math.min(frame.readableBytes(), CHUNK_BYTES));
+        remainder = frame.isReadable() ? frame : null;
     }
 
     private static int getPayloadSize(Request request) {
