@@ -46,10 +46,14 @@ public final class StalledHost implements HostClock, DurableLog {
 
     private final List<Row> mergedRows = new ArrayList<>();
     private long nowMicros;
+    private long fullStoreBytes;
 
     public Host toHost() {
         var store = (VersionStore) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {VersionStore.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("getHeapBytesIfFull")) {
+                        return fullStoreBytes;
+                    }
                     if (!method.getName().equals("mergeRow")) {
                         throw new UnsupportedOperationException(method.getName());
                     }
@@ -60,6 +64,10 @@ public final class StalledHost implements HostClock, DurableLog {
 
     public List<Row> getMergedRows() {
         return mergedRows;
+    }
+
+    public void setFullStoreBytes(long byteCount) {
+        fullStoreBytes = byteCount;
     }
 
     public void advanceTime(long micros) {

@@ -55,6 +55,18 @@ final class StoreHeapTest {
     }
 
     @Test
+    void reportsTheHeapOfRowsThatOverfillItsBufferUntilTheyAreFlushed() {
+        for (int index = 0; index < 20; index++) {
+            node.store.mergeRow(createRow(Key.of("items", "key" + index), 1, "v".repeat(1 << 20)));
+        }
+        assertThat(node.store.getHeapBytesIfFull()).isGreaterThan(20 << 20);
+
+        node.flushStore();
+
+        assertThat(node.store.getHeapBytesIfFull()).isZero();
+    }
+
+    @Test
     void holdsFewKeysDuringAPurge() {
         int keyCount = 10_000;
         for (int index = 0; index < keyCount; index++) {

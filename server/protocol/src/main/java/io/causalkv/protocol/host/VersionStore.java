@@ -94,6 +94,11 @@ public interface VersionStore {
     /** Returns whether the buffer of changes is full, or the disk nearly so. Merges are accepted but should pause. */
     boolean isFull();
 
+    /** Returns the heap that a full buffer of changes takes, or 0 if it is not full. Merges may have far overfilled it. */
+    default long getHeapBytesIfFull() {
+        return 0;
+    }
+
     /** Makes all earlier changes durable. At most one flush is in flight. */
     void flush(Runnable onDurable);
 

@@ -43,8 +43,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DurableState {
     private static final long SNAPSHOT_TRANSFER_ID = 0;
-    /** Several origins may each fill their own table with writes that they send to this node. */
-    private static final int REPLICATION_LIMIT_RATIO = 3;
+    /**
+     * Several origins may each fill their own table with writes that they send to this node. The default table is a sixth
+     * of the heap, and the parallel collector may leave only two thirds of the heap usable.
+     */
+    private static final double REPLICATION_LIMIT_RATIO = 2.5;
 
     private final int nodeId;
     private final ProtocolConfig config;
@@ -69,8 +72,6 @@ public final class DurableState {
     private long snapshotBytes;
     /** A bound on those that have settled since, which the snapshot keeps on the heap. */
     private long retainedBytes;
-    /** The rows of the last step of {@link Settler}. The store may have no room for them, and then no step follows. */
-    private long lastStepBytes;
 
     /** The damage that reads must respect although its records are not durable yet. */
     private final List<LogRecord.StoreDamaged> unloggedDamage = new ArrayList<>();
@@ -190,8 +191,9 @@ public final class DurableState {
 
     /** Returns whether the writes on the heap, and {@code stagedBytes} more, exceed what replication may add to. */
     public boolean exceedsReplicationLimit(long stagedBytes) {
-        return getUnsettledBytes() + retainedBytes + lastStepBytes + stagedBytes
-                > REPLICATION_LIMIT_RATIO * config.maxUnsettledBytes();
+        // A large row that has settled during a checkpoint is in both.
+        long settledBytes = Math.max(retainedBytes, store.getHeapBytesIfFull());
+        return getUnsettledBytes() + settledBytes + stagedBytes > REPLICATION_LIMIT_RATIO * config.maxUnsettledBytes();
     }
 
     public RowWatchers getRowWatchers() {
@@ -202,10 +204,6 @@ public final class DurableState {
     void mergeRow(Row row) {
         store.mergeRow(row);
         rowWatchers.notifyWatchers(row);
-    }
-
-    void setLastStepBytes(long byteCount) {
-        lastStepBytes = byteCount;
     }
 
     void countSettledBytes(int byteCount) {

@@ -25,7 +25,6 @@ public final class Settler {
     private final Predicate<UnsettledWrite> trySettle = this::trySettle;
     private int nextReplicaIndex;
     private long lastWriteCount;
-    private long stepBytes;
 
     public Settler(DurableState state, DotCoverage coverage) {
         this.state = state;
@@ -39,9 +38,7 @@ public final class Settler {
      */
     public boolean settleSomeWrites() {
         long arrivalCount = countWrites() - lastWriteCount;
-        stepBytes = 0;
         boolean hasMore = settleWrites(Math.clamp(STEP_PER_ARRIVAL * arrivalCount, MIN_STEP_COUNT, MAX_STEP_COUNT));
-        state.setLastStepBytes(stepBytes);
         lastWriteCount = countWrites();
         return hasMore;
     }
@@ -73,7 +70,6 @@ public final class Settler {
         for (Replica replica : state.getReplicas()) {
             replica.getStreams().forEach(stream -> stream.settleBlockedWrites(this::retryBlockedWrite));
         }
-        state.setLastStepBytes(stepBytes);
     }
 
     private boolean retryBlockedWrite(UnsettledWrite write) {
@@ -125,7 +121,6 @@ public final class Settler {
             residualDots = List.copyOf(unreachableDots);
         }
         if (covered) {
-            stepBytes += write.getByteCount();
             state.mergeRow(new Row(entry.key(), entry.version(), entry.value(), position, residualDots));
         }
         return covered;

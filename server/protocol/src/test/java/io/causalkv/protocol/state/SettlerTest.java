@@ -24,7 +24,8 @@ class SettlerTest {
     private static final int ORIGIN = 1;
     private static final int MAX_UNSETTLED_BYTES = 32 << 20;
 
-    private final VersionStore store = new StalledHost().toHost().store();
+    private final StalledHost host = new StalledHost();
+    private final VersionStore store = host.toHost().store();
     private final DurableState state = new DurableState(
             0, StalledHost.MAP, ProtocolConfig.DEFAULT.withMaxUnsettledBytes(MAX_UNSETTLED_BYTES), store);
     private final Settler settler = new Settler(state, DotCoverage.createWithoutHandoffs(state));
@@ -70,18 +71,14 @@ class SettlerTest {
         assertThat(state.getUnsettledBytes()).isPositive();
     }
 
-    /** A full store stops the steps, and holds the rows of the last one on the heap. */
     @Test
-    void countsTheRowsOfAStepTowardTheReplicationLimitUntilTheNextStep() {
-        applyWrites(100, index -> Key.of("items", "key" + index), new byte[1 << 20]);
-        advanceFrontier();
-
-        settler.settleSomeWrites();
-        assertThat(state.getUnsettledBytes()).isZero();
-        assertThat(state.exceedsReplicationLimit(0)).isTrue();
-
-        settler.settleSomeWrites();
+    void countsTheHeapOfAFullStoreTowardTheReplicationLimit() {
+        applyWrites(60, index -> Key.of("items", "key" + index), new byte[1 << 20]);
         assertThat(state.exceedsReplicationLimit(0)).isFalse();
+
+        host.setFullStoreBytes(24 << 20);
+
+        assertThat(state.exceedsReplicationLimit(0)).isTrue();
     }
 
     @Test

@@ -219,6 +219,11 @@ public final class CachedStore implements VersionStore, AutoCloseable {
     }
 
     @Override
+    public long getHeapBytesIfFull() {
+        return buffer.isFull() ? buffer.getHeapBytes() : 0;
+    }
+
+    @Override
     public void flush(Runnable onDurable) {
         checkInvariant(!flushInFlight, "a flush of the store began with another in flight");
         flushInFlight = true;

@@ -61,8 +61,11 @@ final class WriteBuffer {
     }
 
     boolean isFull() {
-        return cache.getPinnedBytes() >= cache.getCapacity() / 10 * 9
-                || frozenHeapBytes + current.getHeapBytes() >= 3 * heapBudgetBytes;
+        return cache.getPinnedBytes() >= cache.getCapacity() / 10 * 9 || getHeapBytes() >= 3 * heapBudgetBytes;
+    }
+
+    long getHeapBytes() {
+        return frozenHeapBytes + current.getHeapBytes();
     }
 
     void mergeRow(Row row) {
