@@ -43,10 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DurableState {
     private static final long SNAPSHOT_TRANSFER_ID = 0;
-    /**
-     * Several origins may each fill their own table with writes that they send to this node. The default table is a sixth
-     * of the heap, and the parallel collector may leave only two thirds of the heap usable.
-     */
+    /** Several origins may each fill their own table with writes that they send to this node. */
     private static final double REPLICATION_LIMIT_RATIO = 2.5;
 
     private final int nodeId;
