@@ -26,7 +26,7 @@ public record HostShare(long memoryBytes, int coreCount, int nodeCount) {
     private static final long MIB = 1 << 20;
     private static final long MIN_HEAP_BYTES = 192 * MIB;
     private static final long MIN_STORAGE_BYTES = 32 * MIB;
-    /** Replication may take a node to 4.5 times the size at which it refuses client writes. */
+    /** Replication may take a node to 4 times the size at which it refuses client writes. */
     private static final int HEAP_BYTES_PER_UNSETTLED_BYTE = 6;
 
     private static final long MAX_HEAP_BYTES =
