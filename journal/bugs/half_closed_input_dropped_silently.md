@@ -7,7 +7,7 @@
 - **Fix:** `CommandInput` returns that error as the command after the last complete one. Two related faults were fixed with
   it. Netty 4.2 cannot add a half-closed socket to epoll again, which ended the replies where the socket's buffer was full;
   `HalfClosedFlusher` registers it before each flush. A client that sent a large pipeline before it read was closed as
-  stalled; the node now buffers its input instead of its larger replies, and logs `resp_replies_unread` if it still has to
+  stalled; the node now buffers its input once its replies fill their buffer, and logs `resp_replies_unread` if it still has to
   close it.
 - **Cost:** A flush to a half-closed socket registers it again; not measured.
 - **Test:** `ReplyQueueTest.endsTruncatedInputWithItsError`, and in `RespCommandsTest`

@@ -104,6 +104,13 @@ public final class ClientEngine {
         }
     }
 
+    /** As {@link #getValue}, but never from the cache, which may lack a write that the session does not depend on. */
+    public void getUncachedValue(SessionState session, Key key, Callback<ReadResult> callback) {
+        if (checkSession(session, key, callback)) {
+            new GetOperation(dispatcher, session, key, callback).startOperation();
+        }
+    }
+
     /** Reads {@code keys} from one causally consistent snapshot. The results are in the order of the keys. */
     public void getValues(SessionState session, List<Key> keys, Callback<List<ReadResult>> callback) {
         getValues(session, keys, addedBytes -> {}, callback);

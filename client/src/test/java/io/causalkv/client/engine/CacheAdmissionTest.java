@@ -57,6 +57,18 @@ class CacheAdmissionTest extends EngineFixture {
     }
 
     @Test
+    void readsACachedKeyFromAReplicaOnRequest() {
+        cacheKey();
+        var servedFromCache = new boolean[] {true};
+
+        engine.getUncachedValue(
+                session, KEY, Callback.of(result -> servedFromCache[0] = engine.wasServedFromCache(), failure -> {}));
+        cluster.runFor(SECOND_MICROS);
+
+        assertThat(servedFromCache[0]).isFalse();
+    }
+
+    @Test
     void stopsRefreshingAKeyThatIsNoLongerRead() {
         cacheKey();
         cluster.runFor(7 * SECOND_MICROS);

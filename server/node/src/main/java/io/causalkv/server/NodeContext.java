@@ -53,6 +53,9 @@ public interface NodeContext {
      */
     SiteSession getSiteSession();
 
+    /** Returns for how much longer a node that is stopping may finish requests. It is zero unless the node has drained. */
+    Duration getRemainingDrainTime();
+
     NodeSecurity getSecurity();
 
     TokenAuthority getTokenAuthority();

@@ -69,6 +69,8 @@ public final class NodeServer implements NodeContext, AutoCloseable {
     private final Node self;
     private final StatusReader statusReader;
 
+    private volatile long drainDeadlineNanos = System.nanoTime();
+
     private NodeServer(NodeConfig config, ResourceStack resources) throws IOException {
         this.config = config;
         this.resources = resources;
@@ -153,6 +155,7 @@ public final class NodeServer implements NodeContext, AutoCloseable {
         LOGGER.info("event=draining");
         loop.createGuardedExecutor().execute(runtime.getProtocol()::beginShutdown);
         long startNanos = System.nanoTime();
+        drainDeadlineNanos = startNanos + MAX_DRAIN_TIME.toNanos();
         while (!loop.hasFailed()) {
             Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
             if (elapsed.compareTo(MAX_DRAIN_TIME) > 0) {
@@ -164,6 +167,11 @@ public final class NodeServer implements NodeContext, AutoCloseable {
             }
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
         }
+    }
+
+    @Override
+    public Duration getRemainingDrainTime() {
+        return Duration.ofNanos(Math.max(0, drainDeadlineNanos - System.nanoTime()));
     }
 
     /** Stops the node without draining it. Everything that it has acknowledged is already durable. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * replies. From then on the client may have written the same keys elsewhere, and the connection's writes must lose.
  *
  * <p>A closed socket looks like a half-closed one until it answers a reply with a reset, which fails the next write.
- * After a long pause of the node even the end of the input proves nothing, because it may wait behind unread data.
+ * After a pause of the node an open socket proves nothing either, because the end of its input may still be unread.
  */
 final class ClientPresence {
     /** For how long after the contact time a write may start. */
@@ -22,6 +22,12 @@ final class ClientPresence {
 
     /** Exceeds the round trip to a client, after which the reset for a reply has arrived. */
     private static final long PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** The time of continuous reading after which the node has reached an end of the input that waited behind data. */
+    private static final long READ_TO_END_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** Below this age of the contact time, a write that is dated at it loses only to concurrent ones. */
+    private static final long RECENT_CONTACT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private static final long NONE = Long.MAX_VALUE;
 
@@ -40,6 +46,12 @@ final class ClientPresence {
     /** The time of a reply for which the reset may not have arrived yet. */
     private long probeNanos = NONE;
 
+    /** Since when the socket has been read without interruption. */
+    private long readingSinceNanos;
+
+    /** Whether the contact time is the start of a pause that most clients do not wait for. */
+    private boolean afterLongPause;
+
     private boolean inputEnded;
     private boolean closed;
     private boolean acceptsReplies;
@@ -56,6 +68,10 @@ final class ClientPresence {
             setContactTime(NONE);
         }
         detectPause();
+    }
+
+    void recordReading(boolean isReading) {
+        readingSinceNanos = isReading ? Math.min(readingSinceNanos, clock.getAsLong()) : NONE;
     }
 
     void recordEndOfInput() {
@@ -86,9 +102,26 @@ final class ClientPresence {
     /** Call it shortly after each pause for a connection that has unanswered commands. */
     void detectPause() {
         Pause pause = pauseFinder.get();
-        if (pause != null && pause.durationNanos() > MAX_AGE_NANOS) {
+        if (pause != null) {
             limitContactTime(pause.startNanos());
+            afterLongPause |= pause.durationNanos() > MAX_AGE_NANOS;
+        } else if (isOpenAfterShortPause() && clock.getAsLong() - readingSinceNanos >= READ_TO_END_NANOS) {
+            setContactTime(NONE);
         }
+    }
+
+    /** Returns whether reading the socket may soon show that the client is still connected. */
+    boolean isUndecided() {
+        return (!hasExpired() || pauseFinder.get() != null) && isOpenAfterShortPause();
+    }
+
+    private boolean isOpenAfterShortPause() {
+        return contactNanos != NONE && !inputEnded && !afterLongPause;
+    }
+
+    /** Returns whether the contact time is recent, and a version with that time is above {@code minTimestamp}. */
+    boolean canDateWrite(long minTimestamp, long nowMicros) {
+        return minTimestamp < limitVersionTime(nowMicros) && clock.getAsLong() - contactNanos < RECENT_CONTACT_NANOS;
     }
 
     /** Returns whether the contact time is too old for a write to start. */
@@ -138,6 +171,7 @@ final class ClientPresence {
         contactMicros = NONE;
         probeNanos = NONE;
         acceptsReplies = false;
+        afterLongPause &= newNanos != NONE;
         ownTimestamps = newNanos == NONE ? Set.of() : ownTimestamps;
     }
 }

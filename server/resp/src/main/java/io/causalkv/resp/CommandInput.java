@@ -96,6 +96,22 @@ final class CommandInput {
         removedCount -= calls.size();
     }
 
+    /** Returns by how much the buffer may grow for {@code chunkBytes} more. Netty doubles it, by at most 4 MiB. */
+    int estimateGrowth(int chunkBytes) {
+        return buffer.writableBytes() >= chunkBytes ? 0 : Math.min(buffer.capacity(), 4 << 20) + chunkBytes;
+    }
+
+    /** Frees the spare capacity of a large buffer, and returns whether there was enough to be worth a copy. */
+    boolean tryTrimBuffer() {
+        if (buffer.capacity() - buffer.readableBytes() < Math.max(2 * MIN_GROWING_BYTES, buffer.capacity() / 4)) {
+            return false;
+        }
+        ByteBuf rest = buffer.alloc().ioBuffer(buffer.readableBytes()).writeBytes(buffer);
+        buffer.release();
+        buffer = rest;
+        return true;
+    }
+
     /** Returns whether there is no command, and no part of one. */
     boolean isEmpty() {
         return parsedCalls.isEmpty() && !buffer.isReadable() && !parser.isInsideCommand();

@@ -20,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One command that is running in a session. It ends with exactly one reply. */
 final class Execution {
-    private static final int MAX_PARALLEL_STEPS = 32;
-
     private final RespServer server;
     private final ClientPresence presence;
     private final Principal principal;
@@ -111,10 +109,10 @@ final class Execution {
     }
 
     /**
-     * Runs {@code step} for each of the nonempty {@code elements}, a bounded number at a time, and then {@code
+     * Runs {@code step} for each of the nonempty {@code elements}, {@code maxCount} at a time, and then {@code
      * continuation}. A step reports its end through its second argument.
      */
-    <T> void runInParallel(List<T> elements, BiConsumer<T, Runnable> step, Runnable continuation) {
+    <T> void runInParallel(List<T> elements, int maxCount, BiConsumer<T, Runnable> step, Runnable continuation) {
         Iterator<T> remaining = elements.iterator();
         var onDone = new Runnable() {
             private int doneCount;
@@ -130,7 +128,7 @@ final class Execution {
                 });
             }
         };
-        for (int count = 0; count < MAX_PARALLEL_STEPS && remaining.hasNext() && onReply != null; count++) {
+        for (int count = 0; count < maxCount && remaining.hasNext() && onReply != null; count++) {
             step.accept(remaining.next(), onDone);
         }
     }

@@ -115,6 +115,7 @@ final class KeyDeletion {
             }
             execution.runInParallel(
                     round,
+                    round.size(),
                     (range, onDone) -> scanPage(range, MAX_ROUND_ITEMS / round.size(), onDone),
                     this::advancePass);
         } else if (importFrontier == null) {

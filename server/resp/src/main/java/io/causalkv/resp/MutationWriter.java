@@ -5,27 +5,38 @@ import io.causalkv.client.engine.ClientEngine;
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.Mutation;
+import io.causalkv.client.model.ReadResult;
 import io.causalkv.client.model.WriteOutcome;
 import io.causalkv.core.ErrorCode;
-import io.causalkv.core.InvalidInputException;
+import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.server.security.Right;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends independent writes of a command in parallel, so that they lose to what its client writes after it has left.
  *
  * <p>Their versions are dated at the {@link ClientPresence contact time}. A version must also exceed its causal past.
- * If that is later, the keys are read first, and nothing is written if one has changed since the contact time.
+ * If that is later, or the contact time is old, the keys are read first, and nothing is written if one has changed since
+ * the contact time. Before it refuses a client that may still be connected, it waits until the socket shows that.
  */
 final class MutationWriter {
+    /** As many as the writes of a batch, so that the check at most doubles its time. */
+    private static final int MAX_PARALLEL_READS = 2048;
+
+    private static final long DECISION_POLL_MILLIS = 20;
+
     private final Execution execution;
     private final ClientEngine engine;
     private final ClientPresence presence;
     private final List<Mutation> mutations;
     private final Runnable continuation;
+
+    /** The first reason that the reads have found not to write for a client that may have left. */
+    private @Nullable Failure objection;
 
     private MutationWriter(Execution execution, List<Mutation> mutations, Runnable continuation) {
         this.execution = execution;
@@ -42,39 +53,66 @@ final class MutationWriter {
     }
 
     private void checkLaterWrites() {
-        checkContactTime();
-        if (!presence.mayHaveLeft()
-                || execution.getSession().getMaxTimestamp()
-                        < presence.limitVersionTime(engine.getClusterTimeMicros())) {
-            sendWrites();
-            return;
-        }
-        Context sitePast = Objects.requireNonNullElse(
-                execution.getServer().getSiteSession().findPast(), Context.EMPTY);
-        execution.runInParallel(
-                mutations,
-                (mutation, onDone) ->
-                        engine.getValue(new SessionState(sitePast, 0), mutation.key(), execution.handleWith(stored -> {
-                            checkContactTime();
-                            Version version = stored.version();
-                            if (version != null && presence.isLaterWrite(version, engine.getClusterTimeMicros())) {
-                                throw new InvalidInputException(
-                                        ErrorCode.TIMEOUT,
-                                        "not written, because the key has changed since the client closed its side of"
-                                                + " the connection");
-                            }
-                            onDone.run();
-                        })),
-                this::sendWrites);
-    }
-
-    private void checkContactTime() {
         if (presence.hasExpired()) {
-            throw new InvalidInputException(
+            objection = new Failure(
                     ErrorCode.TIMEOUT,
                     "not written, because the client may have left more than "
                             + ClientPresence.MAX_AGE_NANOS / 1_000_000
                             + " ms ago: it has closed its side of the connection, or the node was paused");
+            writeUnlessAbandoned();
+        } else if (!presence.mayHaveLeft()
+                || presence.canDateWrite(execution.getSession().getMaxTimestamp(), engine.getClusterTimeMicros())) {
+            sendWrites();
+        } else {
+            Context sitePast = Objects.requireNonNullElse(
+                    execution.getServer().getSiteSession().findPast(), Context.EMPTY);
+            // The version will be just above the session's limits, so the replica must have the writes below them.
+            Context context =
+                    sitePast.uniteWith(execution.getSession().getContext().removeDots());
+            execution.runInParallel(
+                    mutations,
+                    MAX_PARALLEL_READS,
+                    (mutation, onDone) -> checkKey(mutation.key(), context, onDone),
+                    this::writeUnlessAbandoned);
+        }
+    }
+
+    /** A write that is unreachable or lost must not keep its key from being overwritten, so the read does without it. */
+    private void checkKey(Key key, Context context, Runnable onDone) {
+        if (objection != null) {
+            onDone.run();
+            return;
+        }
+        Callback<ReadResult> callback = execution.handleWith(
+                stored -> {
+                    Version version = stored.version();
+                    if (version != null && presence.isLaterWrite(version, engine.getClusterTimeMicros())) {
+                        objection = new Failure(
+                                ErrorCode.TIMEOUT,
+                                "not written, because the key has changed since the client closed its side of the"
+                                        + " connection, or since the node was paused");
+                    }
+                    onDone.run();
+                },
+                failure -> {
+                    if (failure.code() != ErrorCode.REPLICA_BEHIND && failure.code() != ErrorCode.DATA_LOST) {
+                        objection = failure;
+                    } else if (!context.equals(Context.EMPTY)) {
+                        checkKey(key, Context.EMPTY, onDone);
+                        return;
+                    }
+                    onDone.run();
+                });
+        engine.getUncachedValue(new SessionState(context, 0), key, callback);
+    }
+
+    private void writeUnlessAbandoned() {
+        if (objection != null && presence.isUndecided()) {
+            execution.scheduleStep(this::writeUnlessAbandoned, DECISION_POLL_MILLIS);
+        } else if (objection != null && presence.mayHaveLeft()) {
+            execution.finishWithFailure(objection);
+        } else {
+            sendWrites();
         }
     }
 

@@ -46,9 +46,6 @@ final class RespConnection extends ChannelInboundHandlerAdapter
     /** For input and for replies. Generous, because many clients send a whole pipeline before they read any reply. */
     private static final int MAX_BUFFERED_BYTES = 32 << 20;
 
-    /** The unsent bytes from which a read waits, if that saves memory: its reply may be far larger than its input. */
-    private static final int PAUSE_READS_BYTES = 1 << 20;
-
     /** After this time without a new command, the input is read ahead, so that the node sees its end. */
     private static final long READ_AHEAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -200,6 +197,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter
         client.getPresence().detectPause();
         long nowNanos = scheduler.readTime();
         unsentSinceNanos = output.getUnsentBytes() == 0 ? NEVER : Math.min(unsentSinceNanos, nowNanos);
+        if (nowNanos - unsentSinceNanos > timeoutNanos) {
+            unsentSinceNanos = Math.max(unsentSinceNanos, nowNanos - output.readSocketIdleNanos());
+        }
         restrictedSinceNanos = isRestricted() ? Math.min(restrictedSinceNanos, nowNanos) : NEVER;
         // While the connection waits for its turn, the rest of the command may already have arrived.
         long awaitedSinceNanos = wait == Wait.INPUT ? incompleteSinceNanos : NEVER;
@@ -240,12 +240,17 @@ final class RespConnection extends ChannelInboundHandlerAdapter
             if (call == null) {
                 return Wait.INPUT;
             } else if (!hasCapacityFor(call)) {
-                return Wait.CAPACITY;
+                // Input that was read ahead must not keep its own commands from starting.
+                return !charge.canAdd(2 * CommandRunner.estimateMemory(call)) && input.tryTrimBuffer()
+                        ? Wait.TURN
+                        : Wait.CAPACITY;
             } else if (output.getUnsentBytes() - initialUnsentBytes > TURN_REPLY_BYTES) {
                 break;
             }
             incompleteSinceNanos = NEVER;
             lastStartNanos = scheduler.readTime();
+            // A client that reads only after it has sent everything is waiting for the node.
+            unsentSinceNanos = channel.config().isAutoRead() || memory.isExhausted() ? unsentSinceNanos : NEVER;
             runner.startNextCall();
             updateCharge();
             restrictedSinceNanos = isRestricted() ? restrictedSinceNanos : NEVER;
@@ -258,10 +263,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter
         long unsentBytes = output.getUnsentBytes();
         return (replies.getSlotCount() == 0 && unsentBytes == 0)
                 || (replies.getSlotCount() < MAX_UNANSWERED_COMMANDS
-                        && unsentBytes + replies.getMemoryBytes()
-                                < (client.isAuthenticated() ? MAX_BUFFERED_BYTES : MAX_UNAUTHENTICATED_BYTES)
-                        && (call.command() instanceof Command.Write
-                                || unsentBytes < Math.max(PAUSE_READS_BYTES, input.getUnparsedBytes()))
+                        && unsentBytes + replies.getMemoryBytes() < getMaxUnsentBytes()
                         // The margin is for a reply of the usual size.
                         && charge.canAdd(2 * CommandRunner.estimateMemory(call)));
     }
@@ -322,6 +324,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter
                 wait == Wait.INPUT || input.hasEnded() || input.getUnparsedBytes() < maxWaitingBytes || readsAhead();
         if (!inputShutDown && channel.isOpen()) {
             channel.config().setAutoRead(reads);
+            client.getPresence().recordReading(reads);
         }
     }
 
@@ -330,12 +333,19 @@ final class RespConnection extends ChannelInboundHandlerAdapter
      * pipeline, and the end of its input shows that it may have left.
      */
     private boolean readsAhead() {
-        boolean awaitsClient = output.getUnsentBytes() >= PAUSE_READS_BYTES;
+        boolean awaitsClient = replies.getSlotCount() == 0 && output.getUnsentBytes() >= getMaxUnsentBytes();
         boolean awaitsCommand = scheduler.readTime() - lastStartNanos > READ_AHEAD_DELAY_NANOS;
-        return client.isAuthenticated()
+        return (awaitsClient || (awaitsCommand && memory.isMostlyFree()))
+                && client.isAuthenticated()
                 && input.getUnparsedBytes() < MAX_BUFFERED_BYTES
-                // The buffer doubles as it grows.
-                && (awaitsClient ? charge.canAdd(input.getMemoryBytes()) : awaitsCommand && memory.isMostlyFree());
+                && charge.canAdd(input.estimateGrowth(MAX_READ_BYTES));
+    }
+
+    /** Leaves a part of a small account for the input that is read ahead. */
+    private long getMaxUnsentBytes() {
+        return client.isAuthenticated()
+                ? Math.min(MAX_BUFFERED_BYTES, memory.getLimitBytes() * 7 / 8)
+                : MAX_UNAUTHENTICATED_BYTES;
     }
 
     private @Nullable ErrorReply findRefusal(long commandBytes, int argumentBytes) {

@@ -6,7 +6,9 @@ import io.causalkv.server.metrics.ServerMetrics.Counter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +56,16 @@ final class RespOutput extends OutputBatcher {
                         protocolVersion);
             case RespValue.Aggregate aggregate -> writeAggregate(aggregate, protocolVersion);
         }
+    }
+
+    /**
+     * Returns for how long the kernel has sent no data, or a long time if that is unknown. A slow reader shows only here,
+     * because Linux accepts more bytes only after a third of a send buffer of megabytes has drained.
+     */
+    long readSocketIdleNanos() {
+        return channel instanceof EpollSocketChannel socket && socket.isOpen()
+                ? TimeUnit.MILLISECONDS.toNanos(socket.tcpInfo().lastDataSent())
+                : Long.MAX_VALUE;
     }
 
     /** While the socket is full, replies accumulate in one buffer instead of taking one each. */

@@ -22,7 +22,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashSet;
@@ -39,9 +38,6 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Closing a channel cannot fail in a way that matters.
 final class RespServer implements ConnectionAcceptor.Port {
     static final String TOO_MANY_CLIENTS = "max number of clients reached";
-
-    /** Linux otherwise reports progress only after a third of a send buffer of megabytes has drained. */
-    private static final long MAX_UNSENT_SOCKET_BYTES = 128 << 10;
 
     /** The sessions of connections may be idle for ever, so they get only this part of the clients' memory. */
     private static final int SESSION_SHARE_DIVISOR = 4;
@@ -143,9 +139,6 @@ final class RespServer implements ConnectionAcceptor.Port {
         channel.config()
                 .setRecvByteBufAllocator(new ReadAllocator(getMemory(), RespConnection.MAX_UNAUTHENTICATED_BYTES, 1));
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        if (channel instanceof EpollSocketChannel socket) {
-            socket.config().setTcpNotSentLowAt(MAX_UNSENT_SOCKET_BYTES);
-        }
     }
 
     @Override
@@ -189,7 +182,7 @@ final class RespServer implements ConnectionAcceptor.Port {
     }
 
     boolean canAddSessionBytes(long addedBytes) {
-        return sessionBytes + addedBytes <= node.getAdmission().limits().memoryBytes() / SESSION_SHARE_DIVISOR;
+        return sessionBytes + addedBytes <= getMemory().getLimitBytes() / SESSION_SHARE_DIVISOR;
     }
 
     /** Closes each connection once its started commands have been answered. */

@@ -33,7 +33,12 @@ public final class RespService implements NodeService {
                 listener.close().awaitUninterruptibly(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
                 CompletableFuture.<Void>completedFuture(null)
                         .thenComposeAsync(_ -> server.closeConnections(), loop)
-                        .completeOnTimeout(null, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                        .completeOnTimeout(
+                                null,
+                                Math.max(
+                                        TimeUnit.SECONDS.toMillis(STOP_TIMEOUT_SECONDS),
+                                        node.getRemainingDrainTime().toMillis()),
+                                TimeUnit.MILLISECONDS)
                         .join();
             }
         };

@@ -23,9 +23,25 @@ class ClientPresenceTest {
     @Test
     void neverLimitsAConnectedClient() {
         runLoop(60_000);
-        pauseLoop(4000);
 
         assertThat(presence.hasExpired()).isFalse();
+        assertThat(presence.limitVersionTime(getMicros())).isEqualTo(getMicros());
+    }
+
+    @Test
+    void trustsAnOpenSocketAfterAShortPauseOnlyOnceItHasBeenRead() {
+        long pauseStartMicros = getMicros();
+        presence.recordReading(false);
+        pauseLoop(3000);
+        assertThat(presence.limitVersionTime(getMicros())).isEqualTo(pauseStartMicros);
+        runLoop(1200);
+        assertThat(presence.isUndecided()).isTrue();
+
+        presence.recordReading(true);
+        runLoop(280);
+
+        assertThat(presence.isUndecided()).isFalse();
+        assertThat(presence.mayHaveLeft()).isFalse();
         assertThat(presence.limitVersionTime(getMicros())).isEqualTo(getMicros());
     }
 

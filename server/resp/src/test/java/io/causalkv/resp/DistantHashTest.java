@@ -3,8 +3,10 @@ package io.causalkv.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.cluster.LocalCluster;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Reads a hash of two pages at a site that is 200 ms from its replicas, so that writes commit between the pages. */
@@ -45,6 +47,22 @@ class DistantHashTest {
                 finished = true;
             }
             writes.get();
+        }
+    }
+
+    @Test
+    void writesManyFieldsForAHalfClosedClient() throws Exception {
+        try (var cluster = LocalCluster.startTemporary(TestClusters.createOptions());
+                var client = new RawClient(TestClusters.getPort(cluster, "d"))) {
+            String key = TestClusters.findKeyWithoutReplicaAt(cluster.getMap(), "d");
+            var command = new ArrayList<>(List.of("HSET", key));
+            IntStream.range(0, 1000).forEach(index -> command.addAll(List.of("field" + index, "1")));
+            setField(client, key, "first", "1");
+
+            client.sendText("SET " + key + " 1\r\n" + RawClient.encodeCommand(command.toArray(String[]::new)));
+            client.shutdownOutput();
+
+            assertThat(client.readToEnd()).isEqualTo("+OK\r\n:1000\r\n");
         }
     }
 

@@ -133,9 +133,20 @@ class KeyDeletionTest {
         }
         cluster.injectFaults(List.of(Fault.of(FaultAction.KILL, "site:a"), Fault.of(FaultAction.KILL, "site:b")));
 
-        assertThat(TestClusters.runUntilSuccess(
-                        TestClusters.getPort(cluster, "c"), "SESSION IMPORT " + token, "DEL " + key, "GET " + key))
-                .isEqualTo("nil");
+        String edit = TestClusters.findKeyWithoutReplicaAt(cluster.getMap(), "a");
+        int survivorPort = TestClusters.getPort(cluster, "c");
+        // The site's session depends on the unreachable write too, once it has read a write that follows it.
+        TestClusters.runUntilSuccess(survivorPort, "SESSION IMPORT " + token, "SET " + edit + " 1");
+        TestClusters.waitUntil(
+                () -> TestClusters.runUntilSuccess(survivorPort, "GET " + edit).equals("1"));
+
+        TestClusters.waitUntil(() -> {
+            try (var client = new RawClient(survivorPort)) {
+                client.sendText("SET " + edit + " 2\r\nDEL " + key + "\r\nGET " + key + "\r\n");
+                client.shutdownOutput();
+                return client.readToEnd().matches("\\+OK\r\n:[01]\r\n\\$-1\r\n");
+            }
+        });
     }
 
     private static void importItem(NodeConnection origin, Key key, long timestamp) throws Exception {

@@ -8,7 +8,9 @@ import io.causalkv.cluster.LocalCluster;
 import io.causalkv.cluster.NodeInfo;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -95,6 +97,19 @@ class PipelineOrderTest {
         }
     }
 
+    @Test
+    void keepsAClientWhoseSendItBlocksForLongerThanTheStallTimeout() throws Exception {
+        String large = "x".repeat(4 << 20);
+        TestClusters.runUntilSuccess(ports.getFirst(), "SET unread " + large);
+        var commands = new ArrayList<>(List.of("SESSION RESET", "GET unread", "GET unread", "GET unread"));
+        commands.addAll(Collections.nCopies(2 * LONG_WRITE_COUNT, "SET blocked 1"));
+        commands.addAll(Collections.nCopies(4, "PING a " + large));
+
+        try (var client = new RawClient(ports.getFirst())) {
+            assertThat(client.runPipeline(commands).getLast()).startsWith("-ERR wrong number");
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1000, 6000})
     @Order(Integer.MAX_VALUE)
@@ -110,6 +125,28 @@ class PipelineOrderTest {
             cluster.healAll();
 
             verifyCurrentValue(client, key);
+        }
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void keepsAWriteFromDuringAPauseIfTheEndOfTheInputWaitsBehindData() throws Exception {
+        try (var client = new RawClient(ports.getFirst())) {
+            assertThat(client.runCommand("PING")).isEqualTo("+PONG");
+            cluster.injectFaults(List.of(Fault.of(FaultAction.PAUSE, "node:c/0")));
+            client.sendText(encodeRun(0, "backlog"));
+            var sent = new FutureTask<>(() -> {
+                client.sendText(RawClient.encodeCommand("PING", "", "x".repeat(1 << 20)));
+                client.shutdownOutput();
+                return true;
+            });
+            Thread.startVirtualThread(sent);
+            Thread.sleep(1000);
+            TestClusters.runUntilSuccess(ports.getLast(), "SET backlog current");
+            cluster.healAll();
+
+            verifyCurrentValue(client, "backlog");
+            sent.get();
         }
     }
 

@@ -11,6 +11,9 @@ import io.causalkv.core.context.Dot;
 import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.admin.NodeStatus;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -136,6 +139,24 @@ class RespAdmissionTest {
         assertThat(TestClusters.runUntilSuccess(node.respPort(), String.join(" ", command))
                         .length())
                 .isEqualTo(96 * (value.length() + 2));
+    }
+
+    @Test
+    void keepsAClientThatReadsSlowlyForLongerThanTheStallTimeout() throws Exception {
+        int valueBytes = 1 << 20;
+        TestClusters.runUntilSuccess(node.respPort(), "SET slow " + "x".repeat(valueBytes));
+        var socket = new Socket();
+        socket.setReceiveBufferSize(4096);
+        socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), node.respPort()));
+        clients.add(new RawClient(socket));
+        clients.getFirst().sendText("GET slow\r\n".repeat(6) + "QUIT\r\n");
+
+        for (int count = 0; count < 120; count++) {
+            socket.getInputStream().skipNBytes(4096);
+            Thread.sleep(100);
+        }
+
+        assertThat(clients.getFirst().readToEnd().endsWith("x\r\n+OK\r\n")).isTrue();
     }
 
     @Test

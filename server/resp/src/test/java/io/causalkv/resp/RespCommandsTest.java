@@ -9,6 +9,7 @@ import io.lettuce.core.ClientOptions;
 import io.lettuce.core.RedisURI;
 import io.lettuce.core.protocol.ProtocolVersion;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -311,6 +312,19 @@ class RespCommandsTest {
         for (int index = 0; index < readCount; index++) {
             assertThat(client.readReply().equals(value)).as("reply %d", index).isTrue();
         }
+    }
+
+    @Test
+    void answersAPipelineWhoseCommandsAndRepliesAreBothLarge() throws IOException {
+        String value = "x".repeat(500_000);
+        assertThat(client.runCommand("SET", "both", value)).isEqualTo("+OK");
+        var commands = new ArrayList<>(Collections.nCopies(54, "GET both"));
+        commands.addAll(Collections.nCopies(100, "PING a " + value));
+
+        List<String> replies = client.runPipeline(commands);
+
+        assertThat(Collections.frequency(replies, value)).isEqualTo(54);
+        assertThat(replies.subList(54, 154)).allMatch(reply -> reply.startsWith("-ERR wrong number"));
     }
 
     @Test

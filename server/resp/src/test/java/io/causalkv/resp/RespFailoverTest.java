@@ -7,9 +7,27 @@ import io.causalkv.cluster.FaultAction;
 import io.causalkv.cluster.LocalCluster;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RespFailoverTest {
+    @Test
+    void answersACommandThatWaitsForItsTimeoutWhileTheNodeStops() throws IOException {
+        try (LocalCluster cluster = LocalCluster.startTemporary(
+                        TestClusters.createThreeSiteOptions().setNodesPerSite(2));
+                var client = new RawClient(TestClusters.getPort(cluster, "a"))) {
+            cluster.injectFaults(Stream.of("node:a/1", "site:b", "site:c")
+                    .map(target -> Fault.of(FaultAction.KILL, target))
+                    .toList());
+            client.sendText("PING\r\nGET key\r\n");
+            assertThat(client.readReply()).isEqualTo("+PONG");
+
+            cluster.stopNode(TestClusters.listNodes(cluster, "a").getFirst().id());
+
+            assertThat(client.readReply()).startsWith("-ISOLATED");
+        }
+    }
+
     @Test
     void readsItsWritesAtAnotherSiteAfterTheFirstIsKilled() throws IOException {
         try (LocalCluster cluster = LocalCluster.startTemporary(TestClusters.createOptions());

@@ -64,6 +64,10 @@ public final class MemoryAccount {
         return Math.clamp(limitBytes / Math.max(1, connections.getCount()), MIN_GUARANTEED_BYTES, MAX_GUARANTEED_BYTES);
     }
 
+    public long getLimitBytes() {
+        return limitBytes;
+    }
+
     public long getUsedBytes() {
         return usedBytes;
     }
