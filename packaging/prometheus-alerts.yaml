@@ -15,11 +15,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is running, but is isolated, stalled or still catching up."
       - alert: CausalKvKeysNotWritable
-        expr: sum(rate(causalkv_refusals_total{cause="NOT_ENOUGH_REPLICAS"}[1m])) > 0
+        expr: sum(rate(causalkv_refusals_total{cause=~"NOT_ENOUGH_REPLICAS|ISOLATED"}[1m])) > 0
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "Writes are refused because the surviving replicas of some keys are in one failure group."
+          summary: "Writes are refused because the surviving replicas of some keys are in one failure group, or are isolated."
       - alert: CausalKvManyRefusals
         expr: |
           sum(rate(causalkv_refusals_total[5m]))

@@ -1,7 +1,6 @@
 package io.causalkv.monitoring;
 
 import io.causalkv.client.transport.Sockets;
-import io.causalkv.server.admission.ConnectionQuota;
 import io.causalkv.server.security.NodeSecurity;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -16,6 +15,8 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 
 /** Accepts HTTP connections, with TLS if the node has security. Each carries one request and has a time limit. */
@@ -24,10 +25,11 @@ final class HttpPort extends ChannelInitializer<Channel> {
 
     private final NodeSecurity security;
     private final HttpRoutes routes;
-    private final ConnectionQuota connections;
+    private final int maxConnectionCount;
+    private final SequencedSet<Channel> connections = new LinkedHashSet<>();
 
     HttpPort(NodeSecurity security, HttpRoutes routes, int maxConnectionCount) {
-        connections = new ConnectionQuota(maxConnectionCount);
+        this.maxConnectionCount = maxConnectionCount;
         this.security = security;
         this.routes = routes;
     }
@@ -40,10 +42,12 @@ final class HttpPort extends ChannelInitializer<Channel> {
     @Override
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing follows from the result of a close.
     protected void initChannel(Channel channel) {
-        if (!connections.tryAdmit(channel)) {
-            channel.close();
-            return;
+        // Closing the new connection instead would let idle sockets fail the health probe.
+        if (connections.size() >= maxConnectionCount) {
+            connections.removeFirst().close();
         }
+        connections.add(channel);
+        channel.closeFuture().addListener(_ -> connections.remove(channel));
         ScheduledFuture<?> timeout =
                 channel.eventLoop().schedule(() -> channel.close(), CONNECTION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         channel.closeFuture().addListener(_ -> timeout.cancel(false));

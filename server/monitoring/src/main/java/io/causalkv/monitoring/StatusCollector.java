@@ -3,6 +3,7 @@ package io.causalkv.monitoring;
 import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
+import io.causalkv.core.wire.Fields;
 import io.causalkv.protocol.NodeDiagnostics;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.server.NodeContext;
@@ -75,6 +76,9 @@ final class StatusCollector {
             @Override
             public void checkAccess(Principal principal, byte[] payload) {
                 principal.checkNotRevoked();
+                if (payload.length > 0) {
+                    throw Fields.createMalformed("the command " + name + " takes no payload");
+                }
             }
         });
     }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causalkv.client.model.Address;
 import io.causalkv.client.transport.NodeConnection;
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
 import io.causalkv.server.admin.Json;
@@ -17,6 +18,8 @@ import io.causalkv.server.security.SecurityStore;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -24,6 +27,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -104,6 +108,41 @@ class HttpPortTest {
     }
 
     @Test
+    void refusesAStatusCommandWithAPayload() throws Exception {
+        try (NodeConnection viewer = secrets.readCredentials("viewer")
+                .openConnection(Address.of(cluster.getObserver()), Duration.ofSeconds(30))) {
+            assertThatThrownBy(viewer.runAdminCommand(ClusterStatus.COMMAND, new byte[1])::join)
+                    .hasMessageContaining("takes no payload");
+        }
+    }
+
+    @Test
+    void answersTheHealthProbeBesideMoreIdleSocketsThanItsLimit() throws Exception {
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            while (sockets.size() < 300) {
+                sockets.add(new Socket(
+                        InetAddress.getLoopbackAddress(), cluster.getObserver().httpPort()));
+            }
+
+            assertThat(sendGet("/health", "").statusCode()).isEqualTo(200);
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
+    void describesEveryMetric() throws Exception {
+        String metrics = sendGet("/metrics", validAuthorization).body();
+
+        assertThat(Pattern.compile("# TYPE (\\w+)").matcher(metrics).results().map(type -> type.group(1)))
+                .isNotEmpty()
+                .allSatisfy(name -> assertThat(metrics).contains("# HELP " + name + " "));
+    }
+
+    @Test
     void exportsEveryMetricThatTheAlertRulesUse() throws Exception {
         String rules =
                 Files.readString(Path.of(System.getProperty("causalkv.home"), "packaging/prometheus-alerts.yaml"));
@@ -141,6 +180,9 @@ class HttpPortTest {
         waitUntil(
                 "site d is isolated",
                 () -> fetchStatus().sites().getLast().nodeCounts().equals(Map.of(NodeState.ISOLATED, 2)));
+        assertThat(Files.readString(Path.of(System.getProperty("causalkv.home"), "packaging/prometheus-alerts.yaml")))
+                .as("the alert for the refusals of an isolated node")
+                .containsPattern("CausalKvKeysNotWritable\\s+expr: .*" + ErrorCode.ISOLATED);
         assertThat(sendGet("/health", "").statusCode()).isEqualTo(200);
     }
 

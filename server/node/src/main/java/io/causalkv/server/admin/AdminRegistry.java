@@ -23,12 +23,16 @@ import org.slf4j.LoggerFactory;
 public final class AdminRegistry {
     private static final Logger LOGGER = LoggerFactory.getLogger(AdminRegistry.class);
     private static final int MAX_RUNNING_COMMANDS = 256;
+    /** A lone command always fits. */
+    private static final int MAX_RUNNING_PAYLOAD_BYTES = Limits.MAX_FRAME_BYTES;
+
     private static final int MAX_RESULT_BYTES = Limits.MAX_FRAME_BYTES - 64;
 
     private final Map<String, AdminCommand> commands = new ConcurrentSkipListMap<>();
     private final Map<String, BiFunction<Principal, byte[], byte[]>> userCommands = new ConcurrentHashMap<>();
     private final Executor loop;
     private int runningCount;
+    private long runningPayloadBytes;
 
     public AdminRegistry(Executor loop) {
         this.loop = loop;
@@ -54,12 +58,15 @@ public final class AdminRegistry {
             return;
         }
         runningCount++;
-        var _ = startCommand(request, principal)
-                .handle((result, error) ->
+        CompletableFuture<byte[]> outcome = startCommand(request, principal);
+        int chargedBytes = outcome.isDone() ? 0 : request.payload().length;
+        runningPayloadBytes += chargedBytes;
+        var _ = outcome.handle((result, error) ->
                         error == null ? createResult(request, result) : createFailure(request, error))
                 .thenAcceptAsync(
                         reply -> {
                             runningCount--;
+                            runningPayloadBytes -= chargedBytes;
                             onReply.accept(reply);
                         },
                         loop);
@@ -86,6 +93,11 @@ public final class AdminRegistry {
             if (runningCount > MAX_RUNNING_COMMANDS) {
                 throw new InvalidInputException(
                         ErrorCode.OVERLOADED, MAX_RUNNING_COMMANDS + " admin commands are already running");
+            }
+            if (runningPayloadBytes + request.payload().length > MAX_RUNNING_PAYLOAD_BYTES) {
+                throw new InvalidInputException(
+                        ErrorCode.OVERLOADED,
+                        "running admin commands already hold " + runningPayloadBytes + " bytes of payload");
             }
             return command.execute(request.payload());
         } catch (RuntimeException e) {
