@@ -5,6 +5,7 @@ import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.Key;
+import io.causalkv.core.map.ClusterMap;
 import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.Row;
@@ -16,6 +17,7 @@ import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.Scope;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -67,6 +69,33 @@ class OnDemandRouteTest {
         useLease(4 * SECOND);
 
         assertThat(useLease(15 * SECOND)).isEmpty();
+    }
+
+    @Test
+    void relaysAChangeListToItsWitness() {
+        var witnessIds = new LinkedHashSet<Integer>();
+        cluster.getCluster().setFilter(new MessageFilter() {
+            @Override
+            public int filterSender(ClusterMap receiverMap, int senderId, int receiverId, PeerMessage message) {
+                boolean isFromMember = message instanceof PeerMessage.RouteEnvelope envelope
+                        ? envelope.sourceId() == 1 && envelope.destinationId() == receiverId
+                        : senderId == 1;
+                if (isFromMember && message.unwrapContent() instanceof PeerMessage.ChangeList) {
+                    witnessIds.add(receiverId);
+                }
+                return senderId;
+            }
+        });
+        cluster.injectFault(NodeAction.KILL, FAULT_MICROS, 0);
+        cluster.runUntil(() -> !witnessIds.isEmpty(), 5 * SECOND);
+        int witnessId = witnessIds.getFirst();
+        cluster.cutDirectLinks(FAULT_MICROS, 1, witnessId);
+        cluster.runFor(3 * SECOND);
+        witnessIds.clear();
+
+        cluster.openSession(1).putValue(STRANDED_KEY);
+
+        cluster.runUntil(() -> witnessIds.contains(witnessId), 2 * SECOND);
     }
 
     @Test
