@@ -10,3 +10,8 @@
   the values of such writes from the store.
 - **Cost:** As there.
 - **Test:** `StalledWriteTest.acceptsWritesWhileWritesInsideGapsFillTheTable`.
+- **Still open:** With 30 MiB in flight at each crash and a limit of 51 MiB, the refusals now begin after the fifth crash.
+- **Tried:** Letting `OriginStream.trySettle` store a committed write of an open gap. That empties the table in the test above, and
+  passed 1,500 seeds and the scripts for gaps. Of 600 seeds of `HIDDEN_ROLLBACK` from 54200000, 10 failed with `NOT_VISIBLE` instead
+  of 9; the further one, 54200282, was not traced. It was not adopted, because a transfer could then no longer tell a peer that
+  such a write is committed, and a peer's undecided copy could enter the table again after the write has settled.
