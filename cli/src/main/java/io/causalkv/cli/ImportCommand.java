@@ -3,6 +3,7 @@ package io.causalkv.cli;
 import io.causalkv.backup.Importer;
 import io.causalkv.client.CausalKvClient;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -11,8 +12,10 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(
         name = "import",
@@ -47,6 +50,9 @@ final class ImportCommand implements Callable<Integer> {
     @Mixin
     private OutputOptions output;
 
+    @Spec
+    private CommandSpec command;
+
     @Override
     public Integer call() throws IOException {
         Importer.Part part = parsePart();
@@ -55,6 +61,12 @@ final class ImportCommand implements Callable<Integer> {
             new Importer(load.createTarget(connection, client, progress)).importFile(file, part, itemCount -> {
                 progress.close();
                 output.printResult(Map.of("item_count", itemCount), () -> "Imported " + itemCount + " items");
+                // Returning would delete the progress file, and a retry would be a new import.
+                if (command.commandLine().getOut().checkError() || System.out.checkError()) {
+                    throw new UncheckedIOException(
+                            new IOException(
+                                    "the import has finished, but standard output could not be written. Run the command again to get its result"));
+                }
             });
         }
         return ExitStatus.SUCCESS;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.cluster.LocalCluster;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -90,6 +92,21 @@ class OperatorCommandsTest {
         runJson(2, "export", directory.resolve("out.jsonl").toString(), "--keyspace=notes", "--keyspace=ntoes");
         runJson(0, "export", directory.resolve("out.jsonl").toString(), "--keyspace=notes");
         assertThat(directory.resolve("out.jsonl")).hasSameTextualContentAs(items);
+
+        String[] importArguments = {
+            "import",
+            items.toString(),
+            "--name=unreported",
+            "--progress-directory=" + directory,
+            "--directory=" + directory
+        };
+        var closedOutput = new PrintWriter(new StringWriter());
+        closedOutput.close();
+        assertThat(CausalKvCommand.createCommandLine(importArguments)
+                        .setOut(closedOutput)
+                        .execute(importArguments))
+                .isEqualTo(ExitStatus.FAILURE);
+        assertThat(CommandResult.runCommand(importArguments).output()).startsWith("Imported 1 items");
     }
 
     private JsonNode runJson(int expectedStatus, String... arguments) {

@@ -67,6 +67,10 @@ public record Importer(LoadTarget target) {
                 }
                 throw e;
             }
+            var merged = new MergedImport(target.client(), hold, file.getMaxTimestampOffset());
+            if (merged.getBaseDifference() > 0) {
+                source = source.mapBlocks(merged::raiseVersions);
+            }
             writePart(holds, hold, partIndex, source, state);
             onFinished.accept(source.getItemCount());
             state.deleteState();

@@ -100,11 +100,25 @@ final class JsonLinesFile implements Closeable {
      * Its lowest bits are a checksum, so that replicas agree if two parts of an import have a key at the same ordinal.
      */
     private static Version createVersion(long baseTimestamp, long ordinal, Key key, byte[] value) {
+        long unsignedId = ordinal << Integer.SIZE | computeChecksum(key, value);
+        return new Version(baseTimestamp + (ordinal >>> Integer.SIZE), unsignedId ^ Long.MIN_VALUE);
+    }
+
+    /** Returns whether an import has created {@code version}, as opposed to a session, whose ids are random. */
+    static boolean isImportedVersion(Version version, Key key, byte[] value) {
+        return (int) version.id() == (int) computeChecksum(key, value);
+    }
+
+    /** Returns by how much the timestamps of this file's versions can exceed their base. */
+    long getMaxTimestampOffset() {
+        return byteCount >>> Integer.SIZE;
+    }
+
+    private static long computeChecksum(Key key, byte[] value) {
         var checksum = new CRC32C();
         checksum.update(key.getEncoded());
         checksum.update(value);
-        long unsignedId = ordinal << Integer.SIZE | checksum.getValue();
-        return new Version(baseTimestamp + (ordinal >>> Integer.SIZE), unsignedId ^ Long.MIN_VALUE);
+        return checksum.getValue();
     }
 
     /** Returns the offset of the first line feed from {@code start} whose next line begins an object, or the size. */

@@ -16,8 +16,10 @@ import io.causalkv.backup.load.LoadTarget;
 import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.model.Mutation;
 import io.causalkv.client.model.ReadResult;
+import io.causalkv.client.model.VersionedValue;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.core.Key;
+import io.causalkv.core.Version;
 import io.causalkv.core.wire.Fields;
 import io.causalkv.protocol.message.PurgeHold;
 import io.netty.buffer.ByteBuf;
@@ -144,6 +146,29 @@ class ImportInputTest {
         importFile("first", null, Progress.IGNORED);
 
         assertThat(readValues()).containsOnly(VALUE);
+    }
+
+    @Test
+    void continuesAtTheEarlierStartOfAnImportThatAlsoBeganAcrossAPartition() throws Exception {
+        Files.writeString(
+                file,
+                "{\"key\":\"%s\",\"value\":\"first line\"}\n".formatted(keys.getLast())
+                        + Files.readString(file).split("\n", 2)[1]);
+        interruptImport("first", part);
+        waitUntil(() -> client.openSession().getValue(keys.getLast()).isFound());
+        holds.waitUntilWritesAreVisible();
+        PurgeHold later = listActiveHolds().getFirst();
+        long earlierTimestamp = later.minTimestamp() - 100_000;
+        Key editedKey = keys.get(ITEM_COUNT - 2);
+        var edit = new VersionedValue(editedKey, new Version(earlierTimestamp + 50_000, 1), "edited".getBytes(UTF_8));
+        assertThat(client.importValuesAsync(List.of(edit), false).join()).isEmpty();
+        holds.publishHold(PurgeHold.createActive(
+                later.name(), "", earlierTimestamp, earlierTimestamp + JsonLinesFile.TIMESTAMP_COUNT, 1));
+
+        importFile("first", part, Progress.IGNORED);
+
+        assertThat(readValues().subList(1, ITEM_COUNT - 2)).containsOnly(VALUE);
+        assertThat(readValues()).endsWith("edited", VALUE);
     }
 
     @Test

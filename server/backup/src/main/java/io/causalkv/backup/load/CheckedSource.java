@@ -9,9 +9,10 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
-/** A source that has been read once, from end to end. Its digest covers every item and version, and their order. */
+/** A source that has been read once, from end to end. Its digest covers every item and version id, and their order, but no timestamp: a merge of holds can lower those. */
 public final class CheckedSource {
     private final BlockSource source;
     private final long digest;
@@ -70,6 +71,13 @@ public final class CheckedSource {
         return new CheckedSource(verifier, Sha256.finishAsLong(digest), itemCount, versionIdSum);
     }
 
+    /** Returns this source with {@code mapper}, which must be thread-safe, applied to each verified block. */
+    public CheckedSource mapBlocks(UnaryOperator<List<VersionedValue>> mapper) {
+        var mapped = new BlockSource(
+                source.blockCount(), index -> mapper.apply(source.reader().readBlock(index)));
+        return new CheckedSource(mapped, digest, itemCount, versionIdSum);
+    }
+
     public long getItemCount() {
         return itemCount;
     }
@@ -93,11 +101,9 @@ public final class CheckedSource {
 
     private static long computeDigest(List<VersionedValue> items) {
         MessageDigest digest = Sha256.createDigest();
-        ByteBuffer header = ByteBuffer.allocate(2 * Long.BYTES + 2 * Integer.BYTES);
+        ByteBuffer header = ByteBuffer.allocate(Long.BYTES + 2 * Integer.BYTES);
         for (VersionedValue item : items) {
-            header.clear()
-                    .putLong(item.version().timestamp())
-                    .putLong(item.version().id());
+            header.clear().putLong(item.version().id());
             digest.update(header.putInt(item.key().getEncoded().length)
                     .putInt(item.value().length)
                     .flip());
