@@ -142,9 +142,9 @@ class KeyDeletionTest {
 
         TestClusters.waitUntil(() -> {
             try (var client = new RawClient(survivorPort)) {
-                client.sendText("SET " + edit + " 2\r\nDEL " + key + "\r\nGET " + key + "\r\n");
+                client.sendText(("SET " + edit + " 2\r\n").repeat(2) + "DEL " + key + "\r\nGET " + key + "\r\n");
                 client.shutdownOutput();
-                return client.readToEnd().matches("\\+OK\r\n:[01]\r\n\\$-1\r\n");
+                return client.readToEnd().matches("(\\+OK\r\n){2}:[01]\r\n\\$-1\r\n");
             }
         });
     }
