@@ -1,5 +1,6 @@
 package io.causalkv.simulator;
 
+import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -365,6 +366,30 @@ class ShardLossTest {
                 .isInstanceOfSatisfying(
                         Reply.Failure.class,
                         failure -> assertThat(failure.code()).isEqualTo(ErrorCode.RECOVERING));
+    }
+
+    /** The record is applied directly, because a rollback is usually detected before the stream opens. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acknowledgesNoWriteThatWasUndecidedWhenItsReplicaWasRolledBack(boolean resetsWatermarks) {
+        writer.putValue(MESSAGE);
+        cluster.cutLinks(500 * MILLISECOND, 0, 1, 2);
+        var replies = new ArrayList<Reply>();
+        Request.Write put = cluster.createPut(MESSAGE);
+        cluster.getNode(0).runAction(protocol -> protocol.handleRequest(put, replies::add));
+        cluster.runFor(100 * MILLISECOND);
+        assertThat(replies).isEmpty();
+
+        LogRecord rollback =
+                resetsWatermarks ? new LogRecord.ReplicaReset(0) : new LogRecord.ReplicaMarked(0, false, true);
+        cluster.getNode(0).runAction(protocol -> protocol.replayRecord(rollback));
+        cluster.runFor(300 * MILLISECOND);
+
+        assertThat(replies)
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.WRITE_ABORTED));
     }
 
     @Test

@@ -119,7 +119,8 @@ final class RegistrarRecovery {
                 listMemberIds().filter(id -> node.getMap().findNode(id) == null).toArray());
         if (removedIds == null || !removedIds.containsAll(missingIds)) {
             removedIds = missingIds;
-            removedLeasesEndMicros = nowMicros + environment.getRemovedLeaseMicros();
+            removedLeasesEndMicros = Math.max(
+                    nowMicros + environment.getGrantedLeaseMicros(), startMicros + environment.getRemovedLeaseMicros());
         }
         if (!hasSilentMajorityInMap()) {
             boolean expired = hasAllTerms() && !hasEarlierMajority(id -> !repliedIds.contains(id));

@@ -34,7 +34,7 @@ record SiteEnvironment(
         return getLeaseMicros() * 9 / 8;
     }
 
-    /** Returns for how long a node that was removed as dead, but only cut off, may go on answering commands. */
+    /** Returns for how long after the end of its term a registrar that is cut off may go on answering commands. */
     long getRemovedLeaseMicros() {
         return getGrantedLeaseMicros() * (membership.isRequired() ? 1 + MembershipCheck.MAX_FRONTIER_AGE_TIMEOUTS : 1);
     }
