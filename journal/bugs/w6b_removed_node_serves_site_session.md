@@ -4,7 +4,7 @@
 - **Symptom:** the only node of a site was cut off and replaced as dead. A connection without a token then read a value from it that its successor had overwritten.
 - **Cause:** the node was its own majority in the old term, and the successor took its removal for a stop.
 - **Fix:** a node takes a lease only while it has a frontier of the last 4 s and has heard of no newer map (`MembershipCheck`). The successors of removed registrars wait that long from the start of their term. Counting from the removal failed 2 of 1,200 seeds of `REPEATED_DAMAGE` with a refused command.
-- **Cost:** a site that is cut off refuses connections without a token after 5 s; it used to read. After most of an earlier term was removed, a registrar without a record waits until 5.6 s after its start or that of its term, instead of 1.1 s. Both follow from the settings, and were not measured.
+- **Cost:** a site that is cut off refuses connections without a token after 5 s; it used to read. After most of an earlier term was removed, a registrar without a record waits until it knows that its term is 5.6 s old, instead of 1.1 s. Both follow from the settings, and were not measured.
 - **Test:** `SiteSessionTest.refusesAtANodeThatWasRemovedWhileItWasCutOff`.
 
 ## What remains

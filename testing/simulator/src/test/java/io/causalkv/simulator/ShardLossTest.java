@@ -20,6 +20,7 @@ import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.protocol.ShardCondition;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.Remount;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.simulator.ScriptedCluster.Session;
 import io.causalkv.simulator.host.ClusterObserver;
@@ -236,6 +237,21 @@ class ShardLossTest {
         returning.killNode();
         cluster.runFor(15 * SECOND);
         assertThat(cluster.getNode(2).findRow(MESSAGE)).extracting(Row::version).isEqualTo(expected);
+
+        // The cluster's time has since passed the gap that the second volume has.
+        returning.wipeDisk();
+        returning.startNode();
+        cluster.runFor(15 * SECOND);
+        SimulatedNode second = cluster.getNode(1);
+        second.killNode();
+        second.remountVolume();
+        second.startNode();
+        assertThatIllegalArgumentException().isThrownBy(() -> cluster.runFor(15 * SECOND));
+        second.killNode();
+        cluster.runFor(5 * SECOND);
+        assertThat(cluster.getDiagnostics(2).replicas())
+                .allMatch(replica -> replica.status().loss().remount().equals(Remount.NONE));
+        assertThat(cluster.openSession(2).getValue(MESSAGE).version()).isEqualTo(expected);
     }
 
     @Test

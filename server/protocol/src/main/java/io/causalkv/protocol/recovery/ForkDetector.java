@@ -36,6 +36,8 @@ final class ForkDetector {
                 OriginStream stream = replica.findStream(watermarks.origin());
                 isForked |= stream != null
                         && replica.isInitialized()
+                        // The gaps of a rolled-back disk may be from a run that the cluster has left.
+                        && theirs.initialized()
                         && watermarks.origin() != node.id()
                         && gap.unansweredIds().contains(node.id())
                         && status.timeOriginMicros() > gap.start()

@@ -119,15 +119,35 @@ final class RegistrarRecovery {
                 listMemberIds().filter(id -> node.getMap().findNode(id) == null).toArray());
         if (removedIds == null || !removedIds.containsAll(missingIds)) {
             removedIds = missingIds;
-            removedLeasesEndMicros = Math.max(
-                    nowMicros + environment.getGrantedLeaseMicros(), startMicros + environment.getRemovedLeaseMicros());
+            removedLeasesEndMicros = nowMicros + environment.getGrantedLeaseMicros();
         }
         if (!hasSilentMajorityInMap()) {
             boolean expired = hasAllTerms() && !hasEarlierMajority(id -> !repliedIds.contains(id));
-            earlierTermsEndMicros =
-                    Math.min(earlierTermsEndMicros, expired ? nowMicros : Math.max(nowMicros, removedLeasesEndMicros));
+            if (earlierTermsEndMicros > nowMicros) {
+                earlierTermsEndMicros = Math.min(
+                        earlierTermsEndMicros,
+                        expired
+                                ? nowMicros
+                                : Math.max(
+                                        Math.max(nowMicros, removedLeasesEndMicros),
+                                        estimateTermStartMicros() + environment.getRemovedLeaseMicros()));
+            }
         }
         return nowMicros >= earlierTermsEndMicros;
+    }
+
+    /** Returns a monotonic time by which the term had begun. So it had at the start of any stream that a later map added. */
+    private long estimateTermStartMicros() {
+        if (!node.clock().isEstablished()) {
+            return startMicros;
+        }
+        long offsetMicros = node.getMonotonicMicros() - node.clock().getTimeMicros();
+        return node.getMap().getShards().stream()
+                .flatMap(shard -> shard.members().stream())
+                .filter(member ->
+                        member.joinEpoch() >= Math.max(1, registrars.termEpoch()) && member.startPosition() > 0)
+                .mapToLong(member -> member.startPosition() + offsetMicros)
+                .reduce(startMicros, Math::min);
     }
 
     private boolean hasSilentMajorityInMap() {
