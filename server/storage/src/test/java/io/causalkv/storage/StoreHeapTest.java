@@ -67,6 +67,24 @@ final class StoreHeapTest {
     }
 
     @Test
+    void countsTheHeapThatListsCachedRows() {
+        int rowCount = 20_000;
+        for (int index = 0; index < 20; index++) {
+            node.store.mergeRow(createRow(Key.of("items", "large" + index), 1, "v".repeat(1 << 20)));
+        }
+        node.readRow(Key.of("items", "large0")); // Applies the queued merges.
+        long spilledBytes = node.store.getHeapBytesIfFull();
+
+        for (int index = 0; index < rowCount; index++) {
+            node.store.mergeRow(createRow(Key.of("items", "key" + index), 1, "v"));
+        }
+        assertThat(node.store.getHeapBytesIfFull() - spilledBytes).isGreaterThan(2L * Long.BYTES * rowCount);
+
+        node.flushStore();
+        assertThat(node.store.getHeapBytesIfFull()).isZero();
+    }
+
+    @Test
     void holdsFewKeysDuringAPurge() {
         int keyCount = 10_000;
         for (int index = 0; index < keyCount; index++) {

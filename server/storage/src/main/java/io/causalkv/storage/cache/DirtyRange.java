@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class DirtyRange {
     static final long NO_ADDRESS = Long.MAX_VALUE;
 
+    /** Two list elements, and the spare capacity of lists that grow by half. */
+    private static final int HEAP_BYTES_PER_RECORD = 3 * Long.BYTES;
+
     private final Records records;
     /** Kept beside the records, so that selecting and sorting them touches no record. Some have been superseded. */
     private final LongArrayList locatorList = new LongArrayList();
@@ -25,6 +28,10 @@ public final class DirtyRange {
 
     DirtyRange(Records records) {
         this.records = records;
+    }
+
+    public long getHeapBytes() {
+        return (long) offsetList.size() * HEAP_BYTES_PER_RECORD;
     }
 
     long getStartAddress() {

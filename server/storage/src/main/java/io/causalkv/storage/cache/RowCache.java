@@ -79,6 +79,11 @@ public final class RowCache implements AutoCloseable {
         return ring.getMutableBytes();
     }
 
+    /** Returns the heap that lists the rows merged since the last freeze. */
+    public long getMutableHeapBytes() {
+        return ring.getMutableRange().getHeapBytes();
+    }
+
     /** Loads what lookups of the first few {@code keys} will read into the processor's cache, in parallel. */
     public void prefetchRows(List<Key> keys) {
         int count = Math.min(keys.size(), MAX_PREFETCH_COUNT);

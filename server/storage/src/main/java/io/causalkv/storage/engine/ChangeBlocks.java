@@ -5,9 +5,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.ObjLongConsumer;
 import org.rocksdb.RocksDBException;
 
@@ -15,10 +13,30 @@ import org.rocksdb.RocksDBException;
 final class ChangeBlocks {
     private static final int BLOCK_BYTES = 64 << 10;
 
-    private final List<byte[]> blocks = new ArrayList<>();
+    private final TableWriter table;
+    private final long sequence;
     private final ByteBuffer openBlock = ByteBuffer.allocate(BLOCK_BYTES);
+    private int blockCount;
     private int rowCount;
+    private long byteCount;
     private long maxPosition = Long.MIN_VALUE;
+
+    private ChangeBlocks(TableWriter table, long sequence) {
+        this.table = table;
+        this.sequence = sequence;
+    }
+
+    /** Writes the blocks of {@code rows} to {@code table}, with one on the heap at a time, and returns their description. */
+    static EngineMetadata.ChangeList writeBlocks(TableWriter table, long sequence, Iterable<EncodedRow> rows)
+            throws RocksDBException {
+        var blocks = new ChangeBlocks(table, sequence);
+        for (EncodedRow row : rows) {
+            blocks.addChange(row.key(), RowCodec.readPosition(row.payload(), 0));
+        }
+        blocks.closeBlock();
+        return new EngineMetadata.ChangeList(
+                sequence, blocks.blockCount, blocks.rowCount, blocks.byteCount, blocks.maxPosition);
+    }
 
     /** Passes each encoded key of {@code block}, with its position, to {@code consumer}. */
     static void readBlock(byte[] block, ObjLongConsumer<byte[]> consumer) {
@@ -50,7 +68,7 @@ final class ChangeBlocks {
         return bound[0];
     }
 
-    void addChange(MemorySegment key, long position) {
+    private void addChange(MemorySegment key, long position) throws RocksDBException {
         int keyLength = (int) key.byteSize();
         if (openBlock.remaining() < Long.BYTES + Short.BYTES + keyLength) {
             closeBlock();
@@ -62,19 +80,11 @@ final class ChangeBlocks {
         maxPosition = Math.max(maxPosition, position);
     }
 
-    /** Writes the blocks to {@code table}, and returns their description. */
-    EngineMetadata.ChangeList writeBlocks(TableWriter table, long sequence) throws RocksDBException {
-        closeBlock();
-        long byteCount = 0;
-        for (int index = 0; index < blocks.size(); index++) {
-            table.putEntry(EngineKeys.getChangeBlockKey(sequence, index), blocks.get(index));
-            byteCount += blocks.get(index).length;
-        }
-        return new EngineMetadata.ChangeList(sequence, blocks.size(), rowCount, byteCount, maxPosition);
-    }
-
-    private void closeBlock() {
-        blocks.add(Arrays.copyOf(openBlock.array(), openBlock.position()));
+    private void closeBlock() throws RocksDBException {
+        table.putEntry(
+                EngineKeys.getChangeBlockKey(sequence, blockCount++),
+                Arrays.copyOf(openBlock.array(), openBlock.position()));
+        byteCount += openBlock.position();
         openBlock.clear();
     }
 }

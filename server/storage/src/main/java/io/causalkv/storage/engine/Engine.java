@@ -193,13 +193,11 @@ public final class Engine implements AutoCloseable {
             TableWriter table, Iterable<EncodedRow> rows, long trimPosition, WriteListener listener)
             throws RocksDBException, IOException {
         EngineMetadata metadata = database.getMetadata();
-        var changes = new ChangeBlocks();
         long maxTimestamp = Long.MIN_VALUE;
         long byteCount = 0;
         int tombstoneCount = 0;
         for (EncodedRow row : rows) {
             table.addRow(row);
-            changes.addChange(row.key(), RowCodec.readPosition(row.payload(), 0));
             maxTimestamp = Math.max(maxTimestamp, RowCodec.readTimestamp(row.payload(), 0));
             long rowBytes = row.key().byteSize() + row.payload().byteSize();
             listener.handleWrite(rowBytes);
@@ -212,7 +210,7 @@ public final class Engine implements AutoCloseable {
                 table.deleteEntry(EngineKeys.getChangeBlockKey(list.sequence(), index));
             }
         }
-        EngineMetadata.ChangeList added = changes.writeBlocks(table, metadata.sequence() + 1);
+        EngineMetadata.ChangeList added = ChangeBlocks.writeBlocks(table, metadata.sequence() + 1, rows);
         writeTombstoneCopies(table, rows.iterator(), tombstoneCount);
         EngineMetadata next = metadata.applyWrite(added, maxTimestamp, expired);
 

@@ -30,6 +30,11 @@ final class Generation {
         return heapBytes;
     }
 
+    /** Charges heap that is held elsewhere until this generation is released. */
+    void addHeapBytes(long byteCount) {
+        heapBytes += byteCount;
+    }
+
     /** Returns the spilled rows in key order. */
     Collection<Row> getSpilledRows() {
         return spilledRows.values();

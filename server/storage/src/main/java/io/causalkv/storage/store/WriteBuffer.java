@@ -57,7 +57,7 @@ final class WriteBuffer {
     }
 
     boolean needsFlush() {
-        return cache.getMutableBytes() >= cache.getCapacity() / 10 * 4 || current.getHeapBytes() >= heapBudgetBytes;
+        return cache.getMutableBytes() >= cache.getCapacity() / 10 * 4 || getMutableHeapBytes() >= heapBudgetBytes;
     }
 
     boolean isFull() {
@@ -65,7 +65,7 @@ final class WriteBuffer {
     }
 
     long getHeapBytes() {
-        return frozenHeapBytes + current.getHeapBytes();
+        return frozenHeapBytes + getMutableHeapBytes();
     }
 
     void mergeRow(Row row) {
@@ -159,6 +159,7 @@ final class WriteBuffer {
     FrozenRows freezeRows() {
         merges.applyMerges();
         var rows = new FrozenRows(cache.freezeRows(), current.getSpilledRows());
+        current.addHeapBytes(rows.cachedRows().getHeapBytes());
         frozenHeapBytes += current.getHeapBytes();
         current = new Generation();
         generations.addFirst(current);
@@ -181,6 +182,10 @@ final class WriteBuffer {
         spilled = generations.stream()
                 .anyMatch(generation -> !generation.getSpilledRows().isEmpty());
         version++;
+    }
+
+    private long getMutableHeapBytes() {
+        return current.getHeapBytes() + cache.getMutableHeapBytes();
     }
 
     private void applyMerge(Row row) {
