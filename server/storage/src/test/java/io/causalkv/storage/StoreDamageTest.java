@@ -10,13 +10,17 @@ import io.causalkv.core.map.LocatorSet;
 import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.message.Row;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,6 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage to the store's files: each row is either intact or in a reported range, and the store stays in use. */
 final class StoreDamageTest {
+    private static final int FOOTER_BYTES = 53;
     private static final int KEY_COUNT = 600;
     private static final List<Key> KEYS = IntStream.range(0, KEY_COUNT)
             .mapToObj(index -> Key.of("items", "key" + index))
@@ -120,6 +125,53 @@ final class StoreDamageTest {
         assertThat(wideLosses).as("flips that hit the range deletions").hasSizeLessThanOrEqualTo(compacted ? 1 : 0);
     }
 
+    /** Without a bound on the handles, RocksDB allocates about 200 TB and aborts the process. */
+    @ParameterizedTest(name = "precedingVarintCount={0} hasManifest={1}")
+    @CsvSource({"1, true", "3, true", "1, false"})
+    void repairsAFooterWithAHandleBeyondTheFile(int precedingVarintCount, boolean hasManifest) throws IOException {
+        writeTables(2);
+        Path table = listFiles(".sst").getFirst();
+        byte[] contents = Files.readAllBytes(table);
+        int offset = contents.length - FOOTER_BYTES + 1;
+        for (int varintCount = 0; varintCount < precedingVarintCount; offset++) {
+            varintCount += contents[offset] >= 0 ? 1 : 0;
+        }
+        ByteBuffer.wrap(contents).put(offset, HexFormat.of().parseHex("9be1c7f3a8d52c"));
+        Files.write(table, contents);
+        if (!hasManifest) {
+            Files.delete(directory.resolve("store/CURRENT"));
+            Files.delete(directory.resolve("store/manifest.copy"));
+        }
+        try (TestNode node = openNode()) {
+            assertThat(readTimestamps(node)).isEqualTo(expectedTimestamps);
+            assertThat(reportedRanges).isEqualTo(hasManifest ? LocatorRanges.EMPTY : LocatorRanges.FULL);
+        }
+    }
+
+    @ParameterizedTest(name = "firstTableIndex={0}")
+    @ValueSource(ints = {0, 1})
+    void repairsThePropertiesOfOneTableAfterAnother(int firstTableIndex) throws IOException {
+        writeTables(2);
+        List<Path> tables = listFiles(".sst");
+        for (Path table : List.of(tables.get(firstTableIndex), tables.get(1 - firstTableIndex))) {
+            unsortProperties(table);
+            assertRepairedWithoutLoss();
+        }
+    }
+
+    @Test
+    void repairsTheFooterOfARepairedTable() throws IOException {
+        writeTables(1);
+        Path table = listFiles(".sst").getFirst();
+        unsortProperties(table);
+        assertRepairedWithoutLoss();
+
+        byte[] contents = Files.readAllBytes(table);
+        Arrays.fill(contents, contents.length - FOOTER_BYTES, contents.length, (byte) 0);
+        Files.write(table, contents);
+        assertRepairedWithoutLoss();
+    }
+
     @Test
     void reportsTheLossAgainUntilItIsRecorded() throws IOException {
         writeTables(1);
@@ -202,6 +254,21 @@ final class StoreDamageTest {
             node.store.mergeRow(createRow(KEYS.get(2), 8, "older"));
 
             assertIntactOutsideReportedRanges(node);
+        }
+    }
+
+    /** Flips a bit of a property's name. RocksDB's error for that names no file. */
+    private static void unsortProperties(Path table) throws IOException {
+        byte[] contents = Files.readAllBytes(table);
+        contents[new String(contents, StandardCharsets.ISO_8859_1).lastIndexOf("reating.db.identity")] ^= 0x40;
+        Files.write(table, contents);
+    }
+
+    private void assertRepairedWithoutLoss() throws IOException {
+        try (TestNode node = openNode()) {
+            assertThat(readTimestamps(node)).isEqualTo(expectedTimestamps);
+            assertThat(reportedRanges).isEqualTo(LocatorRanges.EMPTY);
+            assertThat(node.storage.getMetric(StorageMetric.DAMAGED_FILES)).isEqualTo(1);
         }
     }
 

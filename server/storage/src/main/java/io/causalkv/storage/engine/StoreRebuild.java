@@ -3,6 +3,7 @@ package io.causalkv.storage.engine;
 import io.causalkv.storage.CorruptStorageException;
 import io.causalkv.storage.StorageConfig;
 import io.causalkv.storage.io.Disk;
+import io.causalkv.storage.table.TableFooter;
 import io.causalkv.storage.table.TableSalvage;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,6 +48,7 @@ final class StoreRebuild {
         try (var database = new Database(directory, config, disk, Database.Mode.CREATE);
                 var options = new DatabaseOptions(config, false)) {
             for (Path table : StoreRecovery.listTableFiles(oldDirectory)) {
+                TableFooter.invalidateIfOutOfBounds(table, disk);
                 try {
                     copyRows(table, options, database);
                 } catch (CorruptStorageException e) {

@@ -9,6 +9,7 @@ import io.causalkv.storage.StorageMetric;
 import io.causalkv.storage.io.Disk;
 import io.causalkv.storage.io.IoTask;
 import io.causalkv.storage.io.Metrics;
+import io.causalkv.storage.table.TableFooter;
 import io.causalkv.storage.table.TableSalvage;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -73,6 +74,7 @@ final class StoreRecovery {
     /** Opens a store that has had at least {@code minSequence} writes. */
     Database openDatabase(long minSequence) throws IOException {
         var rebuild = new StoreRebuild(directory, remainsDirectory, config, disk);
+        invalidateOutOfBoundsFooters();
         rebuild.resumeRebuild();
         try {
             return openWithCurrentManifest(minSequence);
@@ -99,6 +101,14 @@ final class StoreRecovery {
      */
     IoTask prepareSalvage(Database database, CorruptStorageException error) throws IOException {
         return prepareSalvage(findDamagedTable(database.listTables(), error), error);
+    }
+
+    private void invalidateOutOfBoundsFooters() throws IOException {
+        if (Files.isDirectory(directory)) {
+            for (Path table : listTableFiles(directory)) {
+                TableFooter.invalidateIfOutOfBounds(table, disk);
+            }
+        }
     }
 
     /**
@@ -167,6 +177,7 @@ final class StoreRecovery {
 
     private boolean isReadable(LiveFileMetaData table, DatabaseOptions options, boolean readsAllBlocks) {
         try (var reader = new SstFileReader(options.getOptions())) {
+            TableFooter.invalidateIfOutOfBounds(getPath(table), disk);
             reader.open(getPath(table).toString());
             if (readsAllBlocks) {
                 reader.verifyChecksum();

@@ -8,6 +8,7 @@ import java.nio.file.FileStore;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -29,6 +30,8 @@ public final class Disk {
 
     /** The subdirectory for damaged bytes that recovery could not use. Nothing reads it. */
     public static final String REMAINS_DIRECTORY = "damaged";
+
+    public static final OpenOption DIRECT_IO = findDirectOption();
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Disk.class);
     private static final String NO_SPACE_MESSAGE = "No space left on device";
@@ -227,6 +230,17 @@ public final class Disk {
     /** Fails every operation that waits, and every later one. */
     public void close() {
         closed = true;
+    }
+
+    /** The JDK exports this constant, but naming it causes a compiler warning that cannot be suppressed. */
+    private static OpenOption findDirectOption() {
+        try {
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("direct I/O needs the module jdk.unsupported", e);
+        }
     }
 
     /** Neither the JDK nor RocksDB exposes errno, but both include its description. */

@@ -2,7 +2,6 @@ package io.causalkv.storage.log;
 
 import io.causalkv.core.Limits;
 import java.nio.ByteBuffer;
-import java.nio.file.OpenOption;
 import java.util.zip.CRC32C;
 
 /**
@@ -28,8 +27,6 @@ final class Frame {
 
     static final int MAX_BYTES = TARGET_PAYLOAD_BYTES + Limits.MAX_FRAME_BYTES + BLOCK_BYTES;
 
-    static final OpenOption DIRECT_IO = findDirectOption();
-
     private Frame() {}
 
     /** Returns the size of a frame with its header and padding. */
@@ -42,16 +39,5 @@ final class Frame {
         checksum.update(buffer.slice(
                 frameOffset + PAYLOAD_LENGTH_OFFSET, HEADER_BYTES - PAYLOAD_LENGTH_OFFSET + payloadLength));
         return (int) checksum.getValue();
-    }
-
-    /** The JDK exports this constant, but naming it causes a compiler warning that cannot be suppressed. */
-    private static OpenOption findDirectOption() {
-        try {
-            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
-                    .getField("DIRECT")
-                    .get(null);
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("the log needs the module jdk.unsupported", e);
-        }
     }
 }

@@ -50,7 +50,7 @@ final class FrameReader implements AutoCloseable {
     /** Opens {@code file}. {@code window} is from {@link #allocateWindow}, and serves one reader at a time. */
     FrameReader(Path file, long salt, ByteBuffer window, BlockReader blockReader) throws IOException {
         try {
-            this.channel = FileChannel.open(file, StandardOpenOption.READ, Frame.DIRECT_IO);
+            this.channel = FileChannel.open(file, StandardOpenOption.READ, Disk.DIRECT_IO);
         } catch (NoSuchFileException e) {
             throw new CorruptStorageException(file + " is missing", e);
         }

@@ -2,6 +2,7 @@ package io.causalkv.storage.log;
 
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.LogRecordCodec;
+import io.causalkv.storage.io.Disk;
 import io.causalkv.storage.io.NativeMemory;
 import io.causalkv.storage.io.WriteListener;
 import io.causalkv.storage.io.WritePacer;
@@ -28,12 +29,12 @@ final class FrameWriter {
     /** Opens a file whose writes bypass the page cache and are durable when they return. */
     static FileChannel openFile(Path file) throws IOException {
         return FileChannel.open(
-                file, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.DSYNC, Frame.DIRECT_IO);
+                file, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.DSYNC, Disk.DIRECT_IO);
     }
 
     /** Opens a file whose writes bypass the page cache, and are durable only after {@link FileChannel#force}. */
     static FileChannel openUnsyncedFile(Path file) throws IOException {
-        return FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE, Frame.DIRECT_IO);
+        return FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE, Disk.DIRECT_IO);
     }
 
     /** Starts a frame, and returns the buffer to which the caller appends its payload. */

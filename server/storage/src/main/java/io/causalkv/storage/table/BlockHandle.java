@@ -10,10 +10,15 @@ record BlockHandle(long position, long size) {
         return position + size + Block.TRAILER_BYTES;
     }
 
+    /** Returns whether the block and its trailer fit in a file of {@code fileBytes}. */
+    boolean isWithin(long fileBytes) {
+        return position >= 0 && size >= 0 && size <= fileBytes - Block.TRAILER_BYTES - position;
+    }
+
     /** Returns the block, or null if it is damaged or outside {@code file}. */
     @Nullable
     Block findBlock(MemorySegment file) {
-        if (position < 0 || size < Integer.BYTES || size > file.byteSize() - Block.TRAILER_BYTES - position) {
+        if (size < Integer.BYTES || !isWithin(file.byteSize())) {
             return null;
         }
         MemorySegment contents = Block.verifyBlock(file.asSlice(position, size + Block.TRAILER_BYTES));

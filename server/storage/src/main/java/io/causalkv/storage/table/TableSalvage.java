@@ -68,7 +68,8 @@ public final class TableSalvage {
     public static boolean hasIntactProperties(Path table) throws IOException {
         try (FileChannel channel = FileChannel.open(table);
                 Arena arena = Arena.ofConfined()) {
-            return new TableTail(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena)).hasProperties();
+            MemorySegment file = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+            return new TableFooter(file).hasLaterVersion() || new TableTail(file).hasProperties();
         }
     }
 

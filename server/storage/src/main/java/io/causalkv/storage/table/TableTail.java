@@ -1,9 +1,6 @@
 package io.causalkv.storage.table;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -31,16 +28,19 @@ final class TableTail {
     TableTail(MemorySegment file) {
         this.file = file;
         long footerPosition = file.byteSize() - TableFormat.FOOTER_BYTES;
-        // The zeros that follow the copy end the varints of a footer that is garbage.
-        var footer = new Block(MemorySegment.ofArray(
-                Arrays.copyOf(file.asSlice(footerPosition + 1).toArray(JAVA_BYTE), 2 * TableFormat.FOOTER_BYTES)));
-        BlockHandle metaindexHandle = Objects.requireNonNullElse(findHandleByEnd(footerPosition), footer.readHandle());
+        var footer = new TableFooter(file);
+        // A handle precedes the search by position, which finds stale blocks in tables that earlier releases salvaged.
+        BlockHandle metaindexHandle = footer.metaindexHandle.findBlock(file) != null
+                ? footer.metaindexHandle
+                : Objects.requireNonNullElse(findHandleByEnd(footerPosition), footer.metaindexHandle);
         Map<String, Block> metaindex = readNamedEntries(metaindexHandle);
-        readIndex(footer.readHandle());
+        readIndex(footer.indexHandle);
         if (!metaindex.isEmpty() && !metaindex.containsKey("rocksdb.range_del")) {
             rangeDeletionCount = 0;
         }
-        BlockHandle propertiesHandle = findHandleByEnd(metaindexHandle.position());
+        Block propertiesEntry = metaindex.get("rocksdb.properties");
+        BlockHandle propertiesHandle =
+                propertiesEntry != null ? propertiesEntry.readHandle() : findHandleByEnd(metaindexHandle.position());
         properties = readNamedEntries(propertiesHandle);
         indexHasUserKeys = readNumber(properties, "rocksdb.index.key.is.user.key", 0) == 1;
         dataBytes = readNumber(properties, "rocksdb.data.size", dataBytes);

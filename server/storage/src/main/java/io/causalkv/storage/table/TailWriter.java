@@ -20,6 +20,9 @@ final class TailWriter {
     /** Above RocksDB's 4 KiB, so that the new index is no larger than the one that it replaces. */
     private static final int PARTITION_BYTES = 16 << 10;
 
+    /** Enough for a table of 4 TiB. */
+    private static final int PADDED_POSITION_BYTES = 6;
+
     private static final int TWO_LEVEL_INDEX = 2;
     private static final int EXTERNAL_FILE_VERSION = 2;
 
@@ -34,6 +37,9 @@ final class TailWriter {
     /** The offsets of the entries of the block that is being written, which starts at {@link #blockOffset}. */
     private final List<Integer> restartOffsets = new ArrayList<>();
 
+    /** The position in the file of the first byte of {@link #output}. */
+    private long outputPosition;
+
     private int blockOffset;
     private int partitionCount;
 
@@ -47,20 +53,40 @@ final class TailWriter {
     }
 
     /**
-     * Writes the tail after the last block, and the footer so that it ends at {@code fileBytes} if there is room.
+     * Writes the index after the last block, and the rest so that it ends at {@code fileBytes} if there is room. That
+     * keeps the blocks adjacent to the footer, where {@link TableTail} searches for them after further damage.
      *
      * @param ingested whether the entries take their sequence number from the manifest
      */
     void writeTail(FileChannel channel, long fileBytes, byte[] rangeDeletions, int rangeDeletionCount, boolean ingested)
             throws IOException {
+        resetOutput(startPosition);
         BlockHandle index = writeIndex();
+        writeFully(channel, output, outputPosition);
+        // The first pass measures the length, which does not depend on the position.
+        resetOutput(index.getEnd());
+        writeMetadata(index, rangeDeletions, rangeDeletionCount, ingested);
+        resetOutput(Math.max(index.getEnd(), fileBytes - output.writerIndex()));
+        writeMetadata(index, rangeDeletions, rangeDeletionCount, ingested);
+        writeFully(channel, output, outputPosition);
+    }
+
+    private void resetOutput(long position) {
+        output.clear();
+        outputPosition = position;
+        blockOffset = 0;
+    }
+
+    /** Writes the range deletions, properties, metaindex and footer. */
+    private void writeMetadata(BlockHandle index, byte[] rangeDeletions, int rangeDeletionCount, boolean ingested) {
         var metaindex = new TreeMap<String, ByteBuf>();
         if (rangeDeletionCount > 0) {
             output.writeBytes(rangeDeletions);
-            metaindex.put("rocksdb.range_del", encodeHandle(writeTrailer()));
+            metaindex.put("rocksdb.range_del", encodePaddedHandle(writeTrailer()));
         }
         metaindex.put(
-                "rocksdb.properties", encodeHandle(writeNamedEntries(createProperties(rangeDeletionCount, ingested))));
+                "rocksdb.properties",
+                encodePaddedHandle(writeNamedEntries(createProperties(rangeDeletionCount, ingested))));
         ByteBuf footer = Unpooled.buffer()
                 .writeByte(TableFormat.CHECKSUM.getValue())
                 .writeBytes(encodeHandle(writeNamedEntries(metaindex)))
@@ -68,9 +94,7 @@ final class TailWriter {
         footer.writeZero(TableFormat.FOOTER_VERSION_OFFSET - footer.writerIndex())
                 .writeIntLE(TableFormat.VERSION)
                 .writeLongLE(TableFormat.MAGIC_NUMBER);
-        long footerPosition = Math.max(startPosition + output.writerIndex(), fileBytes - TableFormat.FOOTER_BYTES);
-        writeFully(channel, output, startPosition);
-        writeFully(channel, footer, footerPosition);
+        output.writeBytes(footer);
     }
 
     private SortedMap<String, ByteBuf> createProperties(int rangeDeletionCount, boolean ingested) {
@@ -171,7 +195,7 @@ final class TailWriter {
 
     private BlockHandle writeTrailer() {
         int size = output.writerIndex() - blockOffset;
-        var handle = new BlockHandle(startPosition + blockOffset, size);
+        var handle = new BlockHandle(outputPosition + blockOffset, size);
         output.writeByte(0);
         output.writeIntLE(
                 NativeHashes.computeChecksum(MemorySegment.ofBuffer(output.nioBuffer(blockOffset, size + 1))));
@@ -181,6 +205,16 @@ final class TailWriter {
 
     private static ByteBuf encodeHandle(BlockHandle handle) {
         return encodeNumber(handle.position()).writeBytes(encodeNumber(handle.size()));
+    }
+
+    /** Encodes the position as a varint of {@link #PADDED_POSITION_BYTES}, whatever its value. */
+    private static ByteBuf encodePaddedHandle(BlockHandle handle) {
+        ByteBuf encoded = Unpooled.buffer();
+        for (int index = 0; index < PADDED_POSITION_BYTES; index++) {
+            int continuationBit = index + 1 < PADDED_POSITION_BYTES ? 0x80 : 0;
+            encoded.writeByte(((int) (handle.position() >>> (7 * index)) & 0x7F) | continuationBit);
+        }
+        return encoded.writeBytes(encodeNumber(handle.size()));
     }
 
     private static ByteBuf encodeNumber(long value) {
