@@ -5,8 +5,8 @@
 - **Cause:** The check counted the serving replicas, and ignored whether they reach each other, and whether they keep a quorum of
   failure groups.
 - **Fix:** A node's status lists the relay of each peer whose link has failed. `StopCheck` refuses to stop a relay unless another
-  eligible node shares a shard with both ends and has direct links to them. It also refuses a step that ends the quorum. Nodes of
-  earlier releases report no relays, so the restart that upgrades them lacks the first rule.
-- **Cost:** Each check asks all nodes, not only the peers. A step is refused if the only other relays share no shard with the
-  ends, since nothing tests their links.
+  eligible node, or its site, has direct links to both ends. It also refuses a step that ends the quorum. Nodes of earlier
+  releases report no relays, so the restart that upgrades them lacks the first rule.
+- **Cost:** Each check asks all nodes, not only the peers. A step is refused if the sites of all other relays share no shard with
+  those of the ends, since nothing tests their links.
 - **Test:** `StopCheckTest`, `RollingRestartTest.stopsNoNodeThatRelaysAFailedLink`.

@@ -7,6 +7,7 @@ import io.causalkv.core.Version;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.LossExtent;
+import io.causalkv.protocol.message.PurgeHold;
 import io.causalkv.server.admin.DumpEntry;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -22,6 +23,20 @@ record LostItems(ClusterMap map, Map<Integer, LossExtent> extentsByShardId, Surv
     interface SurvivorLookup {
         /** Returns what each replica of the shard still holds of {@code keys}. */
         List<DumpEntry> fetchEntries(int shardId, List<Key> keys) throws IOException;
+    }
+
+    /** An earlier release kept the horizon just below an import, whose later items would lose to the raised ones. */
+    void checkImports(List<PurgeHold> holds) {
+        for (PurgeHold hold : holds) {
+            if (hold.isActive()
+                    && hold.minTimestamp() != PurgeHold.OLDEST_TIMESTAMP
+                    && extentsByShardId.values().stream()
+                            .anyMatch(extent -> !extent.lostRanges().isEmpty()
+                                    && extent.purgeHorizon() + 1 == hold.minTimestamp())) {
+                throw new IllegalArgumentException("the restored items would override those of import " + hold.name()
+                        + ". Finish or cancel that import, and run the command again");
+            }
+        }
     }
 
     List<VersionedValue> selectValues(List<Item> items) throws IOException {

@@ -105,6 +105,7 @@ public record LostShardRestorer(LoadTarget target) {
                 .mapToLong(extent -> extent.purgeHorizon() + 1)
                 .reduce(manifest.cutPosition(), Math::max);
         try (ClusterHolds holds = target.connectToHolds()) {
+            lostItems.checkImports(holds.listHolds());
             PurgeHold hold = openHold(holds, manifest, maxTimestamp);
             // What an earlier run wrote may have been lost again, so its progress does not count.
             target.readState(hold.name()).deleteState();

@@ -1,6 +1,7 @@
 package io.causalkv.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.causalkv.backup.file.Item;
 import io.causalkv.core.Key;
@@ -8,6 +9,7 @@ import io.causalkv.core.Version;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.protocol.LossExtent;
+import io.causalkv.protocol.message.PurgeHold;
 import io.causalkv.server.admin.DumpEntry;
 import io.causalkv.topology.NodeAddress;
 import io.causalkv.topology.TopologyReader;
@@ -15,6 +17,7 @@ import io.causalkv.topology.placement.Placement;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -31,17 +34,33 @@ class LostItemsTest {
     })
     void restoresAnItemBelowTheHorizonOnlyOverAnOlderSurvivor(
             String survivorName, long timestamp, long id, int expectedCount) throws IOException {
+        LostItems lostItems = createLostItems(new Version(timestamp, id));
+
+        assertThat(lostItems.selectValues(List.of(ITEM))).as(survivorName).hasSize(expectedCount);
+    }
+
+    @Test
+    void refusesToRestoreAtTheTimestampOfAnUnfinishedImport() {
+        LostItems lostItems = createLostItems(ITEM.version());
+        PurgeHold adjacent = PurgeHold.createActive("catalog", "", PURGE_HORIZON + 1, 2000, 1);
+
+        lostItems.checkImports(
+                List.of(adjacent.withEnd(0), PurgeHold.createActive("later", "", PURGE_HORIZON + 2, 2000, 1)));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> lostItems.checkImports(List.of(adjacent)))
+                .withMessageContaining("import catalog");
+    }
+
+    private static LostItems createLostItems(Version survivor) {
         ClusterMap map = Placement.createMap(
                 TopologyReader.parseText("test", "sites: {a: {}, b: {}, c: {}}"),
                 1,
                 1,
                 (nodeId, _, _) -> new NodeAddress("127.0.0.1", 7400 + nodeId, 0, 0, 0));
         int shardId = map.findShard(ITEM.key().getLocator()).id();
-        var lostItems = new LostItems(
+        return new LostItems(
                 map,
                 Map.of(shardId, new LossExtent(shardId, 0, LocatorRanges.FULL, PURGE_HORIZON)),
-                (_, _) -> List.of(new DumpEntry(ITEM.key(), new Version(timestamp, id), false, true, 0)));
-
-        assertThat(lostItems.selectValues(List.of(ITEM))).as(survivorName).hasSize(expectedCount);
+                (_, _) -> List.of(new DumpEntry(ITEM.key(), survivor, false, true, 0)));
     }
 }

@@ -50,12 +50,33 @@ record StopCheck(ClusterMap map, Map<Integer, NodeStatus> statuses) {
                         .anyMatch(relayId -> hasDirectLink(sourceId, relayId) && hasDirectLink(relayId, destinationId));
     }
 
-    /** Only nodes that share a shard test their link. */
+    /** Only nodes that share a shard test their link. For others, the tested links between their sites decide. */
     private boolean hasDirectLink(int sourceId, int destinationId) {
-        return !getRelayIdsByPeerId(sourceId).containsKey(destinationId)
-                && map.getShards().stream()
-                        .anyMatch(
-                                shard -> shard.findMember(sourceId) != null && shard.findMember(destinationId) != null);
+        NodeSet sourceIds = NodeSet.of(sourceId);
+        NodeSet destinationIds = NodeSet.of(destinationId);
+        return sharesShard(sourceIds, destinationIds)
+                ? hasOnlyDirectLinks(sourceIds, destinationIds)
+                : hasOnlyDirectLinks(findServingSiteNodes(sourceId), findServingSiteNodes(destinationId));
+    }
+
+    private boolean hasOnlyDirectLinks(NodeSet sourceIds, NodeSet destinationIds) {
+        return sharesShard(sourceIds, destinationIds)
+                && sourceIds.stream()
+                        .noneMatch(
+                                id -> getRelayIdsByPeerId(id).keySet().stream().anyMatch(destinationIds::contains));
+    }
+
+    private boolean sharesShard(NodeSet firstIds, NodeSet secondIds) {
+        return map.getShards().stream()
+                .anyMatch(shard -> shard.members().stream().anyMatch(member -> firstIds.contains(member.nodeId()))
+                        && shard.members().stream().anyMatch(member -> secondIds.contains(member.nodeId())));
+    }
+
+    private NodeSet findServingSiteNodes(int nodeId) {
+        return NodeSet.of(statuses.keySet().stream()
+                .filter(id -> map.getNode(id).siteId() == map.getNode(nodeId).siteId())
+                .mapToInt(id -> id)
+                .toArray());
     }
 
     private Map<Integer, Integer> getRelayIdsByPeerId(int nodeId) {

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Node;
 import io.causalkv.server.admin.Json;
 import io.causalkv.server.admin.NodeStatus;
 import io.causalkv.topology.NodeAddress;
 import io.causalkv.topology.TopologyReader;
 import io.causalkv.topology.placement.Placement;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -34,10 +37,27 @@ class StopCheckTest {
         assertThat(createCheck(map, 3, Map.of()).findProblem(NodeSet.of(0))).contains("failure groups");
     }
 
+    @Test
+    void allowsStoppingARelayIfAnotherNodeOfItsSiteRemains() {
+        ClusterMap map = createMap("a: , b: , c: ", "replicas: 3", 2);
+        List<Integer> ids = map.getNodes().stream()
+                .sorted(Comparator.comparingInt(Node::siteId).thenComparingInt(Node::index))
+                .map(Node::id)
+                .toList();
+        StopCheck check = createCheck(map, 6, Map.of(ids.get(2), Map.of(ids.get(4), ids.get(0))));
+
+        assertThat(check.findProblem(NodeSet.of(ids.get(0)))).isNull();
+        assertThat(check.findProblem(NodeSet.of(ids.get(0), ids.get(1)))).contains("has failed");
+    }
+
     private static ClusterMap createMap(String sites, String policy) {
+        return createMap(sites, policy, 1);
+    }
+
+    private static ClusterMap createMap(String sites, String policy, int nodesPerSite) {
         return Placement.createMap(
                 TopologyReader.parseText("test", "sites: {%s}\ndefault_keyspace: {%s}".formatted(sites, policy)),
-                1,
+                nodesPerSite,
                 1,
                 (nodeId, _, _) -> new NodeAddress("127.0.0.1", 7400 + nodeId, 0, 0, 0));
     }
