@@ -54,6 +54,10 @@ final class DataDirectory implements AutoCloseable {
         return root.resolve("store");
     }
 
+    Path getReservePath() {
+        return root.resolve("reserve");
+    }
+
     /** Creates the contents if there are none, and otherwise checks that they belong to this node. */
     void prepareContents(long clusterId, int nodeId, StorageConfig config, Disk disk) throws IOException {
         String expected = "format_version=%s\ncluster_id=%s\nnode_id=%s\n".formatted(FORMAT_VERSION, clusterId, nodeId);

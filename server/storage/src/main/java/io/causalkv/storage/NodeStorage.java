@@ -6,6 +6,7 @@ import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.storage.engine.Engine;
 import io.causalkv.storage.io.Disk;
+import io.causalkv.storage.io.SpaceReserve;
 import io.causalkv.storage.io.StorageRuntime;
 import io.causalkv.storage.log.BlockReader;
 import io.causalkv.storage.log.LogRecovery;
@@ -38,6 +39,7 @@ public final class NodeStorage implements AutoCloseable {
             DataDirectory directory,
             StorageConfig config,
             StorageRuntime runtime,
+            SpaceReserve reserve,
             AtomicReference<DiskFault> injectedFault)
             throws IOException {
         this.directory = directory;
@@ -54,6 +56,7 @@ public final class NodeStorage implements AutoCloseable {
         this.log = new SegmentedLog(directory.getLogPath(), config, runtime, engine::getSequence);
         runtime.schedulePeriodicTask("disk-monitor", MONITOR_INTERVAL, () -> {
             runtime.getDisk().measureFreeSpace();
+            reserve.refillReserve();
             engine.updateMetrics();
             engine.checkCompaction();
             engine.closeDeletedTables();
@@ -94,8 +97,12 @@ public final class NodeStorage implements AutoCloseable {
         try {
             var fault = new AtomicReference<>(DiskFault.NONE);
             var disk = new Disk(directory, config.minFreeDiskBytes(), () -> faultFilter.apply(fault.get()));
+            var reserve = new SpaceReserve(dataDirectory.getReservePath(), config.segmentBytes(), disk);
+            reserve.releaseForStart();
             dataDirectory.prepareContents(clusterId, nodeId, config, disk);
-            return new NodeStorage(dataDirectory, config, new StorageRuntime(disk, loop, failureHandler), fault);
+            reserve.refillReserve();
+            return new NodeStorage(
+                    dataDirectory, config, new StorageRuntime(disk, loop, failureHandler), reserve, fault);
         } catch (IOException | RuntimeException e) {
             dataDirectory.close();
             throw e;

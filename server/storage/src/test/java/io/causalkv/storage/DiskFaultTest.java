@@ -9,6 +9,7 @@ import io.causalkv.core.Key;
 import io.causalkv.core.map.LocatorSet;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.Row;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -51,6 +52,33 @@ final class DiskFaultTest {
         try (var node = new TestNode(directory)) {
             assertThat(node.replayedRecords).isEqualTo(createRecords(0, 1));
             assertThat(node.readRow(getKey(1)).position()).isEqualTo(1);
+        }
+    }
+
+    /** The emulated volume is full until the node has released some of the space that it held before the start. */
+    @Test
+    void releasesSpaceForEachStartOnAFullVolume() throws IOException {
+        File reserve = directory.resolve("reserve").toFile();
+        try (var node = new TestNode(directory)) {
+            node.store.mergeRow(createRow(getKey(1), 1, "value"));
+            node.commitCheckpoint(List.of());
+        }
+        long fullBytes = reserve.length();
+        var released = new AtomicBoolean();
+        try (var node = new TestNode(directory, TestNode.TINY_CONFIG, _ -> {
+            released.compareAndSet(false, reserve.length() < fullBytes);
+            return released.get() ? DiskFault.NONE : DiskFault.FULL;
+        })) {
+            assertThat(released).isTrue();
+            assertThat(node.readRow(getKey(1)).position()).isEqualTo(1);
+            node.appendRecords(createRecords(0, 1));
+            node.waitUntil(() -> reserve.length() == fullBytes);
+        }
+        for (int startCount = 1; startCount <= 4; startCount++) {
+            try (var node = new TestNode(directory, TestNode.TINY_CONFIG, _ -> DiskFault.FULL)) {
+                assertThat(node.readRow(getKey(1)).position()).isEqualTo(1);
+                assertThat(reserve.length()).isEqualTo(fullBytes - startCount * fullBytes / 4);
+            }
         }
     }
 
