@@ -221,6 +221,11 @@ class ShardLossTest {
         SimulatedNode returning = cluster.getNode(0);
         returning.killNode();
         returning.remountVolume();
+        cluster.injectFault(
+                Fault.LinkAction.dropMessages(Scope.EVERYTHING, Fault.Direction.OUTBOUND)
+                        .restrictToType(PeerMessage.FrontierMessage.class),
+                10 * SECOND,
+                0);
         if (restartsFirst) {
             cluster.cutLinks(5 * SECOND, 0, 1, 2);
             cluster.runFor(SECOND);
@@ -245,6 +250,7 @@ class ShardLossTest {
         SimulatedNode second = cluster.getNode(1);
         second.killNode();
         second.remountVolume();
+        cluster.injectFault(Fault.LinkAction.dropMessages(Scope.EVERYTHING, Fault.Direction.INBOUND), SECOND, 1);
         second.startNode();
         assertThatIllegalArgumentException().isThrownBy(() -> cluster.runFor(15 * SECOND));
         second.killNode();
