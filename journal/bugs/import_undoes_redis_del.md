@@ -8,7 +8,6 @@
   admit an item before that tombstone reaches it. While an import is unfinished, `DEL` therefore waits until the frontier has
   passed its tombstone, then until it has passed that moment, and deletes the imported fields in a second scan.
 - **Cost:** One more write for each key of a `DEL`, one read for each imported item with a sort key, and two waits for the
-  frontier in a `DEL` while an import is unfinished; not measured. No format changes. An origin that a partition separates
-  from the `DEL`, and that keeps taking the import's writes, does not see the tombstone; its fields survive as concurrent
-  ones do.
+  frontier in a `DEL` while an import is unfinished; not measured. No format changes. See also
+  [import_across_partition_undoes_del](import_across_partition_undoes_del.md).
 - **Test:** `KeyDeletionTest.winsOverTheFieldsThatAnImportWritesDuringItAndAfterIt`.

@@ -11,6 +11,7 @@ import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.backup.PurgeHolds;
 import io.causalkv.protocol.message.PurgeHold;
@@ -203,9 +204,24 @@ final class KeyDeletion {
                 execution.getSession().getContext().getMaxPosition(),
                 FRONTIER_POLL_COUNT,
                 _ -> awaitFrontier(execution.getEngine().getClusterTimeMicros(), FRONTIER_POLL_COUNT, frontier -> {
+                    partitions.forEach(partition -> checkReplicasReached(partition.start(), frontier));
                     importFrontier = frontier;
                     startPass();
                 }));
+    }
+
+    /** Two replicas that the frontier omits may be cut off together, and commit imported fields without the tombstone. */
+    private void checkReplicasReached(Key key, Context frontier) {
+        Shard shard = Objects.requireNonNull(execution.getEngine().getMap()).findShard(key.getLocator());
+        long cappedCount = Objects.requireNonNull(shard).members().stream()
+                .filter(member -> frontier.hasCap(member.nodeId()))
+                .count();
+        if (cappedCount > 1) {
+            throw new InvalidInputException(
+                    ErrorCode.UNREACHABLE,
+                    cappedCount + " replicas of key " + key + " are unreachable, and may take the fields of an"
+                            + " unfinished import; repeat the command when they have returned or the import has ended");
+        }
     }
 
     private void awaitFrontier(long minTimestamp, int pollCount, Consumer<Context> continuation) {

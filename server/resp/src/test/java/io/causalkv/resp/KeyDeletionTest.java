@@ -86,8 +86,7 @@ class KeyDeletionTest {
     @Test
     void winsOverTheFieldsThatAnImportWritesDuringItAndAfterIt() throws Exception {
         ClusterMap map = cluster.getMap();
-        Function<Node, NodeConnection> connector = node -> NodeConnection.openConnection(
-                Endpoint.ofNode(map.getClusterId(), node), null, "", "", Duration.ofSeconds(30));
+        Function<Node, NodeConnection> connector = createConnector(map);
         String key = TestClusters.findKeyWithoutReplicaAt(map, "e");
         Key deleted = RedisKeys.toStringKey(key.getBytes(StandardCharsets.UTF_8));
         try (var holds = new ClusterHolds(map, connector, "");
@@ -121,7 +120,7 @@ class KeyDeletionTest {
     }
 
     @Test
-    @Order(Integer.MAX_VALUE)
+    @Order(Integer.MAX_VALUE - 1)
     void deletesAStringWhoseNewestWriteIsUnreachable() throws Exception {
         String key = TestClusters.findKeyWithoutReplicaAt(cluster.getMap(), "e");
         String token;
@@ -147,6 +146,32 @@ class KeyDeletionTest {
                 return client.readToEnd().matches("(\\+OK\r\n){2}:[01]\r\n\\$-1\r\n");
             }
         });
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void failsDuringAnImportWhileTwoReplicasMayTakeItsWritesUnseen() throws Exception {
+        ClusterMap map = cluster.getMap();
+        if (cluster.listFaults().isEmpty()) {
+            cluster.injectFaults(List.of(Fault.of(FaultAction.KILL, "site:a"), Fault.of(FaultAction.KILL, "site:b")));
+        }
+        String command = "DEL " + TestClusters.findKeyWithoutReplicaAt(map, "e");
+        int survivorPort = TestClusters.getPort(cluster, "c");
+        TestClusters.runUntilSuccess(survivorPort, command);
+
+        try (var holds = new ClusterHolds(map, createConnector(map), "");
+                var client = new RawClient(survivorPort)) {
+            long timestamp = holds.findTimestampBefore(System.nanoTime());
+            holds.createHold("unseen", timestamp, timestamp, 1);
+
+            TestClusters.waitUntil(
+                    () -> client.runLine(command).startsWith("-UNREACHABLE (retryable, indeterminate) 2 replicas"));
+        }
+    }
+
+    private static Function<Node, NodeConnection> createConnector(ClusterMap map) {
+        return node -> NodeConnection.openConnection(
+                Endpoint.ofNode(map.getClusterId(), node), null, "", "", Duration.ofSeconds(30));
     }
 
     private static void importItem(NodeConnection origin, Key key, long timestamp) throws Exception {
