@@ -6,11 +6,11 @@
 - **Cause:** A write inside an open gap stays in the unsettled table until all members have merged the gap, and counted toward the
   limit for client writes.
 - **Fix:** That of [undecided_writes_fill_table](undecided_writes_fill_table.md). It is partial here: the writes of further
-  crashes in one outage still add up, and at 2.5 times the limit the refusals return. To remove that, transfers would have to take
+  crashes in one outage still add up, and at 1.5 times the limit the refusals return. To remove that, transfers would have to take
   the values of such writes from the store.
 - **Cost:** As there.
 - **Test:** `StalledWriteTest.acceptsWritesWhileWritesInsideGapsFillTheTable`.
-- **Still open:** With 30 MiB in flight at each crash and a limit of 51 MiB, the refusals now begin after the fifth crash.
+- **Still open:** The refusals return after a few crashes with 30 MiB in flight each; `testing/known-bugs/run gap_writes_fill_table`.
 - **Tried:** Letting `OriginStream.trySettle` store a committed write of an open gap. That empties the table in the test above, and
   passed 1,500 seeds and the scripts for gaps. Of 600 seeds of `HIDDEN_ROLLBACK` from 54200000, 10 failed with `NOT_VISIBLE` instead
   of 9; the further one, 54200282, was not traced. It was not adopted, because a transfer could then no longer tell a peer that

@@ -65,18 +65,35 @@ class StalledWriteTest {
 
     @Test
     void acceptsWritesWhileWritesInsideGapsFillTheTable() {
-        ScriptedCluster cluster = startCluster(List.of(List.of(0, 1, 2)));
-        cluster.injectFault(NodeAction.KILL, OUTAGE_MICROS, 2);
-        cluster.runFor(3 * SECOND);
-        for (int crashCount = 0; crashCount < 2; crashCount++) {
-            sendUndecidedBurst(cluster, 0);
-            cluster.injectFault(NodeAction.KILL, 500 * MILLISECOND, 0);
-            cluster.runFor(8 * SECOND);
-        }
+        ScriptedCluster cluster = crashOriginBesideDeadReplica(2);
 
         assertThat(cluster.getDiagnostics(1).getUnsettledBytes()).isGreaterThan(MAX_UNSETTLED_BYTES);
         assertThat(cluster.sendRequest(0, cluster.createPut(KEY))).isInstanceOf(Reply.Done.class);
         assertThat(cluster.sendRequest(1, cluster.createPut(KEY))).isInstanceOf(Reply.Done.class);
+    }
+
+    @Test
+    void refusesWritesOnceStalledWritesExceedOneAndAHalfTimesTheLimit() {
+        ScriptedCluster cluster = crashOriginBesideDeadReplica(3);
+
+        assertThat(cluster.getDiagnostics(1).getUnsettledBytes())
+                .isBetween(MAX_UNSETTLED_BYTES * 3L / 2, MAX_UNSETTLED_BYTES * 2L);
+        assertThat(cluster.sendRequest(1, cluster.createPut(KEY)))
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.OVERLOADED));
+    }
+
+    private static ScriptedCluster crashOriginBesideDeadReplica(int crashCount) {
+        ScriptedCluster cluster = startCluster(List.of(List.of(0, 1, 2)));
+        cluster.injectFault(NodeAction.KILL, OUTAGE_MICROS, 2);
+        cluster.runFor(3 * SECOND);
+        for (int crashIndex = 0; crashIndex < crashCount; crashIndex++) {
+            sendUndecidedBurst(cluster, 0);
+            cluster.injectFault(NodeAction.KILL, 500 * MILLISECOND, 0);
+            cluster.runFor(8 * SECOND);
+        }
+        return cluster;
     }
 
     private static ScriptedCluster startCluster(List<List<Integer>> replicaSets) {

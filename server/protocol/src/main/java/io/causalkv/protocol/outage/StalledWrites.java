@@ -35,13 +35,13 @@ public final class StalledWrites {
     }
 
     /**
-     * Returns whether the unsettled writes that are not stalled exceed {@code maxBytes}. At most one and a half times
-     * {@code maxUnsettledBytes} are left out, so that the table stays below the limit for replication.
+     * Returns whether the unsettled writes that are not stalled exceed {@code maxBytes}. At most half of {@code
+     * maxUnsettledBytes} is left out, since checkpoints and the store's buffers need the rest of the heap.
      */
     public boolean exceedsUnsettledLimit(long maxBytes) {
         long excessBytes = node.state().getUnsettledBytes() - maxBytes;
         return excessBytes > 0
-                && (excessBytes > node.config().maxUnsettledBytes() * 3 / 2 || excessBytes > getStalledBytes());
+                && (excessBytes > node.config().maxUnsettledBytes() / 2 || excessBytes > getStalledBytes());
     }
 
     /** Returns whether hidden writes have used their share of the table, counting those that the frontier has not passed. */
