@@ -3,6 +3,7 @@ package io.causalkv.simulator;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Cap;
@@ -31,14 +32,24 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults that hit while an earlier one is being repaired. Shard 0 is on the nodes 0, 1 and 2. */
+@ParameterizedClass
+@ValueSource(ints = {2, 3})
 class CompoundFaultTest {
     private static final Key KEY = ScriptedCluster.getKeys(0).getFirst();
     private static final long OUTAGE_MICROS = 20 * SECOND;
 
-    private final ScriptedCluster cluster = ScriptedCluster.startWithoutResubmissions(
-            ScriptedCluster.createMap(List.of(List.of(0, 1, 2), List.of(0, 2, 3, 4))));
+    private final int featureLevel;
+    private final ScriptedCluster cluster;
+
+    CompoundFaultTest(int featureLevel) {
+        this.featureLevel = featureLevel;
+        cluster = ScriptedCluster.startWithShortVersionAge(
+                ScriptedCluster.createMap(List.of(List.of(0, 1, 2), List.of(0, 2, 3, 4))), featureLevel);
+    }
 
     @Test
     void showsHandedOffWriteAtOriginThatCatchesUpFromPeersWithoutItsGap() {
@@ -61,6 +72,7 @@ class CompoundFaultTest {
     /** Node 0 keeps its gap open, because it gets no status after it has requested a transfer. */
     @Test
     void showsHandedOffWriteAtOriginThatCatchesUpFromPeersThatHaveClosedItsGap() {
+        assumeTrue(featureLevel == 2, "at featureLevel=3 a resubmission replaces the write before its origin returns");
         Request.Write write = cluster.createPut(KEY);
         Context written = ((Reply.Done) cluster.sendRequest(0, write)).context();
         cluster.injectFault(NodeAction.POWER_LOSS, 2500 * MILLISECOND, 0);

@@ -94,8 +94,12 @@ final class ScriptedCluster {
      * feature level 2 makes no exception for resubmissions.
      */
     static ScriptedCluster startWithoutResubmissions(ClusterMap map) {
+        return startWithShortVersionAge(map, 2);
+    }
+
+    static ScriptedCluster startWithShortVersionAge(ClusterMap map, int featureLevel) {
         return startCluster(
-                map.withProperties(map.getProperties().withFeatureLevel(2)),
+                map.withProperties(map.getProperties().withFeatureLevel(featureLevel)),
                 createConfig(600 * MILLISECOND, 256 << 10, 16));
     }
 
