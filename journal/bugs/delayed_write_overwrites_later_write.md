@@ -7,4 +7,4 @@
   so a refusal would end every such write. It would not help either if the end of the input arrives after the write. The Java
   client assigns its own versions, and is not affected.
 - **Cost:** None.
-- **Test:** None yet.
+- **Test:** `testing/known-bugs/run delayed_write_overwrites_later_write`, which is expected to fail.

@@ -1,6 +1,6 @@
 # Under writes of 4 MB, a pause of 1.5 s of one node stops another with OutOfMemoryError
 
-- **Found by:** an independent tester (a model), on node processes. Line numbers are those of commit c407f588.
+- **Found by:** an independent tester (a model), on node processes. Line numbers are those of commit 87065ccd.
 - **Status:** open. No fix has been tried yet.
 - **Trigger:** five sites at the default sizes of a 1 GiB host (heap 307 MiB, storage 205 MiB). One client at each site keeps 8 puts of 4 MB in
   flight. Every 3 s, one node is paused for 1.5 s. Variant: `--site-count 3 --reader-count 2` also reads one partition of 60 MB.

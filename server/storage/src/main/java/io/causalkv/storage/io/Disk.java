@@ -163,6 +163,11 @@ public final class Disk {
         return freeBytes;
     }
 
+    /** Returns the free bytes above the level at which the volume counts as nearly full, which may be negative. */
+    long getSpareBytes() {
+        return freeBytes - minFreeBytes;
+    }
+
     public boolean isNearlyFull() {
         return freeBytes < minFreeBytes || freeBytes == 0;
     }

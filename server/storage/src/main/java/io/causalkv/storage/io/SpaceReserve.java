@@ -56,11 +56,11 @@ public final class SpaceReserve {
         disk.measureFreeSpace();
     }
 
-    /** Restores the full size, if the volume then still has the space for a start. A failure is only logged. */
+    /** Restores the full size, if that leaves the space for a start above {@code minFreeDiskBytes}. A failure is only logged. */
     public void refillReserve() {
         long fullBytes = START_COUNT * bytesPerStart;
         long missingBytes = fullBytes - file.toFile().length();
-        if (missingBytes <= 0 || disk.getFreeBytes() < missingBytes + bytesPerStart) {
+        if (missingBytes <= 0 || disk.getSpareBytes() < missingBytes + bytesPerStart) {
             return;
         }
         try {
