@@ -95,6 +95,15 @@ final class OutagePolicy {
                 : Verdict.CANNOT_SUCCEED;
     }
 
+    /** Returns whether a request for any node began at {@code startMicros} in a known outage, and no probe has succeeded. */
+    static boolean isClusterUnreachable(Dispatcher dispatcher, long startMicros, long nowMicros) {
+        return dispatcher.view.wasExpiredAt(startMicros)
+                && nowMicros - startMicros >= PROBE_WAIT_MICROS
+                && dispatcher.links.getLinks().stream()
+                        .noneMatch(link -> link.isReturning(nowMicros)
+                                || (link.isUsable() && link.getStateAgeMicros(nowMicros) < FAILOVER_MICROS));
+    }
+
     /** Returns whether both the cluster and this client's own probes find all replicas but {@code survivor} down. */
     static boolean isSoleSurvivor(Operation operation, Shard target, Binding route, NodeLink survivor, long nowMicros) {
         ClusterView view = operation.dispatcher.view;

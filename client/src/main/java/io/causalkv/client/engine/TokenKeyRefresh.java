@@ -34,7 +34,9 @@ final class TokenKeyRefresh implements PolledTask {
         Failure failure = dispatcher.getTerminalFailure();
         if (dispatcher.tokenKeys.getReplyCount() > initialReplyCount) {
             failure = dispatcher.tokenKeys.getRefusal();
-        } else if (failure == null && nowMicros >= deadlineMicros) {
+        } else if (failure == null
+                && (nowMicros >= deadlineMicros
+                        || OutagePolicy.isClusterUnreachable(dispatcher, startMicros, nowMicros))) {
             failure = new Failure(ErrorCode.UNREACHABLE, "no node has supplied the current token keys");
         } else if (failure == null) {
             // The fetch follows the reply to a ping.

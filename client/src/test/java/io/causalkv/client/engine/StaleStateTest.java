@@ -142,9 +142,29 @@ class StaleStateTest extends EngineFixture {
         assertThat(refresh.getFailure().code()).isEqualTo(ErrorCode.UNREACHABLE);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"STOPPED", "SILENT"})
+    void failsAKeyRefreshQuicklyOnlyDuringAKnownOutage(Mode mode) {
+        engine.watchTokenKeys(
+                Callback.of(keys -> {}, failure -> assertThat(failure).isNull()));
+        serveTokenKeys(new byte[] {1});
+        cluster.nodes.forEach(node -> node.mode = mode);
+        Outcome<Boolean> refresh = cluster.runOperation(callback -> engine.refreshTokenKeys(Long.MAX_VALUE, callback));
+        assertThat(refresh.latencyMicros).isGreaterThan(3_000_000);
+
+        refresh = cluster.runOperation(callback -> engine.refreshTokenKeys(Long.MAX_VALUE, callback));
+
+        assertThat(refresh.getFailure().code()).isEqualTo(ErrorCode.UNREACHABLE);
+        assertThat(refresh.latencyMicros).isLessThan(250_000);
+        cluster.nodes.forEach(node -> node.mode = Mode.UP);
+        cluster.runFor(3_000_000);
+        refresh = cluster.runOperation(callback -> engine.refreshTokenKeys(Long.MAX_VALUE, callback));
+        assertThat(refresh.getResult()).isTrue();
+    }
+
     private void serveTokenKeys(byte[] payload) {
-        cluster.nodes.get(0).interceptor =
-                request -> request instanceof Request.Admin ? new Reply.AdminResult(request.id(), payload) : null;
+        cluster.nodes.forEach(node -> node.interceptor =
+                request -> request instanceof Request.Admin ? new Reply.AdminResult(request.id(), payload) : null);
     }
 
     private void addHome() {
