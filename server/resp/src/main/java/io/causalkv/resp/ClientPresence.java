@@ -46,6 +46,9 @@ final class ClientPresence {
     /** The time of a reply for which the reset may not have arrived yet. */
     private long probeNanos = NONE;
 
+    /** The time of the last reply that the open socket is known to have answered with no reset. */
+    private long confirmedProbeNanos = Long.MIN_VALUE;
+
     /** Since when the socket has been read without interruption. */
     private long readingSinceNanos;
 
@@ -91,10 +94,12 @@ final class ClientPresence {
         if (contactNanos == NONE || closed) {
             return;
         }
+        boolean isDraining = isOpenAfterShortPause() && pauseFinder.get() != null;
         long nowNanos = clock.getAsLong();
         if (nowNanos - probeNanos >= PROBE_NANOS) {
-            setContactTime(inputEnded ? probeNanos : NONE);
-            acceptsReplies = true;
+            confirmedProbeNanos = isDraining ? probeNanos : confirmedProbeNanos;
+            setContactTime(inputEnded || isDraining ? probeNanos : NONE);
+            acceptsReplies = !isDraining;
         }
         probeNanos = Math.min(probeNanos, nowNanos);
     }
@@ -103,7 +108,7 @@ final class ClientPresence {
     void detectPause() {
         Pause pause = pauseFinder.get();
         if (pause != null) {
-            limitContactTime(pause.startNanos());
+            limitContactTime(Math.max(pause.startNanos(), confirmedProbeNanos));
             afterLongPause |= pause.durationNanos() > MAX_AGE_NANOS;
         } else if (isOpenAfterShortPause() && clock.getAsLong() - readingSinceNanos >= READ_TO_END_NANOS) {
             setContactTime(NONE);

@@ -46,6 +46,35 @@ class ClientPresenceTest {
     }
 
     @Test
+    void keepsAnUnreadOpenSocketThatAcceptsRepliesAfterAShortPause() {
+        presence.recordReading(false);
+        pauseLoop(4300);
+        for (int count = 0; count < 50; count++) {
+            assertThat(presence.hasExpired()).isFalse();
+            runLoop(40);
+            presence.recordSentReply();
+        }
+
+        assertThat(presence.mayHaveLeft()).isFalse();
+    }
+
+    @Test
+    void datesASecondPauseAtTheLastConfirmedReply() {
+        presence.recordReading(false);
+        pauseLoop(4000);
+        presence.detectPause();
+        long replyMicros = getMicros();
+        presence.recordSentReply();
+        runLoop(520);
+        presence.recordSentReply();
+
+        pauseLoop(2000);
+
+        assertThat(presence.limitVersionTime(getMicros())).isEqualTo(replyMicros);
+        assertThat(presence.mayHaveLeft()).isTrue();
+    }
+
+    @Test
     void keepsAHalfClosedClientForAsLongAsItAcceptsReplies() {
         presence.recordEndOfInput();
         for (int count = 0; count < 100; count++) {
