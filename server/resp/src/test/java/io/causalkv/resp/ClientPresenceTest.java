@@ -26,6 +26,13 @@ class ClientPresenceTest {
 
         assertThat(presence.hasExpired()).isFalse();
         assertThat(presence.limitVersionTime(getMicros())).isEqualTo(getMicros());
+
+        pauseLoop(4000);
+        assertThat(presence.hasExpired()).isFalse();
+        runLoop(1000);
+
+        assertThat(presence.hasExpired()).isFalse();
+        assertThat(presence.limitVersionTime(getMicros())).isEqualTo(getMicros());
     }
 
     @Test
