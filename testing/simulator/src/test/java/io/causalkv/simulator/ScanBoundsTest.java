@@ -14,6 +14,7 @@ import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.simulator.oracle.WriteLedger;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -83,6 +84,34 @@ final class ScanBoundsTest {
 
         assertThat(cluster.getNode(0).findRow(unusedKey)).isNull();
         assertThat(getPage(reply).items()).extracting(Reply.Item::sortKey).containsExactly(unusedKey.getSortKey());
+    }
+
+    @Test
+    void refusesARangeForItsSizeOnlyUntilItsItemsAreDeleted() {
+        startCluster(ProtocolConfig.DEFAULT);
+        List<Key> keys = KEYS.subList(0, 18);
+        WriteLedger ledger = cluster.testbed.ledger();
+        for (Key key : keys) {
+            byte[] value = ledger.beginPut(ledger.createEmptyPast(), key, Limits.MAX_VALUE_BYTES)
+                    .getValue();
+            var put = new Request.Write(
+                    0, key, value, createVersion(cluster.getCluster().getTrueTimeMicros()), Context.EMPTY);
+            ledger.handleWriteSent(put);
+            assertThat(cluster.sendRequest(0, put)).isInstanceOf(Reply.Done.class);
+            cluster.runUntil(() -> cluster.getDiagnostics(0).getUnsettledBytes() == 0, 5 * SECOND);
+        }
+        assertThat(((Reply.Failure) cluster.sendRequest(0, createRangeRead(Context.EMPTY, 10))).code())
+                .isEqualTo(ErrorCode.FRAME_TOO_LARGE);
+        delaySettling();
+        sendWrites(keys, true);
+
+        Reply reply = cluster.sendRequest(0, createRangeRead(Context.EMPTY, 10));
+
+        assertThat(((Reply.Failure) reply).code().isRetryable()).isTrue();
+        cluster.runUntil(() -> cluster.getDiagnostics(0).getUnsettledBytes() == 0, 5 * SECOND);
+        assertThat(getPage(cluster.sendRequest(0, createRangeRead(Context.EMPTY, 10)))
+                        .items())
+                .isEmpty();
     }
 
     @Test

@@ -135,7 +135,7 @@ public final class ScanService {
         }
 
         private void readPage(Replica replica, StoredRange stored) {
-            Refusal refusal = reserveMemory(stored);
+            Refusal refusal = reserveMemory(replica, stored);
             refusal = refusal != null ? refusal : admission.beginDiskRead(request);
             if (refusal != null) {
                 refuseRead(stored, refusal);
@@ -173,9 +173,17 @@ public final class ScanService {
             return key -> missing == null || !missing.removeKey(key);
         }
 
-        private @Nullable Refusal reserveMemory(StoredRange stored) {
+        private @Nullable Refusal reserveMemory(Replica replica, StoredRange stored) {
             if (stored.getItemBytes() > Limits.MAX_RANGE_BYTES) {
-                return RangeSnapshots.refuseForSize();
+                long minItemBytes =
+                        stored.computeMinItemBytes(replica.getTable().getVersionsByKey(partition));
+                return minItemBytes > Limits.MAX_RANGE_BYTES
+                        ? RangeSnapshots.refuseForSize()
+                        : new Refusal(
+                                ErrorCode.OVERLOADED,
+                                "the range fits a snapshot only after node " + node.id()
+                                        + " has stored its recent writes",
+                                true);
             }
             return stored.getMetadataBytes() <= MAX_METADATA_BYTES
                             && tryReserve(partitionKeyBytes + stored.getHeapBytes())

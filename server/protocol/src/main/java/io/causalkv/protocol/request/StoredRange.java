@@ -8,11 +8,13 @@ import io.causalkv.core.context.Dot;
 import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.protocol.state.RowWatchers;
+import io.causalkv.protocol.state.VersionList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -141,6 +143,26 @@ final class StoredRange implements RowWatchers.Watcher {
     /** Returns the size of the items, as {@link Limits#MAX_RANGE_BYTES} counts it. */
     long getItemBytes() {
         return itemBytes;
+    }
+
+    /** Returns the size that the items would have if each took its smallest version in {@code unsettledByKey}. */
+    long computeMinItemBytes(Map<Key, VersionList> unsettledByKey) {
+        long minBytes = itemBytes;
+        for (Map.Entry<Key, VersionList> unsettled : unsettledByKey.entrySet()) {
+            byte[] sortKey = unsettled.getKey().getSortKey();
+            StoredVersion stored = range.containsKey(unsettled.getKey()) ? versionsBySortKey.get(sortKey) : null;
+            if (stored != null && stored.value != null) {
+                long storedBytes = Limits.computeItemBytes(sortKey.length, stored.value.length);
+                long smallestBytes = storedBytes;
+                for (int index = 0; index < unsettled.getValue().size(); index++) {
+                    byte[] value = unsettled.getValue().get(index).getEntry().value();
+                    smallestBytes = Math.min(
+                            smallestBytes, value == null ? 0 : Limits.computeItemBytes(sortKey.length, value.length));
+                }
+                minBytes -= storedBytes - smallestBytes;
+            }
+        }
+        return minBytes;
     }
 
     /** Returns the heap of everything but the items. */
