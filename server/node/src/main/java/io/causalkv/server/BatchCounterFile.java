@@ -1,5 +1,7 @@
 package io.causalkv.server;
 
+import static io.causalkv.server.CounterBlock.BLOCK_BYTES;
+
 import io.causalkv.protocol.host.BatchCounter;
 import io.causalkv.storage.io.Disk;
 import java.io.IOException;
@@ -9,48 +11,49 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the {@link BatchCounter} in a file of two blocks, which are overwritten in turn. A torn write therefore leaves the
- * previous counter, and no write needs free space. Each block has a generation number, the counter and a CRC-32C.
+ * previous counter, and no write needs free space. Each {@link CounterBlock} goes to the {@link VolatileCounterFile} first.
  * Not thread-safe.
  */
 final class BatchCounterFile implements AutoCloseable {
-    static final int BLOCK_BYTES = 4096;
-
     private static final Logger LOGGER = LoggerFactory.getLogger(BatchCounterFile.class);
     private static final int BLOCK_COUNT = 2;
-    private static final int CHECKSUM_OFFSET = 6 * Long.BYTES;
 
     private final Path file;
     private final Duration retryDelay;
+    private final VolatileCounterFile volatileFile;
+    private final BatchCounter initialCounter;
+    private final boolean initialCounterDurable;
 
-    private BatchCounter initialCounter = BatchCounter.EMPTY;
     /** That of the newest intact block, or -1. A generation is in the block with its parity. */
-    private long generation = -1;
+    private long generation;
 
     private @Nullable FileChannel channel;
     private long retryAtNanos = System.nanoTime();
 
-    /** Reads {@code file}, if it exists. After a failed write, writes are skipped for {@code retryDelay}. Blocks. */
-    BatchCounterFile(Path file, Duration retryDelay) throws IOException {
+    /**
+     * Reads {@code file} and its copy below {@code memoryDirectory}, if they exist. After a failed write, writes to
+     * {@code file} are skipped for {@code retryDelay}. Blocks.
+     */
+    BatchCounterFile(Path file, Path memoryDirectory, Duration retryDelay) throws IOException {
         this.file = file;
         this.retryDelay = retryDelay;
-        byte[] bytes = Disk.readFileOrEmpty(file);
-        for (int offset = 0; offset + BLOCK_BYTES <= bytes.length; offset += BLOCK_BYTES) {
-            ByteBuffer block = ByteBuffer.wrap(bytes).slice(offset, BLOCK_BYTES);
-            if (block.getInt(CHECKSUM_OFFSET) == computeChecksum(block) && block.getLong(0) > generation) {
-                generation = block.getLong();
-                initialCounter = new BatchCounter(
-                        block.getLong(), block.getLong(), block.getLong(), block.getLong(), block.getLong());
-            }
-        }
-        if (generation < 0 && Files.exists(file)) {
+        CounterBlock durableBlock = CounterBlock.findNewestBlock(Disk.readFileOrEmpty(file));
+        if (durableBlock == null && Files.exists(file)) {
             LOGGER.warn("event=batch_counter_damaged file={}", file);
+        }
+        generation = durableBlock == null ? -1 : durableBlock.generation();
+        volatileFile = new VolatileCounterFile(memoryDirectory, file);
+        initialCounter = selectCounter(durableBlock, volatileFile.getInitialBlock());
+        initialCounterDurable =
+                durableBlock == null || durableBlock.counter().equals(initialCounter.withUnverifiedTime(0));
+        if (durableBlock != null && initialCounter.unverifiedTimeMicros() == BatchCounter.UNVERIFIED) {
+            LOGGER.info("event=batch_counter_unverified file={} volatile_file={}", file, volatileFile.getPath());
         }
     }
 
@@ -58,13 +61,20 @@ final class BatchCounterFile implements AutoCloseable {
         return initialCounter;
     }
 
+    boolean isInitialCounterDurable() {
+        return initialCounterDurable;
+    }
+
     /** Blocks until {@code counter} is durable. A failure is logged, and leaves an earlier counter in the file. */
     void writeCounter(BatchCounter counter) {
+        volatileFile.writeBlock(new CounterBlock(generation + 1, counter));
         if (System.nanoTime() - retryAtNanos < 0) {
             return;
         }
         try {
-            writeBlock(encodeBlock(generation + 1, counter), Math.floorMod(generation + 1, BLOCK_COUNT) * BLOCK_BYTES);
+            writeBlock(
+                    new CounterBlock(generation + 1, counter.withUnverifiedTime(0)).encodeBlock(),
+                    Math.floorMod(generation + 1, BLOCK_COUNT) * BLOCK_BYTES);
             generation++;
         } catch (IOException e) {
             retryAtNanos = System.nanoTime() + retryDelay.toNanos();
@@ -78,9 +88,24 @@ final class BatchCounterFile implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        volatileFile.close();
         if (channel != null) {
             channel.close();
         }
+    }
+
+    /** A crash or a failed write leaves the volatile block one generation ahead. Any further, the durable one is an old copy. */
+    private static BatchCounter selectCounter(
+            @Nullable CounterBlock durableBlock, @Nullable CounterBlock volatileBlock) {
+        if (durableBlock == null) {
+            return BatchCounter.EMPTY;
+        }
+        if (volatileBlock == null || volatileBlock.generation() < durableBlock.generation()) {
+            return durableBlock.counter().withUnverifiedTime(BatchCounter.UNVERIFIED);
+        }
+        return volatileBlock.generation() <= durableBlock.generation() + 1
+                ? volatileBlock.counter()
+                : volatileBlock.counter().withUnverifiedTime(BatchCounter.UNVERIFIED);
     }
 
     private void writeBlock(ByteBuffer block, int offset) throws IOException {
@@ -97,22 +122,5 @@ final class BatchCounterFile implements AutoCloseable {
         while (block.hasRemaining()) {
             channel.write(block, offset + block.position());
         }
-    }
-
-    private static ByteBuffer encodeBlock(long generation, BatchCounter counter) {
-        ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES)
-                .putLong(generation)
-                .putLong(counter.diskId())
-                .putLong(counter.sequence())
-                .putLong(counter.primaryDiskId())
-                .putLong(counter.primarySequence())
-                .putLong(counter.timeMicros());
-        return block.putInt(computeChecksum(block)).clear();
-    }
-
-    private static int computeChecksum(ByteBuffer block) {
-        var checksum = new CRC32C();
-        checksum.update(block.slice(0, CHECKSUM_OFFSET));
-        return (int) checksum.getValue();
     }
 }

@@ -43,7 +43,8 @@ final class HostRecordFile implements HostRecordStore, AutoCloseable {
         this.blockingExecutor = blockingExecutor;
         this.nodeExecutor = nodeExecutor;
         initialRecord = readRecord(file);
-        counterFile = new BatchCounterFile(counterPath, COUNTER_RETRY_DELAY);
+        counterFile =
+                new BatchCounterFile(counterPath, VolatileCounterFile.SHARED_MEMORY_DIRECTORY, COUNTER_RETRY_DELAY);
     }
 
     /** Reads or creates the file. Returns null if it does not exist and cannot be created. Blocks. */
@@ -92,6 +93,11 @@ final class HostRecordFile implements HostRecordStore, AutoCloseable {
     @Override
     public BatchCounter getInitialCounter() {
         return counterFile.getInitialCounter();
+    }
+
+    @Override
+    public boolean isInitialCounterDurable() {
+        return counterFile.isInitialCounterDurable();
     }
 
     @Override

@@ -14,6 +14,9 @@ public interface HostRecordStore {
     /** Returns what the node's earlier starts have saved, or {@link BatchCounter#EMPTY}. */
     BatchCounter getInitialCounter();
 
+    /** Returns false if only the machine's memory has the initial counter: after a crash during its write, or a rollback. */
+    boolean isInitialCounterDurable();
+
     /**
      * Replaces the counter, and runs {@code onFinished} on the node's thread once that is durable or has failed. A failure
      * leaves an earlier counter. At most one call is in flight.

@@ -82,6 +82,12 @@ public final class DiskTracker {
                 ? primaryDiskId != NO_DISK || state.getReplicas().stream().anyMatch(Replica::isInitialized)
                 : hasOpenStream;
         boolean isRolledBack = isOldCopy || (!isPrimary && isSuperseded);
+        if (store == null) {
+            counter = counter.withUnverifiedTime(0);
+        } else if ((isOldCopy && !store.isInitialCounterDurable())
+                || counter.unverifiedTimeMicros() == BatchCounter.UNVERIFIED) {
+            counter = counter.withUnverifiedTime(Math.max(counter.timeMicros(), state.getHighestOwnPosition()));
+        }
         if (isReturning || isOldCopy) {
             NodeSet lackedIds = isPrimary && !isRolledBack ? acknowledgedOriginIds : NodeSet.EMPTY;
             state.getReplicas().forEach(replica -> stageRemount(replica, lackedIds));
@@ -108,6 +114,15 @@ public final class DiskTracker {
             canSave = true;
             saveRecord();
         });
+    }
+
+    /**
+     * Returns a cluster time up to which the node's local records, in the volume and outside it, may be from an image of the
+     * whole machine, or 0. A start sets it to the end of those records if the machine's memory does not confirm them, as after a
+     * reboot, or proves them old. Any other start keeps it. Cluster time resumes at or above it.
+     */
+    public long getUnverifiedTimeMicros() {
+        return counter.unverifiedTimeMicros();
     }
 
     /** Returns whether this node may count as a copy of the writes of {@code originId}. */
@@ -238,7 +253,8 @@ public final class DiskTracker {
                     host.log().getSequence(),
                     savedRecord.primaryDiskId(),
                     counter.getSequence(savedRecord.primaryDiskId()),
-                    Math.max(counter.timeMicros(), clock.getTimeMicros()));
+                    Math.max(counter.timeMicros(), clock.getTimeMicros()),
+                    counter.unverifiedTimeMicros());
             store.saveCounter(counter, onDurable);
         });
     }

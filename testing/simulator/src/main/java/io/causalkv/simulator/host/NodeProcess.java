@@ -156,6 +156,11 @@ final class NodeProcess {
                 return node.getBatchCounter();
             }
 
+            @Override
+            public boolean isInitialCounterDurable() {
+                return node.isCounterDurable();
+            }
+
             // The batch's latency includes this write. A crash before it can persist the batch without the counter.
             @Override
             public void saveCounter(BatchCounter counter, Runnable onFinished) {

@@ -72,6 +72,9 @@ public final class SimulatedNode {
     private @Nullable HostRecord hostRecord = HostRecord.EMPTY;
 
     private BatchCounter batchCounter = BatchCounter.EMPTY;
+    /** The copy in the machine's memory, or null after a reboot. */
+    private @Nullable BatchCounter volatileCounter;
+
     private boolean declaredDead;
     private boolean removedAsDead;
     /** The true time of the last rollback of the disk, or 0. The lost disk had nothing that is much later. */
@@ -155,6 +158,12 @@ public final class SimulatedNode {
     public void cutPower() {
         stopProcess();
         poweredOff = true;
+        clearMemory();
+    }
+
+    /** Discards what the stopped node has left in the machine's memory, as a reboot does. */
+    public void clearMemory() {
+        volatileCounter = null;
     }
 
     /** Undoes one {@link #killNode} or {@link #cutPower}. */
@@ -205,11 +214,12 @@ public final class SimulatedNode {
     public void replaceHost() {
         firstStartRecorded = false;
         hostRecord = HostRecord.EMPTY;
-        batchCounter = BatchCounter.EMPTY;
+        deleteBatchCounter();
     }
 
     /** Leaves the host record of the stopped node, as on a host that has never been able to write the counter. */
     public void deleteBatchCounter() {
+        clearMemory();
         batchCounter = BatchCounter.EMPTY;
     }
 
@@ -299,7 +309,7 @@ public final class SimulatedNode {
         mirroredPasts.clear();
     }
 
-    /** Takes an image of the whole machine, whose restoration the node cannot detect by itself. */
+    /** Takes an image of the whole machine, whose restoration the node cannot tell from a reboot. */
     public void takeBackup() {
         backup = disk.copyDisk();
         hostImage = new HostImage(hostRecord, batchCounter);
@@ -324,8 +334,16 @@ public final class SimulatedNode {
         return backup != null;
     }
 
-    /** Replaces the disk of the stopped node with its backup. */
+    /** Replaces the disk of the stopped node with its backup. An image of the whole machine is restored with a reboot. */
     public void restoreBackup() {
+        restoreBackupWithoutReboot();
+        if (hostImage != null) {
+            clearMemory();
+        }
+    }
+
+    /** As {@link #restoreBackup}, but the machine's memory stays, as when files are copied or a file system is rolled back. */
+    public void restoreBackupWithoutReboot() {
         replaceDisk(Objects.requireNonNull(backup, "backup").copyDisk());
         if (hostImage != null) {
             hostRecord = hostImage.record();
@@ -392,11 +410,18 @@ public final class SimulatedNode {
     }
 
     BatchCounter getBatchCounter() {
-        return batchCounter;
+        return batchCounter.equals(volatileCounter)
+                ? batchCounter
+                : Objects.requireNonNullElse(volatileCounter, batchCounter).withUnverifiedTime(BatchCounter.UNVERIFIED);
+    }
+
+    boolean isCounterDurable() {
+        return volatileCounter == null || volatileCounter.equals(batchCounter);
     }
 
     void setBatchCounter(BatchCounter counter) {
         batchCounter = counter;
+        volatileCounter = counter;
     }
 
     boolean isPoweredOff() {
