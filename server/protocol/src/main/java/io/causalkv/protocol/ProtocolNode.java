@@ -150,9 +150,10 @@ public final class ProtocolNode {
         antiEntropy = new AntiEntropy(node);
         handoffRequester = new HandoffRequester(node, frontier);
         handoffResponder = new HandoffResponder(node, streams, this::sendOrDeliver);
-        settler = new Settler(node.state(), handoffRequester);
+        settler = new Settler(node.state(), handoffRequester, node.getTimeoutMicros());
         // Handoffs need peers, which a node has not heard from during replay.
-        replaySettler = new Settler(node.state(), DotCoverage.createWithoutHandoffs(node.state()));
+        replaySettler =
+                new Settler(node.state(), DotCoverage.createWithoutHandoffs(node.state()), node.getTimeoutMicros());
         checkpointer = new Checkpointer(node.state(), host.log(), host.store());
         compactor = new ContextCompactor(node, handoffRequester);
         siteSession = new SiteSession(node, compactor, handoffRequester, verifier, maps, frontier);

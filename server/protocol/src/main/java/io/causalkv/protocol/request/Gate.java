@@ -24,9 +24,12 @@ final class Gate {
     private final Context context;
     private final Context frontier;
     private final long viewTimestamp;
+    private final long releasedPosition;
     private @Nullable Context view;
 
-    Gate(Replica replica, Context context, Context frontier) {
+    /** Writes up to {@code releasedPosition} are shown even if their dependencies exceed a cap of the view. */
+    Gate(Replica replica, Context context, Context frontier, long releasedPosition) {
+        this.releasedPosition = releasedPosition;
         this.replica = replica;
         this.context = context;
         this.frontier = frontier;
@@ -100,7 +103,8 @@ final class Gate {
                 return false;
             }
         }
-        if (frontier.containsLimits(dependencies)) {
+        if (frontier.containsLimits(dependencies)
+                || (write.getPosition() <= releasedPosition && dependencies.getEpoch() <= frontier.getEpoch())) {
             return true;
         }
         view = view != null ? view : frontier.uniteWith(context.removeDots());

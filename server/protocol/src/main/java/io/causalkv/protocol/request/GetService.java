@@ -12,6 +12,7 @@ import io.causalkv.protocol.message.MissingRows;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.outage.ContextCompactor;
+import io.causalkv.protocol.state.HiddenWriteRelease;
 import io.causalkv.protocol.state.Replica;
 import io.causalkv.protocol.state.UnsettledWrite;
 import java.util.List;
@@ -130,10 +131,13 @@ public final class GetService {
 
         private void selectWrite(Replica replica) {
             boolean repeats = isRepeat();
+            Context frontier =
+                    repeats ? node.state().getSettleFrontier() : node.state().getFrontier();
             var gate = new Gate(
                     replica,
                     context,
-                    repeats ? node.state().getSettleFrontier() : node.state().getFrontier());
+                    frontier,
+                    HiddenWriteRelease.computeVisiblePosition(node.getMap(), frontier, node.getTimeoutMicros()));
             selected = gate.selectWrite(
                     request.key(),
                     !repeats

@@ -14,6 +14,7 @@ import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.outage.ContextCompactor;
+import io.causalkv.protocol.state.HiddenWriteRelease;
 import io.causalkv.protocol.state.Replica;
 import io.causalkv.protocol.state.UnsettledWrite;
 import java.util.ArrayList;
@@ -291,8 +292,13 @@ public final class ScanService {
                     ? replica.getTable().getVersionsByKey(partition).size()
                     : 0;
             boolean showsOptional = round == 0 && !request.stable() && !stored.hasDiscardedTombstones();
-            var unsettled =
-                    new UnsettledRange(replica, partition, context, node.state().getFrontier());
+            Context frontier = node.state().getFrontier();
+            var unsettled = new UnsettledRange(
+                    replica,
+                    partition,
+                    context,
+                    frontier,
+                    HiddenWriteRelease.computeVisiblePosition(node.getMap(), frontier, node.getTimeoutMicros()));
             unsettled.selectWrites(
                     truncateRange(request.range(), stored.getNextKey()),
                     new UnsettledRange.Bounds(

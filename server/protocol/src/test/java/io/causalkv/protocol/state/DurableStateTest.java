@@ -49,7 +49,7 @@ class DurableStateTest {
         Context frontier = Context.of(0, 1000, List.of());
         state.applyRecord(new LogRecord.FrontierAdvanced(frontier, frontier));
 
-        new Settler(state, (dot, _) -> dot.position()).settleWrites(10);
+        new Settler(state, (dot, _) -> dot.position(), ProtocolConfig.DEFAULT.failureTimeoutMicros()).settleWrites(10);
 
         assertThat(state.getUnsettledBytes()).isZero();
         assertThat(state.exceedsReplicationLimit(0)).isTrue();

@@ -28,7 +28,8 @@ class SettlerTest {
     private final VersionStore store = host.toHost().store();
     private final DurableState state = new DurableState(
             0, StalledHost.MAP, ProtocolConfig.DEFAULT.withMaxUnsettledBytes(MAX_UNSETTLED_BYTES), store);
-    private final Settler settler = new Settler(state, DotCoverage.createWithoutHandoffs(state));
+    private final Settler settler =
+            new Settler(state, DotCoverage.createWithoutHandoffs(state), ProtocolConfig.DEFAULT.failureTimeoutMicros());
     private long position;
 
     @BeforeEach
