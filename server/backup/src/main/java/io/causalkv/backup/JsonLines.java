@@ -7,6 +7,7 @@ import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
 import io.causalkv.core.Utf8;
 import java.io.OutputStream;
+import java.io.Reader;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Locale;
@@ -56,6 +57,10 @@ final class JsonLines {
     static void parseLines(byte[] text, BiConsumer<Key, byte[]> consumer) throws InvalidLineException {
         int lineNumber = 1;
         try (JsonParser parser = MAPPER.createParser(text)) {
+            // Jackson reads other encodings through a decoder that replaces malformed text.
+            if (parser.streamReadInputSource() instanceof Reader) {
+                throw new IllegalArgumentException("the text is UTF-16 or UTF-32; convert the file to UTF-8");
+            }
             while (parser.nextToken() != null) {
                 lineNumber = parser.currentTokenLocation().getLineNr();
                 JsonNode line = MAPPER.readTree(parser);

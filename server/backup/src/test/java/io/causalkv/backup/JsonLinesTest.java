@@ -1,5 +1,6 @@
 package io.causalkv.backup;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -7,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import io.causalkv.backup.load.BlockSource;
 import io.causalkv.client.model.VersionedValue;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -70,6 +73,18 @@ class JsonLinesTest {
         assertThat(items).extracting(VersionedValue::version).isSorted();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-16", "UTF-16LE", "x-UTF-16LE-BOM", "UTF-32"})
+    void refusesAnotherEncodingInsteadOfReplacingItsUnpairedSurrogate(String charsetName) {
+        byte[] text = "{\"key\":\"k/1\",\"value\":\"\u4141x\"}".getBytes(Charset.forName(charsetName));
+        int index = new String(text, ISO_8859_1).indexOf("AA");
+        Arrays.fill(text, index, index + 2, (byte) 0xdc);
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> readItems(text))
+                .withMessageEndingWith("items.jsonl:1: the text is UTF-16 or UTF-32; convert the file to UTF-8");
+    }
+
     @Test
     void namesTheFirstInvalidLineOfALaterBlock() {
         assertThatIllegalArgumentException()
@@ -84,8 +99,12 @@ class JsonLinesTest {
     }
 
     private List<VersionedValue> readItems(String text) throws IOException {
+        return readItems(text.getBytes(UTF_8));
+    }
+
+    private List<VersionedValue> readItems(byte[] text) throws IOException {
         List<VersionedValue> items = new ArrayList<>();
-        try (var file = new JsonLinesFile(Files.writeString(directory.resolve("items.jsonl"), text), _ -> {})) {
+        try (var file = new JsonLinesFile(Files.write(directory.resolve("items.jsonl"), text), _ -> {})) {
             BlockSource source = file.toBlocks(1);
             source.readBlocks(IntStream.range(0, source.blockCount()).toArray())
                     .forEach(block -> items.addAll(block.items()));
