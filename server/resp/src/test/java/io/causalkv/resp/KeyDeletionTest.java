@@ -123,17 +123,24 @@ class KeyDeletionTest {
     @Order(Integer.MAX_VALUE - 1)
     void deletesAStringWhoseNewestWriteIsUnreachable() throws Exception {
         String key = TestClusters.findKeyWithoutReplicaAt(cluster.getMap(), "e");
+        String tokenKey =
+                TestClusters.listKeysWithoutReplicaAt(cluster.getMap(), "e").get(1);
         String token;
         try (var client = new RawClient(port)) {
             cluster.injectFaults(List.of(
                     Fault.of(FaultAction.PARTITION, "site:a", "site:c", "site:d", "site:e"),
                     Fault.of(FaultAction.PARTITION, "site:b", "site:c", "site:d", "site:e")));
-            token = RawClient.getFirstElement(client.runLine("SESSION RUN  3 SET " + key + " hello"));
+            token = RawClient.getFirstElement(
+                    client.runLine("SESSION RUN  5 MSET " + key + " hello " + tokenKey + " hello"));
         }
         cluster.injectFaults(List.of(Fault.of(FaultAction.KILL, "site:a"), Fault.of(FaultAction.KILL, "site:b")));
 
         String edit = TestClusters.findKeyWithoutReplicaAt(cluster.getMap(), "a");
         int survivorPort = TestClusters.getPort(cluster, "c");
+        assertThat(TestClusters.runUntilSuccess(
+                        survivorPort, "SESSION IMPORT " + token, "DEL " + tokenKey, "GET " + tokenKey))
+                .isEqualTo("nil");
+
         // The site's session depends on the unreachable write too, once it has read a write that follows it.
         TestClusters.runUntilSuccess(survivorPort, "SESSION IMPORT " + token, "SET " + edit + " 1");
         TestClusters.waitUntil(

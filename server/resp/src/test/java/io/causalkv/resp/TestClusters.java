@@ -70,19 +70,19 @@ final class TestClusters {
 
     /** Returns a Redis key of the keyspace {@code threads}. */
     static String findKeyWithoutReplicaAt(ClusterMap map, String site) {
-        return "threads/"
-                + IntStream.range(0, 1000)
-                        .filter(id ->
-                                map
-                                        .findShard(Key.of("threads", Integer.toString(id))
-                                                .getLocator())
-                                        .members()
-                                        .stream()
-                                        .noneMatch(member -> map.getSiteOf(member.nodeId())
-                                                .name()
-                                                .equals(site)))
-                        .findFirst()
-                        .orElseThrow();
+        return listKeysWithoutReplicaAt(map, site).getFirst();
+    }
+
+    static List<String> listKeysWithoutReplicaAt(ClusterMap map, String site) {
+        return IntStream.range(0, 1000)
+                .filter(id -> map
+                        .findShard(Key.of("threads", Integer.toString(id)).getLocator())
+                        .members()
+                        .stream()
+                        .noneMatch(
+                                member -> map.getSiteOf(member.nodeId()).name().equals(site)))
+                .mapToObj(id -> "threads/" + id)
+                .toList();
     }
 
     static SSLSocketFactory createSocketFactory(SecurityStore store) throws IOException {
