@@ -12,6 +12,5 @@
   32 keys at a time.
 - **Cost:** A half-closed client gets `TIMEOUT` for the writes that follow 5 s without a reply, and, before it has accepted
   replies for 0.5 s, for a pipelined write to a key that another client has just changed. Those writes take one more read.
-  Speed was not measured. Within the 5 s, a later write that has not reached the replica when the key is read can still lose;
-  dating the abandoned write below its causal past would break the order of versions.
+  Speed was not measured. See also [abandoned_write_beats_write_in_flight](abandoned_write_beats_write_in_flight.md).
 - **Test:** `PipelineOrderTest`, `ClientPresenceTest`.

@@ -1,10 +1,38 @@
-# A Redis write that the network delays overwrites a later one (open)
+# A Redis write that the network delays overwrites a later one (open: no fix is possible)
 
 - **Found by:** the author of the earlier fix (a model), from reading, and then shown on real processes.
 - **Symptom:** A proxy held a `SET` for 8 s. Its client had given up and written the key again, and the old value won.
 - **Cause:** The node assigns the version when the command arrives, and the Redis protocol carries no time of sending.
-- **Fix:** None. The bytes and their timing are the same as those of a new client that sends a `SET` and closes its socket,
-  so a refusal would end every such write. It would not help either if the end of the input arrives after the write. The Java
-  client assigns its own versions, and is not affected.
-- **Cost:** None.
 - **Test:** `testing/known-bugs/run delayed_write_overwrites_later_write`, which is expected to fail.
+
+## Two executions that the cluster cannot tell apart
+
+Clients reach node N through a TCP proxy, such as a load balancer. Connection 1 uses the site's session, and so does connection 2.
+
+| time | execution A | execution B | what N receives and sends in both |
+| --- | --- | --- | --- |
+| 0 s | client X sends `SET k old` on connection 1; the proxy holds it | nothing | nothing |
+| 2 s | X times out and closes connection 1 | nothing | nothing |
+| 3 s | X sends `SET k new` on connection 2, and gets `OK` | the same | connection 2: `SET k new`, `+OK` |
+| 8 s | the proxy connects to N and delivers the command | X, having seen that `OK`, sends `SET k old` on a new connection 1 | connection 1 opens, from the proxy's address: `SET k old` |
+| 8.1 s | the proxy discards the reply | X reads the reply | connection 1: the reply, which the proxy's kernel acknowledges |
+| 9 s | the proxy delivers the end of the input | X closes connection 1 | connection 1 ends |
+| 10 s | X sends `GET k` on connection 2 | the same | connection 2: `GET k` |
+
+Every node has the same input at the same times in both, so it gives the same replies. In B the cluster is healthy and the key is writable, so the
+reply at 8.1 s must be `OK` ([P4](../../docs/guarantees.md)), and the `GET` must return `old` (P2). In A it must return `new`. No node does both.
+To refuse in both is to refuse every first `SET` of a connection to a key that has a value.
+
+## What was considered
+
+| attempt | why it fails |
+| --- | --- |
+| refuse a write whose end of input has already arrived | It would pass the script, whose proxy delivers both at once, but not execution A. It also refuses netcat. |
+| ask the client to confirm before the write | RESP2 allows no message but the reply, and stock clients answer none. The proxy's kernel answers TCP probes. |
+| undo the write if its reply causes a reset | In A none does. In B, a client that crashes after it has read `OK` causes one. |
+| date the command by TCP timestamps, or at the connection's previous reply | A proxy sends new segments on a new connection. On a pooled connection, an earlier date would lose to the writes of the same session since. |
+
+A fix needs a time or a sequence number from the client. The Java client assigns its own versions, and is not affected.
+
+A later write that is delayed on its way to the replicas is the same limit from the other side; see
+[abandoned_write_beats_write_in_flight](abandoned_write_beats_write_in_flight.md).

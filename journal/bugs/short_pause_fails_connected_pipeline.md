@@ -2,11 +2,13 @@
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** After the fix of [short_pause_runs_abandoned_write](short_pause_runs_abandoned_write.md), a pause of 3.7 to 4.6 s
-  failed up to 15,954 pipelined `SET`s with `TIMEOUT`.
-- **Cause:** For a second after a pause the contact time was reset to its start, even after the client had accepted replies.
-- **Fix:** A pause no longer moves the contact time before the last reply that is known to have caused no reset.
-- **Still open:** That evidence takes 0.5 s, so writes still fail after a pause of about 4.5 to 5 s. In one run, none failed
-  after 3.7, 4.0 and 4.3 s, and one after 4.6 s. A grace period of 2 s for open sockets was written and dropped: it would let
-  a write start over 5 s after a disconnection that waits behind unread data.
-- **Cost:** Not measured.
-- **Test:** `ClientPresenceTest.keepsAnUnreadOpenSocketThatAcceptsRepliesAfterAShortPause`, `datesASecondPauseAtTheLastConfirmedReply`.
+  failed up to 15,954 pipelined `SET`s with `TIMEOUT`. After a first repair, one still failed after each pause of over 4.5 s.
+- **Cause:** For a second after a pause the contact time was reset to its start, even after the client had accepted replies. Only a
+  second reply, 0.5 s later, showed that the first had caused no reset, and the write that waited for this held that reply back.
+  A write that had found the contact time expired also did not look again.
+- **Fix:** A pause no longer moves the contact time before the last reply that is known to have caused no reset. The state of the socket
+  also shows that. A write waits for it until 9 s after the start of the pause, and repeats its check when the contact time advances.
+- **Cost:** If no reply is outstanding at the pause and the socket cannot be read to its end, one write still fails, now after up to 9 s.
+  On node processes, no write was refused after pauses of 4.4, 4.6 and twice 4.85 s. After 4.85 s, the one in flight exceeded its own timeout.
+- **Test:** `ClientPresenceTest.keepsAnUnreadOpenSocketThatAcceptsRepliesAfterAShortPause`, `datesASecondPauseAtTheLastConfirmedReply`,
+  `decidesByTheSocketsStateIfAWaitingWriteHoldsBackTheSecondReply`.

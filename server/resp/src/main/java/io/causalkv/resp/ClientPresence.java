@@ -5,6 +5,7 @@ import io.causalkv.server.admission.PauseDetector.Pause;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,12 @@ final class ClientPresence {
     /** For how long after the contact time a write may start. */
     static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** Allows for the longest short pause, the recovery of the site's session after it, and a probe. */
+    private static final long MAX_UNDECIDED_NANOS = TimeUnit.SECONDS.toNanos(9);
+
+    /** The part of {@link #MAX_AGE_NANOS} in which writes wait for the frontier. The rest lets a long pipeline finish. */
+    private static final long FRONTIER_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
     /** Exceeds the round trip to a client, after which the reset for a reply has arrived. */
     private static final long PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -33,6 +40,7 @@ final class ClientPresence {
 
     private final LongSupplier clock;
     private final Supplier<@Nullable Pause> pauseFinder;
+    private final BooleanSupplier establishedCheck;
 
     /** The timestamps of the connection's own writes that may be above {@link #contactMicros}. */
     private Set<Long> ownTimestamps = Set.of();
@@ -55,12 +63,17 @@ final class ClientPresence {
     /** Whether the contact time is the start of a pause that most clients do not wait for. */
     private boolean afterLongPause;
 
+    private long firstWaitNanos = NONE;
     private boolean inputEnded;
     private boolean closed;
     private boolean acceptsReplies;
 
-    /** {@code pauseFinder} also refreshes {@code clock}. */
-    ClientPresence(LongSupplier clock, Supplier<@Nullable Pause> pauseFinder) {
+    /**
+     * @param pauseFinder also refreshes {@code clock}
+     * @param establishedCheck returns true only if the kernel has received neither a reset nor the end of the input
+     */
+    ClientPresence(LongSupplier clock, Supplier<@Nullable Pause> pauseFinder, BooleanSupplier establishedCheck) {
+        this.establishedCheck = establishedCheck;
         this.clock = clock;
         this.pauseFinder = pauseFinder;
     }
@@ -91,17 +104,25 @@ final class ClientPresence {
 
     /** Records that the socket has accepted bytes, so the client had not reset the connection for earlier ones. */
     void recordSentReply() {
+        detectPause();
         if (contactNanos == NONE || closed) {
             return;
         }
-        boolean isDraining = isOpenAfterShortPause() && pauseFinder.get() != null;
-        long nowNanos = clock.getAsLong();
-        if (nowNanos - probeNanos >= PROBE_NANOS) {
-            confirmedProbeNanos = isDraining ? probeNanos : confirmedProbeNanos;
-            setContactTime(inputEnded || isDraining ? probeNanos : NONE);
-            acceptsReplies = !isDraining;
+        if (isProbeDue()) {
+            confirmProbe();
         }
-        probeNanos = Math.min(probeNanos, nowNanos);
+        probeNanos = Math.min(probeNanos, clock.getAsLong());
+    }
+
+    private boolean isProbeDue() {
+        return clock.getAsLong() - probeNanos >= PROBE_NANOS;
+    }
+
+    private void confirmProbe() {
+        boolean isDraining = isOpenAfterShortPause() && pauseFinder.get() != null;
+        confirmedProbeNanos = isDraining ? probeNanos : confirmedProbeNanos;
+        setContactTime(inputEnded || isDraining ? probeNanos : NONE);
+        acceptsReplies = !isDraining;
     }
 
     /** Call it shortly after each pause for a connection that has unanswered commands. */
@@ -113,11 +134,17 @@ final class ClientPresence {
         } else if (isOpenAfterShortPause() && clock.getAsLong() - readingSinceNanos >= READ_TO_END_NANOS) {
             setContactTime(NONE);
         }
+        // A write that waits for this evidence holds back the next reply, which would otherwise provide it.
+        boolean ranSinceProbe = pause == null || pause.startNanos() < probeNanos;
+        if (isOpenAfterShortPause() && ranSinceProbe && isProbeDue() && establishedCheck.getAsBoolean()) {
+            confirmProbe();
+        }
     }
 
-    /** Returns whether reading the socket may soon show that the client is still connected. */
+    /** Returns whether the socket may soon show that the client is still connected. */
     boolean isUndecided() {
-        return (!hasExpired() || pauseFinder.get() != null) && isOpenAfterShortPause();
+        detectPause();
+        return isOpenAfterShortPause() && clock.getAsLong() - contactNanos < MAX_UNDECIDED_NANOS;
     }
 
     private boolean isOpenAfterShortPause() {
@@ -127,6 +154,17 @@ final class ClientPresence {
     /** Returns whether the contact time is recent, and a version with that time is above {@code minTimestamp}. */
     boolean canDateWrite(long minTimestamp, long nowMicros) {
         return minTimestamp < limitVersionTime(nowMicros) && clock.getAsLong() - contactNanos < RECENT_CONTACT_NANOS;
+    }
+
+    /** Returns whether a write may begin to wait for the frontier, and records the first that does. */
+    boolean tryBeginFrontierWait() {
+        firstWaitNanos = Math.min(firstWaitNanos, clock.getAsLong());
+        return clock.getAsLong() - firstWaitNanos < FRONTIER_WAIT_NANOS;
+    }
+
+    /** Returns the contact time, or {@link Long#MAX_VALUE} while the client is connected. */
+    long getContactNanos() {
+        return contactNanos;
     }
 
     /** Returns whether the contact time is too old for a write to start. */
@@ -175,6 +213,7 @@ final class ClientPresence {
         contactNanos = newNanos;
         contactMicros = NONE;
         probeNanos = NONE;
+        firstWaitNanos = NONE;
         acceptsReplies = false;
         afterLongPause &= newNanos != NONE;
         ownTimestamps = newNanos == NONE ? Set.of() : ownTimestamps;

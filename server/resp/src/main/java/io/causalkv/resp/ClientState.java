@@ -4,12 +4,16 @@ import io.causalkv.core.wire.Fields;
 import io.causalkv.server.admission.RequestScheduler;
 import io.causalkv.server.security.Principal;
 import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the commands of one connection have set. */
 final class ClientState {
+    /** A value of Linux's {@code tcpi_state}. */
+    private static final int TCP_ESTABLISHED = 1;
+
     private final RespServer server;
     private final long id;
     private final ClientPresence presence;
@@ -28,9 +32,15 @@ final class ClientState {
         this.id = id;
         admission = server.getSecurity().isEnabled() ? server.awaitAuthentication(channel) : null;
         RequestScheduler scheduler = server.getScheduler();
-        presence = new ClientPresence(scheduler::readTime, scheduler::findRecentPause);
+        presence = new ClientPresence(scheduler::readTime, scheduler::findRecentPause, () -> isEstablished(channel));
         session = new ConnectionSession(server);
         resetState();
+    }
+
+    private static boolean isEstablished(Channel channel) {
+        return channel instanceof EpollSocketChannel socket
+                && socket.isOpen()
+                && socket.tcpInfo().state() == TCP_ESTABLISHED;
     }
 
     /** Restores the state of a new connection. */

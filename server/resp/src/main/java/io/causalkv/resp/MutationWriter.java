@@ -14,6 +14,7 @@ import io.causalkv.core.context.Context;
 import io.causalkv.server.security.Right;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,13 +22,24 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Their versions are dated at the {@link ClientPresence contact time}. A version must also exceed its causal past.
  * If that is later, or the contact time is old, the keys are read first, and nothing is written if one has changed since
- * the contact time. Before it refuses a client that may still be connected, it waits until the socket shows that.
+ * the contact time. For a version above the contact time, the read first waits until the frontier covers the writes with
+ * lower versions, which may still be in flight. Only the first writes of a long pipeline have the time for that.
+ *
+ * <p>Before it refuses a client that may still be connected, it waits until the socket shows that.
  */
 final class MutationWriter {
     /** As many as the writes of a batch, so that the check at most doubles its time. */
     private static final int MAX_PARALLEL_READS = 2048;
 
-    private static final long DECISION_POLL_MILLIS = 20;
+    private static final long POLL_MILLIS = 20;
+
+    /** For queueing at a write's client and at its origin. */
+    private static final long TRANSIT_MARGIN_MICROS = 20_000;
+
+    private static final Failure EXPIRED = new Failure(
+            ErrorCode.TIMEOUT,
+            "not written, because the client may have left more than " + ClientPresence.MAX_AGE_NANOS / 1_000_000
+                    + " ms ago: it has closed its side of the connection, or the node was paused");
 
     private final Execution execution;
     private final ClientEngine engine;
@@ -37,6 +49,11 @@ final class MutationWriter {
 
     /** The first reason that the reads have found not to write for a client that may have left. */
     private @Nullable Failure objection;
+
+    /** The contact time at the start of the check. A later one makes its objection obsolete. */
+    private long checkedContactNanos;
+
+    private boolean awaitsFrontier;
 
     private MutationWriter(Execution execution, List<Mutation> mutations, Runnable continuation) {
         this.execution = execution;
@@ -53,33 +70,58 @@ final class MutationWriter {
     }
 
     private void checkLaterWrites() {
-        if (presence.hasExpired()) {
-            objection = new Failure(
-                    ErrorCode.TIMEOUT,
-                    "not written, because the client may have left more than "
-                            + ClientPresence.MAX_AGE_NANOS / 1_000_000
-                            + " ms ago: it has closed its side of the connection, or the node was paused");
+        boolean isExpired = hasObjection();
+        checkedContactNanos = presence.getContactNanos();
+        long floor = execution.getSession().getMaxTimestamp();
+        if (isExpired) {
             writeUnlessAbandoned();
-        } else if (!presence.mayHaveLeft()
-                || presence.canDateWrite(execution.getSession().getMaxTimestamp(), engine.getClusterTimeMicros())) {
+        } else if (!presence.mayHaveLeft() || presence.canDateWrite(floor, engine.getClusterTimeMicros())) {
             sendWrites();
+        } else if (floor < presence.limitVersionTime(engine.getClusterTimeMicros())
+                || !(awaitsFrontier || presence.tryBeginFrontierWait())) {
+            checkKeys(Context.EMPTY);
         } else {
-            Context sitePast = Objects.requireNonNullElse(
-                    execution.getServer().getSiteSession().findPast(), Context.EMPTY);
-            // The version will be just above the session's limits, so the replica must have the writes below them.
-            Context context =
-                    sitePast.uniteWith(execution.getSession().getContext().removeDots());
-            execution.runInParallel(
-                    mutations,
-                    MAX_PARALLEL_READS,
-                    (mutation, onDone) -> checkKey(mutation.key(), context, onDone),
-                    this::writeUnlessAbandoned);
+            awaitsFrontier = true;
+            long minTimestamp = floor + computeTransitMicros();
+            execution.queryProtocol(
+                    protocol -> Optional.ofNullable(protocol.findCoveringFrontier(Context.EMPTY, minTimestamp)),
+                    frontier -> frontier.ifPresentOrElse(
+                            this::checkKeys, () -> execution.scheduleStep(this::checkLaterWrites, POLL_MILLIS)));
         }
+    }
+
+    /** Returns the time from the assignment of a version at any site until a replica has admitted its write. */
+    private long computeTransitMicros() {
+        int maxRoundTripMicros = Objects.requireNonNull(engine.getMap()).getSites().stream()
+                .flatMap(site -> site.roundTripMicros().stream())
+                .max(Integer::compare)
+                .orElse(0);
+        return maxRoundTripMicros / 2 + TRANSIT_MARGIN_MICROS;
+    }
+
+    private void checkKeys(Context frontier) {
+        Context sitePast = Objects.requireNonNullElse(
+                execution.getServer().getSiteSession().findPast(), Context.EMPTY);
+        Context context = frontier.uniteWith(sitePast)
+                .uniteWith(execution.getSession().getContext().removeDots());
+        execution.runInParallel(
+                mutations,
+                MAX_PARALLEL_READS,
+                (mutation, onDone) -> checkKey(mutation.key(), context, onDone),
+                this::writeUnlessAbandoned);
+    }
+
+    /** The contact time can expire during any wait or read, so each step begins with this. */
+    private boolean hasObjection() {
+        if (objection == null && presence.hasExpired()) {
+            objection = EXPIRED;
+        }
+        return objection != null;
     }
 
     /** A write that is unreachable or lost must not keep its key from being overwritten, so the read does without it. */
     private void checkKey(Key key, Context context, Runnable onDone) {
-        if (objection != null) {
+        if (hasObjection()) {
             onDone.run();
             return;
         }
@@ -107,8 +149,11 @@ final class MutationWriter {
     }
 
     private void writeUnlessAbandoned() {
-        if (objection != null && presence.isUndecided()) {
-            execution.scheduleStep(this::writeUnlessAbandoned, DECISION_POLL_MILLIS);
+        if (objection != null && presence.getContactNanos() > checkedContactNanos) {
+            objection = null;
+            checkLaterWrites();
+        } else if (hasObjection() && presence.isUndecided()) {
+            execution.scheduleStep(this::writeUnlessAbandoned, POLL_MILLIS);
         } else if (objection != null && presence.mayHaveLeft()) {
             execution.finishWithFailure(objection);
         } else {

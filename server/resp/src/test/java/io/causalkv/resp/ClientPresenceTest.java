@@ -6,13 +6,17 @@ import io.causalkv.core.Version;
 import io.causalkv.server.admission.PauseDetector;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientPresenceTest {
     private static final long TICK_MILLIS = 40;
 
     private final PauseDetector pauses = new PauseDetector();
     private long nowNanos;
-    private final ClientPresence presence = new ClientPresence(() -> nowNanos, () -> pauses.recordTime(nowNanos));
+    private boolean established;
+    private final ClientPresence presence =
+            new ClientPresence(() -> nowNanos, () -> pauses.recordTime(nowNanos), () -> established);
 
     @BeforeEach
     void connectClient() {
@@ -63,6 +67,27 @@ class ClientPresenceTest {
         }
 
         assertThat(presence.mayHaveLeft()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void decidesByTheSocketsStateIfAWaitingWriteHoldsBackTheSecondReply(boolean staysEstablished) {
+        presence.recordReading(false);
+        pauseLoop(4900);
+        presence.detectPause();
+        runLoop(1600);
+        assertThat(presence.isUndecided()).isTrue();
+        presence.recordSentReply();
+        established = staysEstablished;
+        runLoop(400);
+        assertThat(presence.isUndecided()).isTrue();
+
+        runLoop(120);
+
+        assertThat(presence.hasExpired()).isEqualTo(!staysEstablished);
+        assertThat(presence.mayHaveLeft()).isEqualTo(!staysEstablished);
+        runLoop(3000);
+        assertThat(presence.isUndecided()).isFalse();
     }
 
     @Test
