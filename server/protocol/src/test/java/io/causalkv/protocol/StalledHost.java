@@ -12,6 +12,7 @@ import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.Row;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,13 +47,12 @@ public final class StalledHost implements HostClock, DurableLog {
 
     private final List<Row> mergedRows = new ArrayList<>();
     private long nowMicros;
-    private long fullStoreBytes;
 
     public Host toHost() {
         var store = (VersionStore) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {VersionStore.class}, (_, method, arguments) -> {
-                    if (method.getName().equals("getHeapBytesIfFull")) {
-                        return fullStoreBytes;
+                getClass().getClassLoader(), new Class<?>[] {VersionStore.class}, (proxy, method, arguments) -> {
+                    if (method.isDefault()) {
+                        return InvocationHandler.invokeDefault(proxy, method, arguments);
                     }
                     if (!method.getName().equals("mergeRow")) {
                         throw new UnsupportedOperationException(method.getName());
@@ -64,10 +64,6 @@ public final class StalledHost implements HostClock, DurableLog {
 
     public List<Row> getMergedRows() {
         return mergedRows;
-    }
-
-    public void setFullStoreBytes(long byteCount) {
-        fullStoreBytes = byteCount;
     }
 
     public void advanceTime(long micros) {

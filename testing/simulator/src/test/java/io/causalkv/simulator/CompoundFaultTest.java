@@ -3,7 +3,6 @@ package io.causalkv.simulator;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Cap;
@@ -42,11 +41,9 @@ class CompoundFaultTest {
     private static final Key KEY = ScriptedCluster.getKeys(0).getFirst();
     private static final long OUTAGE_MICROS = 20 * SECOND;
 
-    private final int featureLevel;
     private final ScriptedCluster cluster;
 
     CompoundFaultTest(int featureLevel) {
-        this.featureLevel = featureLevel;
         cluster = ScriptedCluster.startWithShortVersionAge(
                 ScriptedCluster.createMap(List.of(List.of(0, 1, 2), List.of(0, 2, 3, 4))), featureLevel);
     }
@@ -72,7 +69,7 @@ class CompoundFaultTest {
     /** Node 0 keeps its gap open, because it gets no status after it has requested a transfer. */
     @Test
     void showsHandedOffWriteAtOriginThatCatchesUpFromPeersThatHaveClosedItsGap() {
-        assumeTrue(featureLevel == 2, "at featureLevel=3 a resubmission replaces the write before its origin returns");
+        cluster.preventResubmissions(2500 * MILLISECOND, 1, 2);
         Request.Write write = cluster.createPut(KEY);
         Context written = ((Reply.Done) cluster.sendRequest(0, write)).context();
         cluster.injectFault(NodeAction.POWER_LOSS, 2500 * MILLISECOND, 0);

@@ -12,22 +12,36 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.Row;
 import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Fault.Direction;
 import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.Scope;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One script for each rule of fencing. Node 0 is the origin that is down. */
+@ParameterizedClass
+@ValueSource(ints = {2, 3})
 class FenceTest {
     private static final Key KEY = ScriptedCluster.getKeys(0).getFirst();
     private static final long OUTAGE_MICROS = 100 * SECOND;
 
+    private final int featureLevel;
+    private final List<Reply> delayedWriteReplies = new ArrayList<>();
+    private long delayedWriteMicros;
+
+    FenceTest(int featureLevel) {
+        this.featureLevel = featureLevel;
+    }
+
     @Test
     void liftsCapAndResumesWritesWithOneFollower() {
-        var cluster = ScriptedCluster.startCluster();
+        var cluster = startCluster(ScriptedCluster.MAP);
         cluster.injectFault(NodeAction.POWER_LOSS, 8 * SECOND, 0);
         cluster.runFor(4 * SECOND);
         assertThat(cluster.getDiagnostics(5).frontier().getCaps()).isEmpty();
@@ -40,7 +54,7 @@ class FenceTest {
 
     @Test
     void abortsWriteThatArrivesAfterPromise() {
-        var cluster = ScriptedCluster.startWithoutResubmissions(ScriptedCluster.MAP);
+        var cluster = ScriptedCluster.startWithShortVersionAge(ScriptedCluster.MAP, featureLevel);
         sendDelayedWrite(cluster);
         cluster.injectFault(NodeAction.DISK_STALL, 7 * SECOND, 0);
         assertWriteIsAborted(cluster);
@@ -48,7 +62,7 @@ class FenceTest {
 
     @Test
     void abortsFencedWriteDuringCollection() {
-        var cluster = ScriptedCluster.startWithoutResubmissions(ScriptedCluster.MAP);
+        var cluster = ScriptedCluster.startWithShortVersionAge(ScriptedCluster.MAP, featureLevel);
         sendDelayedWrite(cluster);
         cluster.injectFault(NodeAction.DISK_STALL, 7 * SECOND, 0);
         cluster.runFor(6 * SECOND);
@@ -59,7 +73,7 @@ class FenceTest {
     @Test
     void repeatsPromiseAfterDiskLoss() {
         for (long downMicros = 0; downMicros < 120 * MILLISECOND; downMicros += 5 * MILLISECOND) {
-            var cluster = ScriptedCluster.startWithoutResubmissions(ScriptedCluster.MAP);
+            var cluster = ScriptedCluster.startWithShortVersionAge(ScriptedCluster.MAP, featureLevel);
             sendDelayedWrite(cluster);
             cluster.injectFault(NodeAction.DISK_STALL, 9 * SECOND, 0);
             cluster.runFor(6 * SECOND);
@@ -71,7 +85,7 @@ class FenceTest {
 
     @Test
     void waitsForDecisionOfReceivedWrite() {
-        var cluster = ScriptedCluster.startWithoutResubmissions(ScriptedCluster.MAP);
+        var cluster = ScriptedCluster.startWithShortVersionAge(ScriptedCluster.MAP, featureLevel);
         cluster.testbed
                 .environment()
                 .events()
@@ -84,7 +98,7 @@ class FenceTest {
 
     @Test
     void keepsCapAfterLossOfAcknowledgedWrite() {
-        var cluster = ScriptedCluster.startCluster();
+        var cluster = startCluster(ScriptedCluster.MAP);
         cluster.cutLinks(OUTAGE_MICROS, 0, 2);
         Context context = putValue(cluster, 0);
         cluster.injectFault(NodeAction.POWER_LOSS, OUTAGE_MICROS, 0);
@@ -95,7 +109,7 @@ class FenceTest {
     @Test
     void keepsCapAfterDeathOfAcknowledgingMember() {
         ClusterMap map = ScriptedCluster.createMap(List.of(List.of(0, 1, 2, 5), List.of(1, 3, 4)));
-        var cluster = ScriptedCluster.startCluster(map, ProtocolConfig.DEFAULT);
+        var cluster = startCluster(map);
         cluster.cutLinks(OUTAGE_MICROS, 0, 1, 2);
         Context context = putValue(cluster, 0);
         cluster.injectFault(NodeAction.POWER_LOSS, OUTAGE_MICROS, 0);
@@ -112,7 +126,7 @@ class FenceTest {
     @Test
     void refusesContextThatCoversFencedRequirement() {
         ClusterMap map = ScriptedCluster.createMap(List.of(List.of(0, 1, 2), List.of(1, 3, 5)));
-        var cluster = ScriptedCluster.startCluster(map, ProtocolConfig.DEFAULT);
+        var cluster = startCluster(map);
         putValue(cluster, 1);
         cluster.runFor(SECOND);
         scheduleMessageLoss(cluster, PeerMessage.ShardMessage.class, 1, 3);
@@ -126,7 +140,7 @@ class FenceTest {
 
     @Test
     void copiesFenceToEmptyDisk() {
-        var cluster = ScriptedCluster.startCluster();
+        var cluster = startCluster(ScriptedCluster.MAP);
         putValue(cluster, 1);
         cluster.injectFault(NodeAction.POWER_LOSS, OUTAGE_MICROS, 0);
         cluster.runFor(5 * SECOND);
@@ -138,7 +152,7 @@ class FenceTest {
 
     @Test
     void continuesFenceAfterRestartOfAllOtherMembers() {
-        var cluster = ScriptedCluster.startCluster();
+        var cluster = startCluster(ScriptedCluster.MAP);
         cluster.injectFault(NodeAction.POWER_LOSS, 20 * SECOND, 0);
         cluster.runFor(5 * SECOND);
         cluster.injectFault(NodeAction.POWER_LOSS, 3 * SECOND, 1, 2);
@@ -150,8 +164,7 @@ class FenceTest {
 
     @Test
     void continuesNoFenceThatItsOriginHadPassed() {
-        var cluster = ScriptedCluster.startCluster(
-                ScriptedCluster.createMap(List.of(List.of(0, 1, 2), List.of(3, 4, 5))), ProtocolConfig.DEFAULT);
+        var cluster = startCluster(ScriptedCluster.createMap(List.of(List.of(0, 1, 2), List.of(3, 4, 5))));
         cluster.injectFault(NodeAction.PAUSE, 5 * SECOND, 0);
         cluster.runFor(5 * SECOND + 500 * MILLISECOND);
         cluster.getNode(1).takeBackup();
@@ -171,7 +184,7 @@ class FenceTest {
 
     @Test
     void keepsCapAfterRollbackOfAcknowledgingMember() {
-        var cluster = ScriptedCluster.startCluster();
+        var cluster = startCluster(ScriptedCluster.MAP);
         cluster.cutLinks(OUTAGE_MICROS, 0, 2);
         cluster.cutLinks(300 * MILLISECOND, 1, 2, 3, 4);
         cluster.runFor(10 * MILLISECOND);
@@ -185,7 +198,7 @@ class FenceTest {
 
     @Test
     void withholdsFencedWriteAtMemberThatJoinedLater() {
-        var cluster = ScriptedCluster.startWithoutResubmissions(ScriptedCluster.MAP);
+        var cluster = ScriptedCluster.startWithShortVersionAge(ScriptedCluster.MAP, featureLevel);
         sendDelayedWrite(cluster);
         cluster.injectFault(NodeAction.DISK_STALL, 10 * SECOND, 0);
         cluster.runFor(6 * SECOND);
@@ -198,7 +211,7 @@ class FenceTest {
 
     @Test
     void fencesOriginThatFailsAtItsActivation() {
-        var cluster = ScriptedCluster.startCluster();
+        var cluster = startCluster(ScriptedCluster.MAP);
         cluster.changeMember(new Member(5, Member.Role.JOINING, 1, 0), 1);
         cluster.runFor(3 * SECOND);
         long startPosition = cluster.getCluster().getTrueTimeMicros();
@@ -208,6 +221,11 @@ class FenceTest {
         cluster.runFor(3 * SECOND);
         assertThat(cluster.sendGet(2, KEY, cluster.getDiagnostics(3).frontier(), Request.ReadMode.LATEST))
                 .isInstanceOf(Reply.Value.class);
+    }
+
+    private ScriptedCluster startCluster(ClusterMap map) {
+        return ScriptedCluster.startCluster(
+                map.withProperties(map.getProperties().withFeatureLevel(featureLevel)), ProtocolConfig.DEFAULT);
     }
 
     private static Context putValue(ScriptedCluster cluster, int nodeId) {
@@ -223,18 +241,30 @@ class FenceTest {
     }
 
     /** Makes node 0 log a write that reaches its followers after 5 s, when they have fenced it. */
-    private static void sendDelayedWrite(ScriptedCluster cluster) {
+    private void sendDelayedWrite(ScriptedCluster cluster) {
         cluster.injectFault(LinkAction.holdMessages(Scope.ofNodes(1, 2), Direction.OUTBOUND), 5 * SECOND, 0);
         Request.Write request = cluster.createPut(KEY);
-        cluster.getNode(0).runAction(protocol -> protocol.handleRequest(request, _ -> {}));
+        delayedWriteMicros = request.version().timestamp();
+        cluster.getNode(0).runAction(protocol -> protocol.handleRequest(request, delayedWriteReplies::add));
         cluster.runFor(30 * MILLISECOND);
     }
 
-    private static void assertWriteIsAborted(ScriptedCluster cluster) {
+    /** At feature level 3 a follower may resubmit the write, at a position after its arrival. */
+    private void assertWriteIsAborted(ScriptedCluster cluster) {
         cluster.runFor(8 * SECOND);
         cluster.awaitConvergence();
         assertThat(cluster.getCount("event.stream_fenced")).isPositive();
-        assertThat(cluster.getNode(1).findRow(KEY)).as("a write inside a fence").isNull();
+        assertThat(delayedWriteReplies).noneMatch(Reply.Done.class::isInstance);
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            Row row = cluster.getNode(nodeId).findRow(KEY);
+            if (featureLevel == 2) {
+                assertThat(row).as("a write inside a fence").isNull();
+            } else if (row != null) {
+                assertThat(row.position())
+                        .as("the position of a resubmission")
+                        .isGreaterThan(delayedWriteMicros + 5 * SECOND);
+            }
+        }
     }
 
     /** Compacts {@code context} at node 3 after 6 s. Node 2 must then return the key's value or refuse the read. */

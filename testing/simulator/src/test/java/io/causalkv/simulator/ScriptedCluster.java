@@ -89,14 +89,7 @@ final class ScriptedCluster {
         return new ScriptedCluster(map, config, keys);
     }
 
-    /**
-     * Starts a cluster in which no resubmission can replace a write: versions expire before the failure timeout, and
-     * feature level 2 makes no exception for resubmissions.
-     */
-    static ScriptedCluster startWithoutResubmissions(ClusterMap map) {
-        return startWithShortVersionAge(map, 2);
-    }
-
+    /** Starts a cluster whose versions expire before the failure timeout. At feature level 2 no resubmission succeeds. */
     static ScriptedCluster startWithShortVersionAge(ClusterMap map, int featureLevel) {
         return startCluster(
                 map.withProperties(map.getProperties().withFeatureLevel(featureLevel)),
@@ -207,6 +200,17 @@ final class ScriptedCluster {
     void cutDirectLinks(long durationMicros, int nodeId, int... peerIds) {
         injectFault(
                 Fault.LinkAction.dropMessages(Scope.ofNodes(peerIds), Fault.Direction.BOTH), durationMicros, nodeId);
+    }
+
+    /** At feature level 3, resubmitting an expired version needs a peer's status, so this drops those between the nodes. */
+    void preventResubmissions(long durationMicros, int nodeId, int peerId) {
+        if (getCluster().getMap().getProperties().featureLevel() >= 3) {
+            injectFault(
+                    Fault.LinkAction.dropMessages(Scope.ofNodes(peerId), Fault.Direction.BOTH)
+                            .restrictToType(PeerMessage.Status.class),
+                    durationMicros,
+                    nodeId);
+        }
     }
 
     /** Commits a map that adds {@code member} to shard 0 or replaces its entry there, and tells one node. */

@@ -4,7 +4,6 @@ import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
@@ -37,13 +36,11 @@ class UnloggedCommitTest {
     private static final Key KEY = ScriptedCluster.getKeys(0).getFirst();
     private static final long OUTAGE_MICROS = 20 * SECOND;
 
-    private final int featureLevel;
     private final ScriptedCluster cluster;
 
     private final Request.Write write;
 
     UnloggedCommitTest(int featureLevel) {
-        this.featureLevel = featureLevel;
         cluster = ScriptedCluster.startWithShortVersionAge(
                 ScriptedCluster.createMap(List.of(List.of(0, 1, 2), List.of(0, 3, 4))), featureLevel);
         write = cluster.createPut(KEY);
@@ -121,7 +118,7 @@ class UnloggedCommitTest {
     /** Removes the gap from the messages, so that the followers take the restart for an abort. */
     @Test
     void detectsAbortAfterRestartAsViolation() {
-        assumeTrue(featureLevel == 2, "at featureLevel=3 a resubmission replaces the write before its origin returns");
+        cluster.preventResubmissions(3 * SECOND, 1, 2);
         ScriptedCluster.Session session = cluster.openSession(0);
         session.getValue(KEY);
         scheduleDiskStall();

@@ -24,8 +24,7 @@ class SettlerTest {
     private static final int ORIGIN = 1;
     private static final int MAX_UNSETTLED_BYTES = 32 << 20;
 
-    private final StalledHost host = new StalledHost();
-    private final VersionStore store = host.toHost().store();
+    private final VersionStore store = new StalledHost().toHost().store();
     private final DurableState state = new DurableState(
             0, StalledHost.MAP, ProtocolConfig.DEFAULT.withMaxUnsettledBytes(MAX_UNSETTLED_BYTES), store);
     private final Settler settler =
@@ -70,16 +69,6 @@ class SettlerTest {
 
         assertThat(settler.settleSomeWrites()).isTrue();
         assertThat(state.getUnsettledBytes()).isPositive();
-    }
-
-    @Test
-    void countsTheHeapOfAFullStoreTowardTheReplicationLimit() {
-        applyWrites(60, index -> Key.of("items", "key" + index), new byte[1 << 20]);
-        assertThat(state.exceedsReplicationLimit(0)).isFalse();
-
-        host.setFullStoreBytes(24 << 20);
-
-        assertThat(state.exceedsReplicationLimit(0)).isTrue();
     }
 
     @Test

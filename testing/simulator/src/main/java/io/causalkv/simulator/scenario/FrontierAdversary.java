@@ -5,6 +5,8 @@ import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import io.causalkv.core.context.Cap;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.map.Member;
+import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
@@ -21,10 +23,12 @@ public final class FrontierAdversary {
     private final long maxLagMicros;
     private final long maxIntervalMicros;
     private final double capProbability;
-    private boolean hasAllShards;
+
+    /** A limit above the start of a founder's stream would make one of these count as lost. */
+    private final List<Shard> uncreatedShards;
 
     public FrontierAdversary(SimulatedCluster cluster, boolean startsCold) {
-        hasAllShards = !startsCold;
+        uncreatedShards = new ArrayList<>(startsCold ? cluster.getMap().getShards() : List.of());
         this.cluster = cluster;
         environment = cluster.getEnvironment();
         random = environment.random().splitSource();
@@ -37,11 +41,7 @@ public final class FrontierAdversary {
         environment.events().scheduleAfter(random.drawBetween(1, maxIntervalMicros), () -> {
             if (environment.getNowMicros() < endMicros) {
                 SimulatedNode node = random.drawElement(cluster.getNodes());
-                // A frontier that passes a shard before its creation makes that shard count as lost.
-                hasAllShards = hasAllShards || cluster.getNodes().stream().allMatch(SimulatedNode::hasRebuiltReplicas);
-                if (hasAllShards) {
-                    node.runAction(protocol -> raiseFrontier(node, protocol));
-                }
+                node.runAction(protocol -> raiseFrontier(node, protocol));
                 runUntil(endMicros);
             }
         });
@@ -56,9 +56,22 @@ public final class FrontierAdversary {
                 caps.add(new Cap(timestamp - lagMicros, NodeSet.of(origin.getId())));
             }
         }
+        uncreatedShards.removeIf(
+                shard -> shard.members().stream().allMatch(member -> hasCreatedReplica(member, shard)));
+        uncreatedShards.stream()
+                .flatMap(shard -> shard.members().stream())
+                .forEach(member -> caps.add(new Cap(member.startPosition(), NodeSet.of(member.nodeId()))));
         Context frontier = Context.of(protocol.getMap().getEpoch(), timestamp, caps);
         environment.traceOperation(() -> node + " has its frontier raised to " + frontier);
         environment.counters().incrementSum("fault.raise_frontier");
         protocol.raiseFrontier(frontier);
+    }
+
+    private boolean hasCreatedReplica(Member member, Shard shard) {
+        SimulatedNode node = cluster.getNode(member.nodeId());
+        return node.isRunning()
+                && node.getProtocol().getDiagnostics().replicas().stream()
+                        .anyMatch(replica -> replica.status().shardId() == shard.id()
+                                && replica.status().initialized());
     }
 }
