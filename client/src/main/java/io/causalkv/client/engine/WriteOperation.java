@@ -75,17 +75,20 @@ final class WriteOperation extends Operation {
         ClusterMap map = dispatcher.getMap();
         List<Integer> roundTrips = map.getSites().get(origin.siteId()).roundTripMicros();
         int nearestMicros = Integer.MAX_VALUE;
+        int farthestMicros = 0;
         for (int index = 0; index < target.members().size(); index++) {
             Member member = target.members().get(index);
             // The map may have changed while the operation was queued.
             Node node = map.findNode(member.nodeId());
-            if (node != null && node.id() != origin.id() && member.isActive() && dispatcher.view.isLive(node.id())) {
-                nearestMicros = Math.min(nearestMicros, roundTrips.get(node.siteId()));
+            if (node != null && node.id() != origin.id() && member.isActive()) {
+                int roundTripMicros = roundTrips.get(node.siteId());
+                farthestMicros = Math.max(farthestMicros, roundTripMicros);
+                nearestMicros =
+                        dispatcher.view.isLive(node.id()) ? Math.min(nearestMicros, roundTripMicros) : nearestMicros;
             }
         }
-        return (nearestMicros == Integer.MAX_VALUE ? 0 : nearestMicros)
-                + LOG_MICROS
-                + getValueSize() / BYTES_PER_MICROSECOND;
+        // If no follower is live, any of them may acknowledge: a node whose replicas all lag is not in the live set.
+        return Math.min(nearestMicros, farthestMicros) + LOG_MICROS + getValueSize() / BYTES_PER_MICROSECOND;
     }
 
     @Override

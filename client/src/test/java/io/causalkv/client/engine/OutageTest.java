@@ -45,6 +45,19 @@ class OutageTest extends EngineFixture {
         expectFastFailures(this::runPut, ErrorCode.UNREACHABLE);
     }
 
+    /** The replicas all lag the frontier. The origin's reply needs a round trip to a follower, although none is live. */
+    @Test
+    void waitsForTheReplicationOfAWriteAtReplicasOutsideTheLiveSet() {
+        int spacingMicros = 140_000;
+        cluster.map = FakeCluster.createMapWithSpacing(spacingMicros, 1, 0, 1, 2);
+        restartEngine(CONFIG.withSite("s3"));
+        runGet();
+        failNodes(Mode.UP, 0, 1, 2);
+        cluster.nodes.get(2).extraDelayMicros = spacingMicros;
+
+        assertThat(runPut().getResult()).isNotNull();
+    }
+
     @Test
     void waitsForASlowReplicaThatHasAnsweredSinceItLeftTheLiveSet() {
         failNodes(Mode.STOPPED, 0, 1);
