@@ -69,7 +69,8 @@ abstract class TopologyChangeCommand implements Callable<Integer> {
             List<PolicyChange> policyChanges,
             List<KeyspaceCost> costs,
             List<String> possibleLosses,
-            @Nullable GroupRollout groupRollout) {}
+            @Nullable GroupRollout groupRollout,
+            List<Integer> unconfirmedNodeIds) {}
 
     /** Applies the command's arguments. {@code map} is the cluster's current map. */
     abstract void addEdits(ChangePlanner planner, ClusterMap map);
@@ -111,9 +112,12 @@ abstract class TopologyChangeCommand implements Callable<Integer> {
                     rollout = GroupRollout.waitForRollout(session.getClient(), map);
                     output.printProgress(rollout.describeRollout());
                 }
-                outcome = session.followChange(!noWait).complete() ? Outcome.COMPLETE : outcome;
+                status = session.followChange(!noWait);
+                outcome = status.complete() ? Outcome.COMPLETE : outcome;
             }
-            String text = describeOutcome(outcome, target, remedies, planText);
+            List<Integer> unconfirmedIds = TopologyConfirmStoppedCommand.listUnconfirmedNodeIds(status.map());
+            String text = describeOutcome(outcome, target, remedies, planText)
+                    + TopologyConfirmStoppedCommand.describeUnconfirmedNodes(unconfirmedIds);
             output.printResult(
                     new Report(
                             outcome.name().toLowerCase(Locale.ROOT),
@@ -122,7 +126,8 @@ abstract class TopologyChangeCommand implements Callable<Integer> {
                             policyChanges,
                             costs,
                             losses,
-                            rollout),
+                            rollout,
+                            unconfirmedIds),
                     () -> text);
             return outcome == Outcome.REFUSED ? ExitStatus.FAILURE : ExitStatus.SUCCESS;
         }

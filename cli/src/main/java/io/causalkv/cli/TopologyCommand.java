@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
             TopologyEditCommands.Apply.class,
             TopologyEditCommands.Rebalance.class,
             TopologyWaitCommand.class,
+            TopologyConfirmStoppedCommand.class,
             TopologyUpgradeCommand.class,
             TopologyExportCommand.class,
             TopologyExportMapCommand.class,

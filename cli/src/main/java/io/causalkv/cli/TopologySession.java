@@ -5,10 +5,12 @@ import io.causalkv.cluster.LocalCluster;
 import io.causalkv.cluster.NodeInfo;
 import io.causalkv.control.ControlClient;
 import io.causalkv.control.ControlStatus;
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.server.security.ClientCredentials;
 import io.causalkv.topology.change.ChangeStepper;
+import io.causalkv.topology.change.RegistrarChanges;
 import io.causalkv.topology.change.Step;
 import io.causalkv.topology.placement.PlacementReport;
 import java.io.IOException;
@@ -66,6 +68,9 @@ final class TopologySession implements AutoCloseable {
         while (true) {
             ControlStatus status = client.fetchStatus();
             updateLocalNodes(status);
+            if (confirmStoppedLocalNodes(status)) {
+                continue;
+            }
             boolean hasNewNodes = status.map()
                     .getNodes()
                     .containsAll(status.target().placement().getNodes());
@@ -127,6 +132,21 @@ final class TopologySession implements AutoCloseable {
                 localCluster.stopNode(local.id());
             }
         }
+    }
+
+    /** Confirms the removed nodes that {@link #updateLocalNodes} has stopped, and returns whether there were any. */
+    private boolean confirmStoppedLocalNodes(ControlStatus status) throws IOException {
+        if (localCluster == null || !status.complete()) {
+            return false;
+        }
+        NodeSet stoppedIds = NodeSet.of(localCluster.listNodes().stream()
+                .mapToInt(NodeInfo::id)
+                .filter(RegistrarChanges.findUnconfirmedNodeIds(status.map())::contains)
+                .toArray());
+        if (!stoppedIds.isEmpty()) {
+            client.confirmStopped(stoppedIds);
+        }
+        return !stoppedIds.isEmpty();
     }
 
     /** Returns the map of a seed, after checking that the user may administer the cluster. */

@@ -33,7 +33,8 @@ final class TopologyStatusCommand implements Callable<Integer> {
             List<String> voters,
             List<NodeRow> nodes,
             ChangeSummary remaining,
-            List<String> waitingFor) {}
+            List<String> waitingFor,
+            List<Integer> unconfirmedNodeIds) {}
 
     @Override
     public Integer call() throws IOException {
@@ -64,7 +65,8 @@ final class TopologyStatusCommand implements Callable<Integer> {
                 ChangeSummary.summarizeChange(map, status.target()),
                 status.waitReasons().stream()
                         .map(reason -> reason.describeReason(map))
-                        .toList());
+                        .toList(),
+                TopologyConfirmStoppedCommand.listUnconfirmedNodeIds(map));
         output.printResult(report, () -> formatReport(report));
     }
 
@@ -89,6 +91,6 @@ final class TopologyStatusCommand implements Callable<Integer> {
                 report.epoch(),
                 report.featureLevel(),
                 voters,
-                change);
+                change + TopologyConfirmStoppedCommand.describeUnconfirmedNodes(report.unconfirmedNodeIds()));
     }
 }

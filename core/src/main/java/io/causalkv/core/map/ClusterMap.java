@@ -2,6 +2,7 @@ package io.causalkv.core.map;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.Locator;
+import io.causalkv.core.context.NodeSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -161,6 +162,15 @@ public final class ClusterMap {
                     String.format(Locale.ROOT, "nodeId=%d is not in the map of epoch %d", nodeId, epoch));
         }
         return node;
+    }
+
+    /** Returns the nodes that are a member of some shard, other than a DEAD one. */
+    public NodeSet findParticipantIds() {
+        return NodeSet.of(shards.stream()
+                .flatMap(shard -> shard.members().stream())
+                .filter(Member::isParticipant)
+                .mapToInt(Member::nodeId)
+                .toArray());
     }
 
     public Site getSiteOf(int nodeId) {

@@ -1,8 +1,11 @@
 package io.causalkv.core.map;
 
+import io.causalkv.core.context.NodeSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -11,13 +14,19 @@ import java.util.stream.Stream;
  * halves of a divided site. The site's own nodes are always a majority.
  *
  * @param nodeIds in ascending order
+ * @param uninformedIds the members of an ended term that may be running without a map of its end, or none if those are
+ *     no majority. One that was removed as dead stays here until an operator confirms that it has stopped
  */
-public record RegistrarTerm(int siteId, int firstEpoch, List<Integer> nodeIds) {
+public record RegistrarTerm(int siteId, int firstEpoch, List<Integer> nodeIds, NodeSet uninformedIds) {
     /** With 4% of all nodes down, one site in 90,000 lacks a majority of this many. */
     private static final int MAX_NODE_COUNT = 9;
 
     public RegistrarTerm {
         nodeIds = List.copyOf(nodeIds);
+    }
+
+    public RegistrarTerm(int siteId, int firstEpoch, List<Integer> nodeIds) {
+        this(siteId, firstEpoch, nodeIds, NodeSet.EMPTY);
     }
 
     /** Returns the site's terms, with the current one last. The oldest ones may have been dropped. */
@@ -30,34 +39,89 @@ public record RegistrarTerm(int siteId, int firstEpoch, List<Integer> nodeIds) {
                 : terms;
     }
 
+    /** Returns the former registrars of {@code siteId} that were removed as dead, and may still serve its session. */
+    public static NodeSet findUnconfirmedNodeIds(ClusterMap map, int siteId) {
+        return NodeSet.of(map.getProperties().registrarTerms().stream()
+                .filter(term -> term.siteId == siteId)
+                .flatMapToInt(term -> term.uninformedIds.stream())
+                .filter(id -> map.findNode(id) == null)
+                .toArray());
+    }
+
     /**
      * Returns {@code next}, the successor of {@code current}, with a new term for each site whose registrars change.
      *
      * @param candidates the nodes of {@code next} that may be registrars
+     * @param hasStarted false for the id of a candidate that may never have run
+     * @param reportedEpochs maps a node id to the epoch of a map that the node has, or to 0
      */
-    public static ClusterMap recordTerms(ClusterMap current, ClusterMap next, List<Node> candidates) {
+    public static ClusterMap recordTerms(
+            ClusterMap current,
+            ClusterMap next,
+            List<Node> candidates,
+            IntPredicate hasStarted,
+            IntUnaryOperator reportedEpochs) {
         List<RegistrarTerm> recorded = new ArrayList<>();
         for (Site site : next.getSites()) {
             List<RegistrarTerm> terms = new ArrayList<>(listTerms(current, site.id()));
-            List<Integer> nodeIds = selectNodeIds(next.getSites(), candidates, site.id());
-            if (!nodeIds.equals(terms.get(terms.size() - 1).nodeIds)) {
+            RegistrarTerm last = terms.get(terms.size() - 1);
+            List<Integer> nodeIds = last.selectSuccessorIds(next.getSites(), candidates, hasStarted);
+            if (!nodeIds.equals(last.nodeIds)) {
+                NodeSet memberIds =
+                        NodeSet.of(last.nodeIds.stream().mapToInt(id -> id).toArray());
+                terms.set(terms.size() - 1, last.withUninformedIds(memberIds));
                 terms.add(new RegistrarTerm(site.id(), next.getEpoch(), nodeIds));
+            }
+            for (int index = 0; index + 1 < terms.size(); index++) {
+                int endEpoch = terms.get(index + 1).firstEpoch;
+                terms.set(index, terms.get(index).removeInformedIds(id -> reportedEpochs.applyAsInt(id) >= endEpoch));
             }
             while (terms.size() > 1 && terms.get(0).hasLeftMap(next)) {
                 terms.remove(0);
             }
-            if (terms.get(terms.size() - 1).firstEpoch > 0) {
+            // listTerms derives an unrecorded term of epoch 0 from all nodes of the map.
+            if (terms.get(terms.size() - 1).firstEpoch > 0
+                    || !nodeIds.equals(selectNodeIds(next.getSites(), next.getNodes(), site.id()))) {
                 recorded.addAll(terms);
             }
         }
         return next.withProperties(next.getProperties().withRegistrarTerms(recorded));
     }
 
-    /** Returns whether too few members remain in {@code map} to grant a lease or to supply the session's past. */
+    public RegistrarTerm withUninformedIds(NodeSet newUninformedIds) {
+        return new RegistrarTerm(siteId, firstEpoch, nodeIds, newUninformedIds);
+    }
+
+    /** Returns this term without the uninformed members that satisfy {@code isInformed}, or with none if a minority is left. */
+    public RegistrarTerm removeInformedIds(IntPredicate isInformed) {
+        int[] remainingIds = uninformedIds.stream().filter(isInformed.negate()).toArray();
+        return withUninformedIds(2 * remainingIds.length > nodeIds.size() ? NodeSet.of(remainingIds) : NodeSet.EMPTY);
+    }
+
+    /**
+     * Each new term delays the site's commands, so this one continues until all of the preferred nodes have started,
+     * unless it has lost a member. Its successor then has only started nodes, if the site has any.
+     */
+    private List<Integer> selectSuccessorIds(List<Site> sites, List<Node> candidates, IntPredicate hasStarted) {
+        List<Integer> preferredIds = selectNodeIds(sites, candidates, siteId);
+        if (preferredIds.stream().allMatch(hasStarted::test)) {
+            return preferredIds;
+        }
+        if (!nodeIds.isEmpty() && candidates.stream().map(Node::id).toList().containsAll(nodeIds)) {
+            return nodeIds;
+        }
+        List<Integer> startedIds = selectNodeIds(
+                sites,
+                candidates.stream().filter(node -> hasStarted.test(node.id())).toList(),
+                siteId);
+        return startedIds.isEmpty() ? preferredIds : startedIds;
+    }
+
+    /** Returns whether the term grants no lease, and too few members remain in {@code map} to supply the session's past. */
     private boolean hasLeftMap(ClusterMap map) {
         long remainingCount =
                 nodeIds.stream().filter(id -> map.findNode(id) != null).count();
-        return nodeIds.isEmpty() || 2 * remainingCount < nodeIds.size();
+        return nodeIds.isEmpty() || (uninformedIds.isEmpty() && 2 * remainingCount < nodeIds.size());
     }
 
     private static List<Integer> selectNodeIds(List<Site> sites, List<Node> candidates, int siteId) {

@@ -143,6 +143,24 @@ enum MapSection {
         ClusterMap readFields(ByteBuf input, ClusterMap map) {
             return map.withProperties(map.getProperties().withDeadNodeIds(ContextCodec.readNodeSet(input)));
         }
+    },
+    UNINFORMED_REGISTRARS(11) {
+        @Override
+        void writeFields(ByteBuf output, ClusterMap map) {
+            List<RegistrarTerm> terms = map.getProperties().registrarTerms();
+            if (terms.stream().anyMatch(term -> !term.uninformedIds().isEmpty())) {
+                terms.forEach(term -> ContextCodec.writeNodeSet(output, term.uninformedIds()));
+            }
+        }
+
+        @Override
+        ClusterMap readFields(ByteBuf input, ClusterMap map) {
+            List<RegistrarTerm> terms = new ArrayList<>();
+            for (RegistrarTerm base : map.getProperties().registrarTerms()) {
+                terms.add(base.withUninformedIds(ContextCodec.readNodeSet(input)));
+            }
+            return map.withProperties(map.getProperties().withRegistrarTerms(terms));
+        }
     };
 
     private final int tag;

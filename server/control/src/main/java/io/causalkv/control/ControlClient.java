@@ -6,6 +6,7 @@ import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.control.ControlCommands.Start;
 import io.causalkv.control.NodeReport.RaftRole;
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.server.admin.Json;
@@ -123,6 +124,11 @@ public final class ControlClient implements AutoCloseable {
     public ClusterMap raiseFeatureLevel() throws IOException {
         callLeader(ControlCommands.UPGRADE, ControlCommands.NO_PAYLOAD);
         return fetchStatus().map();
+    }
+
+    /** Declares that {@code nodeIds}, which were removed as dead, no longer run. */
+    public void confirmStopped(NodeSet nodeIds) throws IOException {
+        callLeader(ControlCommands.CONFIRM_STOPPED, ControlCodec.NODE_IDS.encode(nodeIds));
     }
 
     /** Returns the disk space of the store of each of {@code nodeIds} that answers, by node id. */

@@ -36,6 +36,8 @@ record ControlCodec<T>(BiConsumer<ByteBuf, T> writer, Function<ByteBuf, T> reade
     static final ControlCodec<NodeReport> REPORT =
             new ControlCodec<>(ControlCodec::writeReport, ControlCodec::readReport);
     static final ControlCodec<Start> START = new ControlCodec<>(ControlCodec::writeStart, ControlCodec::readStart);
+    static final ControlCodec<NodeSet> NODE_IDS =
+            new ControlCodec<>(ContextCodec::writeNodeSet, ContextCodec::readNodeSet);
 
     /** The Raft entries of release 0.1.0, whose targets have no blocks of node ids. */
     private static final int FIRST_FORMAT_VERSION = 1;

@@ -19,6 +19,9 @@ final class ControlCommands {
     /** The leader returns once the map has the highest feature level that all nodes support. */
     static final String UPGRADE = "control.upgrade";
 
+    /** Takes node ids. The leader returns once the map counts them as stopped. */
+    static final String CONFIRM_STOPPED = "control.confirm-stopped";
+
     static final byte[] NO_PAYLOAD = {};
 
     /**

@@ -133,6 +133,13 @@ final class ControlHost implements Closeable {
         });
     }
 
+    CompletableFuture<byte[]> confirmStopped(byte[] payload) {
+        return runTask(() -> {
+            getCoordinator().confirmStopped(ControlCodec.NODE_IDS.decode(payload));
+            nextRoundNanos = System.nanoTime();
+        });
+    }
+
     CompletableFuture<byte[]> raiseFeatureLevel() {
         return runTask(() -> getCoordinator().raiseFeatureLevel());
     }

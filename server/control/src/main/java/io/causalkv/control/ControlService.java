@@ -27,6 +27,7 @@ public final class ControlService implements NodeService {
                 ControlCommands.START, payload -> host.startVoting(ControlCodec.START.decode(payload)));
         node.registerAdminCommand(ControlCommands.JOIN, payload -> host.joinGroup(ControlCodec.START.decode(payload)));
         node.registerAdminCommand(ControlCommands.UPGRADE, _ -> host.raiseFeatureLevel());
+        node.registerAdminCommand(ControlCommands.CONFIRM_STOPPED, host::confirmStopped);
         node.registerAdminCommand(ControlCommands.SUBMIT, host::submitTarget);
         node.registerAdminCommand(
                 ControlCommands.STATUS,

@@ -10,6 +10,7 @@ import io.causalkv.server.NodeContext;
 import io.causalkv.topology.change.ChangePlanner;
 import io.causalkv.topology.change.ChangeStepper;
 import io.causalkv.topology.change.LossRisk;
+import io.causalkv.topology.change.RegistrarChanges;
 import io.causalkv.topology.change.Step;
 import io.causalkv.topology.change.Target;
 import io.causalkv.topology.placement.PlacementReport;
@@ -173,6 +174,22 @@ final class Coordinator implements AutoCloseable {
         LOGGER.info("event=feature_level_raised level={}", featureLevel);
     }
 
+    /** Commits a map in which {@code nodeIds}, which were removed as dead, count as stopped. Repeating it has no effect. */
+    void confirmStopped(NodeSet nodeIds) throws IOException {
+        ControlState state = getState();
+        for (int nodeId : nodeIds.stream().toArray()) {
+            if (state.map().findNode(nodeId) != null || nodeId >= state.target().nextNodeId()) {
+                throw new InvalidInputException(
+                        ErrorCode.INVALID_REQUEST,
+                        "no node with id " + nodeId + " has left the cluster map; 'topology wait' follows a removal");
+            }
+        }
+        if (nodeIds.intersects(RegistrarChanges.findUnconfirmedNodeIds(state.map()))) {
+            raft.commitState(state.withMap(RegistrarChanges.confirmStopped(state.map(), nodeIds)));
+            LOGGER.info("event=nodes_confirmed_stopped nodes=\"{}\"", nodeIds);
+        }
+    }
+
     @Override
     public void close() {
         poller.close();
@@ -227,7 +244,7 @@ final class Coordinator implements AutoCloseable {
         waitReasons = step instanceof Step.Wait(List<Step.Reason> reasons) ? reasons : List.of();
     }
 
-    /** Returns the live nodes that are or will be members of unfinished shards, are leaving the map, or may be voters. */
+    /** Returns the live nodes that are or will be members of unfinished shards, are leaving the map, may be voters, or decide a term. */
     private List<Node> listInvolvedNodes(ControlState state) {
         ClusterMap placement = state.target().placement();
         Stream<Integer> memberIds = ChangeStepper.listPendingShards(state.map(), state.target()).stream()
@@ -241,7 +258,13 @@ final class Coordinator implements AutoCloseable {
         NodeSet deadNodes = state.target().deadNodes().subtract(runningNodes);
         Stream<Integer> departingIds = ChangeStepper.listDepartingNodes(state.map(), state.target()).stream()
                 .map(Node::id);
-        return Stream.concat(Stream.concat(memberIds, departingIds), voterIds)
+        return Stream.of(
+                        memberIds,
+                        departingIds,
+                        voterIds,
+                        RegistrarChanges.streamPolledNodeIds(state.map(), state.target())
+                                .boxed())
+                .flatMap(nodeIds -> nodeIds)
                 .distinct()
                 .filter(nodeId -> !deadNodes.contains(nodeId) && state.map().findNode(nodeId) != null)
                 .map(state.map()::getNode)

@@ -4,9 +4,10 @@ import static io.causalkv.topology.placement.PlacementReport.formatNode;
 
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
-import io.causalkv.core.map.Node;
+import io.causalkv.core.map.Site;
 import io.causalkv.protocol.node.GroupQuorum;
 import io.causalkv.protocol.node.RelayCandidates;
+import io.causalkv.protocol.site.Registrars;
 import io.causalkv.server.admin.NodeStatus;
 import io.causalkv.topology.placement.Availability;
 import java.util.Map;
@@ -26,9 +27,17 @@ record StopCheck(ClusterMap map, Map<Integer, NodeStatus> statuses) {
                 .equals(Availability.computeAvailability(map, remainingIds::contains))) {
             return "other replicas are not serving";
         }
-        var quorum = new GroupQuorum(map, map.getNodes().stream().mapToInt(Node::id));
+        var quorum = GroupQuorum.createForCluster(map);
         if (quorum.isMetBy(servingIds.stream()) && !quorum.isMetBy(remainingIds.stream())) {
             return "too few independent failure groups would be serving";
+        }
+        for (Site site : map.getSites()) {
+            Registrars registrars = Registrars.selectFor(map, site.id());
+            if (remainingIds.stream().anyMatch(id -> map.getNode(id).siteId() == site.id())
+                    && registrars.hasMajority(servingIds::contains)
+                    && !registrars.hasMajority(remainingIds::contains)) {
+                return "the Redis session of site %s would lose the majority of its registrars".formatted(site.name());
+            }
         }
         for (int sourceId : remainingIds.stream().toArray()) {
             for (Map.Entry<Integer, Integer> route :

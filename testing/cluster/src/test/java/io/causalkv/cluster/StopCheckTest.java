@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
+import io.causalkv.protocol.site.Registrars;
 import io.causalkv.server.admin.Json;
 import io.causalkv.server.admin.NodeStatus;
 import io.causalkv.topology.NodeAddress;
@@ -48,6 +49,25 @@ class StopCheckTest {
 
         assertThat(check.findProblem(NodeSet.of(ids.get(0)))).isNull();
         assertThat(check.findProblem(NodeSet.of(ids.get(0), ids.get(1)))).contains("has failed");
+    }
+
+    @Test
+    void keepsTheMajorityOfTheRegistrarsOfASiteThatGoesOnServing() {
+        ClusterMap map = createMap("a: , b: , c: , d: ", "replicas: 4", 2);
+        NodeSet registrarIds = Registrars.selectFor(map, 0).nodeIds();
+        int[] ownIds = registrarIds.stream()
+                .filter(id -> map.getNode(id).siteId() == 0)
+                .toArray();
+        var statuses = new HashMap<>(createCheck(map, 8, Map.of()).statuses());
+        assertThat(new StopCheck(map, statuses).findProblem(NodeSet.of(ownIds[0])))
+                .isNull();
+
+        registrarIds.subtract(NodeSet.of(ownIds)).stream().forEach(statuses::remove);
+
+        assertThat(new StopCheck(map, statuses).findProblem(NodeSet.of(ownIds[0])))
+                .contains("the Redis session of site a");
+        assertThat(new StopCheck(map, statuses).findProblem(NodeSet.of(ownIds)))
+                .contains("the Redis session of site b");
     }
 
     private static ClusterMap createMap(String sites, String policy) {

@@ -9,6 +9,7 @@ import io.causalkv.client.engine.EngineConfig;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.RegistrarTerm;
@@ -33,11 +34,17 @@ import io.causalkv.simulator.scenario.ScenarioGenerator;
 import io.causalkv.simulator.scenario.ScenarioKind;
 import io.causalkv.simulator.scenario.Scope;
 import io.causalkv.topology.Topology;
+import io.causalkv.topology.change.ChangeStepper;
+import io.causalkv.topology.change.RegistrarChanges;
+import io.causalkv.topology.change.Step;
+import io.causalkv.topology.change.Target;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -192,11 +199,10 @@ class SiteSessionTest {
         assertThat(putValue(FIRST_NODE, MESSAGE)).isPresent();
         cluster.injectFault(LinkAction.dropMessages(Scope.EVERYTHING, Direction.BOTH), 15 * SECOND, FIRST_NODE);
         growSite(nodeCount);
-        cluster.runFor(2 * SECOND);
-        assertThat(getVersion(FIRST_NODE, MESSAGE)).isPresent();
-        cluster.runFor(3 * SECOND);
+        cluster.runFor(5 * SECOND);
 
         assertThat(putValue(SECOND_NODE, MESSAGE)).isEmpty();
+        assertThat(getVersion(FIRST_NODE, MESSAGE)).isPresent();
 
         cluster.runFor(10 * SECOND);
         Version written = putValue(SECOND_NODE, MESSAGE).orElseThrow();
@@ -343,35 +349,45 @@ class SiteSessionTest {
         assertThat(getValue(FIRST_NODE, MESSAGE)).isEmpty();
     }
 
+    /** With {@code partnerIds}, the side of the removed node has a quorum of failure groups and a frontier. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void refusesAtANodeThatWasRemovedWhileItWasCutOff(boolean isPaused) {
+    @CsvSource({"false,''", "true,''", "false,3 4"})
+    void refusesAtTheSuccessorOfARemovedNodeUntilItsStopIsConfirmed(boolean isPaused, String partnerIds) {
         startSite(1);
-        assertThat(putValue(FIRST_NODE, MESSAGE)).isPresent();
-        cluster.injectFault(
-                LinkAction.dropMessages(Scope.ofNodes(0, 1, 2, 3, 4, SECOND_NODE), Direction.BOTH),
-                60 * SECOND,
-                FIRST_NODE);
+        Version original = putValue(FIRST_NODE, MESSAGE).orElseThrow();
+        int[] sideIds = Stream.of((FIRST_NODE + " " + partnerIds).split(" ", -1))
+                .filter(id -> !id.isEmpty())
+                .mapToInt(Integer::parseInt)
+                .toArray();
+        int[] otherIds = IntStream.of(0, 1, 2, 3, 4, SECOND_NODE)
+                .filter(id -> !NodeSet.of(sideIds).contains(id))
+                .toArray();
+        cluster.injectFault(LinkAction.dropMessages(Scope.ofNodes(otherIds), Direction.BOTH), 90 * SECOND, sideIds);
         if (isPaused) {
             cluster.injectFault(NodeAction.PAUSE, 12 * SECOND, FIRST_NODE);
         }
-        ClusterMap grown = createMap(2);
-        List<Node> nodes = grown.getNodes().stream()
-                .filter(node -> node.id() != FIRST_NODE)
-                .toList();
-        ClusterMap successor = RegistrarTerm.recordTerms(
-                cluster.getCluster().getMap(),
-                grown.createSuccessor(
-                        grown.getSites(), nodes, grown.getKeyspaces(), grown.getShards(), grown.getRings()),
-                nodes);
-        cluster.getCluster().commitMap(successor);
-        cluster.getNode(0).runAction(protocol -> protocol.installMap(successor));
-        cluster.runFor(10 * SECOND);
-        assertThat(putValue(SECOND_NODE, MESSAGE)).isPresent();
-        cluster.runFor(3 * SECOND);
+        replaceFirstNodeAsDead();
+        cluster.runFor(15 * SECOND);
 
-        assertThat(cluster.getNode(FIRST_NODE).isRunning()).isTrue();
-        assertThat(getValue(FIRST_NODE, MESSAGE)).isEmpty();
+        assertThat(putValue(SECOND_NODE, MESSAGE)).isEmpty();
+        assertThat(getVersion(FIRST_NODE, MESSAGE)).contains(original);
+
+        cluster.getNode(FIRST_NODE).killNode();
+        installMap(RegistrarChanges.confirmStopped(cluster.getCluster().getMap(), NodeSet.of(FIRST_NODE)));
+        // The successor has no record of the past, so it also waits for any cap of the other side.
+        cluster.runFor((sideIds.length > 1 ? 70 : 1) * SECOND);
+        assertThat(putValue(SECOND_NODE, MESSAGE)).isPresent();
+    }
+
+    @Test
+    void readsAtASiteThatHasLongBeenCutOff() {
+        startSite(1);
+        Version written = putValue(FIRST_NODE, MESSAGE).orElseThrow();
+        cluster.injectFault(
+                LinkAction.dropMessages(Scope.ofNodes(0, 1, 2, 3, 4), Direction.BOTH), 60 * SECOND, FIRST_NODE);
+        cluster.runFor(30 * SECOND);
+
+        assertThat(getVersion(FIRST_NODE, MESSAGE)).contains(written);
     }
 
     @Test
@@ -525,9 +541,33 @@ class SiteSessionTest {
     private void growSite(int nodeCount) {
         ClusterMap grown = createMap(nodeCount);
         ClusterMap successor = RegistrarTerm.recordTerms(
-                cluster.getCluster().getMap(), grown.createSuccessor(grown.getShards()), grown.getNodes());
-        cluster.getCluster().commitMap(successor);
-        cluster.getNode(0).runAction(protocol -> protocol.installMap(successor));
+                cluster.getCluster().getMap(),
+                grown.createSuccessor(grown.getShards()),
+                grown.getNodes(),
+                _ -> true,
+                _ -> 0);
+        installMap(successor);
+    }
+
+    /** Installs the map with which the production stepper replaces FIRST_NODE by SECOND_NODE. */
+    private void replaceFirstNodeAsDead() {
+        ClusterMap grown = createMap(2);
+        ClusterMap placement = grown.createSuccessor(
+                grown.getSites(),
+                grown.getNodes().stream()
+                        .filter(node -> node.id() != FIRST_NODE)
+                        .toList(),
+                grown.getKeyspaces(),
+                grown.getShards(),
+                grown.getRings());
+        var target = new Target(1, placement, SECOND_NODE + 1, Map.of(), List.of(), NodeSet.of(FIRST_NODE), false, 1);
+        Step step = new ChangeStepper().computeStep(cluster.getCluster().getMap(), target, Map.of(), NodeSet.EMPTY, 0);
+        installMap(((Step.Install) step).map());
+    }
+
+    private void installMap(ClusterMap map) {
+        cluster.getCluster().commitMap(map);
+        cluster.getNode(0).runAction(protocol -> protocol.installMap(map));
     }
 
     private void startSite(int nodeCount) {

@@ -76,7 +76,7 @@ final class Aggregator {
         states = Objects.requireNonNull(lastView.states());
         aggregatorIds = lastView.aggregators();
         quorumEpoch = node.getMap().getEpoch();
-        quorum = new GroupQuorum(node.getMap(), listAllNodes(node.getMap()).stream());
+        quorum = GroupQuorum.createForCluster(node.getMap());
         long nowMicros = node.getMonotonicMicros();
         takeoverEndMicros = nowMicros + (lastView.connected() ? node.getTimeoutMicros() * 3 / 4 : 0);
         connectedSinceMicros = lastView.connected() ? nowMicros : NEVER;
@@ -197,7 +197,7 @@ final class Aggregator {
     private boolean hasQuorum(long windowMicros) {
         if (quorumEpoch != node.getMap().getEpoch()) {
             quorumEpoch = node.getMap().getEpoch();
-            quorum = new GroupQuorum(node.getMap(), listAllNodes(node.getMap()).stream());
+            quorum = GroupQuorum.createForCluster(node.getMap());
         }
         return quorum.isMetBy(summaries.findMutualAggregatorIds(windowMicros).stream());
     }

@@ -1,28 +1,43 @@
 package io.causalkv.protocol.node;
 
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
+import io.causalkv.core.map.RegistrarTerm;
 import io.causalkv.core.map.Site;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Decides whether a node hears from enough failure groups to be outside any two that have failed together. */
 public final class GroupQuorum {
     private final ClusterMap map;
-    private final int groupCount;
     private final int requiredCount;
 
     /** Creates the quorum among the sites of {@code nodeIds}: three groups, or two where there are fewer than five. */
     public GroupQuorum(ClusterMap map, IntStream nodeIds) {
         this.map = map;
-        groupCount = countIndependentSites(nodeIds, 5);
+        int groupCount = countIndependentSites(nodeIds, 5);
         requiredCount = Math.min(groupCount, Math.clamp(groupCount - 2L, 2, 3));
     }
 
-    /** Returns whether the quorum can be met while any two groups are down. */
-    public boolean survivesTwoFailures() {
-        return groupCount - 2 >= requiredCount;
+    /**
+     * Returns the quorum of the whole cluster. A site whose nodes have changed since the first map counts only while it has
+     * a replica, since a new node cannot run before a map has it.
+     */
+    public static GroupQuorum createForCluster(ClusterMap map) {
+        NodeSet participantIds = map.findParticipantIds();
+        Set<Integer> changedSiteIds = map.getProperties().registrarTerms().stream()
+                .filter(term -> term.firstEpoch() > 0)
+                .map(RegistrarTerm::siteId)
+                .collect(Collectors.toSet());
+        return new GroupQuorum(
+                map,
+                map.getNodes().stream()
+                        .filter(node -> participantIds.contains(node.id()) || !changedSiteIds.contains(node.siteId()))
+                        .mapToInt(Node::id));
     }
 
     public boolean isMetBy(IntStream nodeIds) {

@@ -2,6 +2,7 @@ package io.causalkv.protocol.site;
 
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.map.RegistrarTerm;
 import io.causalkv.protocol.message.SiteSessionMessage;
 import io.causalkv.protocol.node.LocalNode;
 import java.util.List;
@@ -35,7 +36,7 @@ final class RegistrarRecovery {
     /** No earlier term answers a command after this time, which is unknown while a majority of one is silent. */
     private long earlierTermsEndMicros = Long.MAX_VALUE;
 
-    /** The members of {@code terms} that have left the map, or null before the first check. */
+    /** The members of {@code terms} that have left the map and stopped, or null before the first check. */
     private @Nullable NodeSet removedIds;
 
     private long removedLeasesEndMicros;
@@ -92,7 +93,7 @@ final class RegistrarRecovery {
     /** Returns whether the waits that a recovery has even in a healthy cluster are still running. */
     boolean isWithinNormalDuration() {
         boolean awaitsTime = node.clock().isEstablished()
-                && !hasSilentMajorityInMap()
+                && !hasSilentRunningMajority()
                 && node.clock().getTimeMicros() - environment.getLeaseMicros() < getMaxLostPosition();
         return awaitsTime || node.getMonotonicMicros() < gapsDueMicros;
     }
@@ -112,47 +113,32 @@ final class RegistrarRecovery {
         return recoveredTermEpoch < registrars.termEpoch();
     }
 
-    /** A node that has replied has no valid lease left. One that has left the map soon fails the {@link MembershipCheck}. */
+    /** A node that has replied has no valid lease left. One that has stopped grants no further one. */
     private boolean haveEarlierTermsEnded() {
         long nowMicros = node.getMonotonicMicros();
-        NodeSet missingIds = NodeSet.of(
-                listMemberIds().filter(id -> node.getMap().findNode(id) == null).toArray());
+        NodeSet missingIds =
+                NodeSet.of(listMemberIds().filter(id -> !mayBeRunning(id)).toArray());
         if (removedIds == null || !removedIds.containsAll(missingIds)) {
             removedIds = missingIds;
             removedLeasesEndMicros = nowMicros + environment.getGrantedLeaseMicros();
         }
-        if (!hasSilentMajorityInMap()) {
+        if (!hasSilentRunningMajority()) {
             boolean expired = hasAllTerms() && !hasEarlierMajority(id -> !repliedIds.contains(id));
-            if (earlierTermsEndMicros > nowMicros) {
-                earlierTermsEndMicros = Math.min(
-                        earlierTermsEndMicros,
-                        expired
-                                ? nowMicros
-                                : Math.max(
-                                        Math.max(nowMicros, removedLeasesEndMicros),
-                                        estimateTermStartMicros() + environment.getRemovedLeaseMicros()));
-            }
+            earlierTermsEndMicros =
+                    Math.min(earlierTermsEndMicros, expired ? nowMicros : Math.max(nowMicros, removedLeasesEndMicros));
         }
         return nowMicros >= earlierTermsEndMicros;
     }
 
-    /** Returns a monotonic time by which the term had begun. So it had at the start of any stream that a later map added. */
-    private long estimateTermStartMicros() {
-        if (!node.clock().isEstablished()) {
-            return startMicros;
-        }
-        long offsetMicros = node.getMonotonicMicros() - node.clock().getTimeMicros();
-        return node.getMap().getShards().stream()
-                .flatMap(shard -> shard.members().stream())
-                .filter(member ->
-                        member.joinEpoch() >= Math.max(1, registrars.termEpoch()) && member.startPosition() > 0)
-                .mapToLong(member -> member.startPosition() + offsetMicros)
-                .reduce(startMicros, Math::min);
+    private boolean hasSilentRunningMajority() {
+        return hasEarlierMajority(id -> !repliedIds.contains(id) && mayBeRunning(id));
     }
 
-    private boolean hasSilentMajorityInMap() {
-        return hasEarlierMajority(
-                id -> !repliedIds.contains(id) && node.getMap().findNode(id) != null);
+    /** A node that was removed as dead may only be cut off, and would then go on reading for its own clients. */
+    private boolean mayBeRunning(int nodeId) {
+        return node.getMap().findNode(nodeId) != null
+                || RegistrarTerm.findUnconfirmedNodeIds(node.getMap(), registrars.siteId())
+                        .contains(nodeId);
     }
 
     private boolean hasEarlierMajority(IntPredicate condition) {

@@ -40,7 +40,7 @@ public record Registrars(int siteId, int termEpoch, NodeSet nodeIds, int siteNod
         return termEpoch == other.termEpoch && nodeIds.equals(other.nodeIds);
     }
 
-    boolean hasMajority(IntPredicate condition) {
+    public boolean hasMajority(IntPredicate condition) {
         return nodeIds.stream().filter(condition).count() >= getMajorityCount();
     }
 

@@ -3,6 +3,8 @@ package io.causalkv.protocol.site;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
+import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.map.RegistrarTerm;
 import io.causalkv.protocol.message.SiteSessionMessage;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.request.Refusal;
@@ -100,7 +102,7 @@ final class SiteCommands {
     void handleGrant(int registrarId, SiteSessionMessage.Grant grant) {
         if (holder == null) {
             environment.sendMessage(registrarId, registrars, new SiteSessionMessage.Release(grant.leaseId()));
-        } else if (environment.membership().confirmMembership()) {
+        } else {
             holder.handleGrant(registrarId, grant);
             finishCommands();
         }
@@ -228,11 +230,13 @@ final class SiteCommands {
     }
 
     private Refusal refuseWithoutMajority() {
-        if (!environment.membership().confirmMembership()) {
+        NodeSet unconfirmedIds = RegistrarTerm.findUnconfirmedNodeIds(node.getMap(), registrars.siteId());
+        if (!unconfirmedIds.isEmpty()) {
             return new Refusal(
                     ErrorCode.ISOLATED,
-                    "node " + node.id()
-                            + " hears from too few failure groups to know that no other node has taken over the site's session; a session with a token does not need them",
+                    "the nodes " + unconfirmedIds
+                            + " were removed as dead, but may still serve the site's session; stop"
+                            + " them and run 'topology confirm-stopped'; a session with a token does not need that",
                     false);
         }
         return new Refusal(

@@ -2,6 +2,7 @@ package io.causalkv.protocol.site;
 
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
+import io.causalkv.protocol.frontier.FrontierTracker;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.SiteSessionMessage;
 import io.causalkv.protocol.node.LocalNode;
@@ -20,7 +21,7 @@ record SiteEnvironment(
         LocalNode node,
         ContextCompactor compactor,
         MapExchange maps,
-        MembershipCheck membership,
+        FrontierTracker tracker,
         PastRecords records,
         Queue<PeerMessage.SiteSession> localMessages,
         Runnable localDelivery) {
@@ -32,11 +33,6 @@ record SiteEnvironment(
     /** Returns for how long after it received a report a registrar honors the lease. Clock rates may differ by 12%. */
     long getGrantedLeaseMicros() {
         return getLeaseMicros() * 9 / 8;
-    }
-
-    /** Returns for how long after the end of its term a registrar that is cut off may go on answering commands. */
-    long getRemovedLeaseMicros() {
-        return getGrantedLeaseMicros() * (membership.isRequired() ? 1 + MembershipCheck.MAX_FRONTIER_AGE_TIMEOUTS : 1);
     }
 
     long getRenewalIntervalMicros() {

@@ -59,13 +59,7 @@ public final class SiteSession {
         this.coverage = coverage;
         records = new PastRecords(node, verifier);
         environment = new SiteEnvironment(
-                node,
-                compactor,
-                maps,
-                new MembershipCheck(node, tracker, maps),
-                records,
-                new ArrayDeque<>(),
-                this::deliverLocalMessages);
+                node, compactor, maps, tracker, records, new ArrayDeque<>(), this::deliverLocalMessages);
     }
 
     /** Call before the node starts. */
@@ -110,7 +104,6 @@ public final class SiteSession {
     }
 
     public void handleTick() {
-        environment.membership().confirmMembership();
         termsBySiteId.values().forEach(this::recoverMissingRecord);
         registrarsBySiteId.values().forEach(Registrar::handleTick);
         if (commands != null) {
@@ -129,7 +122,6 @@ public final class SiteSession {
             return;
         }
         knownMap = map;
-        environment.membership().followMap();
         Node self = map.findNode(node.id());
         if (self == null && commands != null) {
             commands.failCommands(refuseOutsideMap());

@@ -3,12 +3,16 @@ package io.causalkv.protocol.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
+import io.causalkv.core.map.RegistrarTerm;
+import io.causalkv.core.map.Shard;
 import io.causalkv.core.map.Site;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class GroupQuorumTest {
@@ -48,8 +52,30 @@ class GroupQuorumTest {
         assertThat(createQuorum("a", "b", "c").isMetBy(IntStream.of(0, 99))).isFalse();
     }
 
-    /** Creates one site and node for each element of {@code groupLists}, whose groups are separated by spaces. */
+    @Test
+    void requiresNoAddedSiteThatHasNoReplicaYet() {
+        ClusterMap map = createMap("a", "b", "c", "d", "e");
+        var shard = new Shard(
+                0,
+                Shard.NO_PARENT,
+                0,
+                Stream.of(0, 1, 2).map(Member::createFounder).toList());
+        List<RegistrarTerm> addedTerms =
+                List.of(new RegistrarTerm(3, 1, List.of(3)), new RegistrarTerm(4, 1, List.of(4)));
+
+        GroupQuorum quorum = GroupQuorum.createForCluster(map.withShards(List.of(shard))
+                .withProperties(map.getProperties().withRegistrarTerms(addedTerms)));
+
+        assertThat(quorum.isMetBy(IntStream.of(0, 1))).isTrue();
+        assertThat(quorum.isMetBy(IntStream.of(0))).isFalse();
+    }
+
     private static GroupQuorum createQuorum(String... groupLists) {
+        return new GroupQuorum(createMap(groupLists), IntStream.range(0, groupLists.length));
+    }
+
+    /** Creates one site and node for each element of {@code groupLists}, whose groups are separated by spaces. */
+    private static ClusterMap createMap(String... groupLists) {
         var sites = new ArrayList<Site>();
         var nodes = new ArrayList<Node>();
         for (int id = 0; id < groupLists.length; id++) {
@@ -61,7 +87,6 @@ class GroupQuorumTest {
                     Collections.nCopies(groupLists.length, 0)));
             nodes.add(new Node(id, id, 0, "localhost", 1000 + id, 0, 0, 0));
         }
-        var map = new ClusterMap(1, 0, sites, nodes, List.of(), List.of(), List.of());
-        return new GroupQuorum(map, IntStream.range(0, groupLists.length));
+        return new ClusterMap(1, 0, sites, nodes, List.of(), List.of(), List.of());
     }
 }

@@ -33,6 +33,18 @@ public final class ChangeStepper {
     public Step computeStep(
             ClusterMap current, Target target, Map<Integer, NodeProgress> reports, NodeSet voterIds, long nowMicros) {
         var registrars = new RegistrarChanges(current, target, reports);
+        Step step = computePlacementStep(registrars, voterIds, nowMicros);
+        if (!(step instanceof Step.Complete)) {
+            return step;
+        }
+        ClusterMap next = registrars.recordTerms(current.createSuccessor(current.getShards()));
+        return next.getProperties().equals(current.getProperties()) ? step : new Step.Install(next);
+    }
+
+    private Step computePlacementStep(RegistrarChanges registrars, NodeSet voterIds, long nowMicros) {
+        ClusterMap current = registrars.current();
+        Target target = registrars.target();
+        Map<Integer, NodeProgress> reports = registrars.reports();
         NodeSet liveVoterIds = voterIds.subtract(target.deadNodes());
         List<Node> retainedNodes = listDepartingNodes(current, target).stream()
                 .filter(node -> registrars.mayGrantLeases(node) || liveVoterIds.contains(node.id()))

@@ -1,22 +1,54 @@
 package io.causalkv.topology.change;
 
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.RegistrarTerm;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Keeps the registrars of the site sessions in step with the nodes. Their successors take a node that has left the map
- * for stopped, so a running node leaves only after it has learned that it is no registrar.
+ * for stopped, so a running node leaves only after it has learned that it is no registrar. A node that is removed as dead
+ * may only be cut off, and is taken for stopped only once it is not among the {@link RegistrarTerm#uninformedIds}.
  */
-record RegistrarChanges(ClusterMap current, Target target, Map<Integer, NodeProgress> reports) {
+public record RegistrarChanges(ClusterMap current, Target target, Map<Integer, NodeProgress> reports) {
+    /** Returns the removed nodes that may still serve the session of some site. */
+    public static NodeSet findUnconfirmedNodeIds(ClusterMap map) {
+        return NodeSet.of(
+                streamUninformedIds(map).filter(id -> map.findNode(id) == null).toArray());
+    }
+
+    /** Returns the successor of {@code current} in which the removed nodes {@code stoppedIds} count as stopped. */
+    public static ClusterMap confirmStopped(ClusterMap current, NodeSet stoppedIds) {
+        List<RegistrarTerm> terms = current.getProperties().registrarTerms().stream()
+                .map(term -> term.removeInformedIds(stoppedIds::contains))
+                .toList();
+        return current.createSuccessor(current.getShards())
+                .withProperties(current.getProperties().withRegistrarTerms(terms));
+    }
+
+    /** Returns the nodes whose reports may show that they have started, or that they know of the end of a term. */
+    public static IntStream streamPolledNodeIds(ClusterMap current, Target target) {
+        NodeSet memberIds = current.findParticipantIds();
+        return IntStream.concat(
+                target.placement().getNodes().stream().mapToInt(Node::id).filter(id -> !memberIds.contains(id)),
+                streamUninformedIds(current));
+    }
+
     /** Returns {@code next} with registrars that are neither dead nor about to leave the map. */
     ClusterMap recordTerms(ClusterMap next) {
         List<Node> candidates = Layout.mergeNodes(next, target.placement(), List.of()).stream()
                 .filter(node -> !target.deadNodes().contains(node.id()))
                 .toList();
-        return RegistrarTerm.recordTerms(current, next, candidates);
+        NodeSet memberIds = next.findParticipantIds();
+        return RegistrarTerm.recordTerms(
+                current,
+                next,
+                candidates,
+                nodeId -> memberIds.contains(nodeId) || reports.containsKey(nodeId),
+                this::getReportedEpoch);
     }
 
     boolean isRegistrar(Node node) {
@@ -24,9 +56,16 @@ record RegistrarChanges(ClusterMap current, Target target, Map<Integer, NodeProg
     }
 
     boolean mayGrantLeases(Node node) {
-        NodeProgress report = reports.get(node.id());
-        return !target.deadNodes().contains(node.id())
-                && (report == null ? 0 : report.epoch()) < findTermEndEpoch(node);
+        return !target.deadNodes().contains(node.id()) && getReportedEpoch(node.id()) < findTermEndEpoch(node);
+    }
+
+    private int getReportedEpoch(int nodeId) {
+        NodeProgress report = reports.get(nodeId);
+        return report == null ? 0 : report.epoch();
+    }
+
+    private static IntStream streamUninformedIds(ClusterMap map) {
+        return map.getProperties().registrarTerms().stream().flatMapToInt(term -> term.uninformedIds().stream());
     }
 
     /** Returns the epoch at which the last term of {@code node} ended, the maximum if it has not, or 0 if it had none. */

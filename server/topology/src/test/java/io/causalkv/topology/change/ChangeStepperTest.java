@@ -157,6 +157,60 @@ class ChangeStepperTest {
     }
 
     @Test
+    void keepsTheTermOfADeadSoleRegistrarUntilItsStopIsConfirmed() {
+        cluster.downNodeIds.add(0);
+        cluster.runChange(cluster.createPlanner().replaceNode(0, NONE).markDead(0));
+
+        ClusterMap decoded = ClusterMapCodec.fromBytes(ClusterMapCodec.toBytes(cluster.map));
+        assertThat(RegistrarTerm.findUnconfirmedNodeIds(decoded, 0)).isEqualTo(NodeSet.of(0));
+        assertThat(RegistrarTerm.findUnconfirmedNodeIds(decoded, 1)).isEqualTo(NodeSet.EMPTY);
+        assertThat(listTermNodeIds(0)).containsExactly(List.of(0), List.of(3));
+
+        cluster.map = RegistrarChanges.confirmStopped(cluster.map, NodeSet.of(0));
+        cluster.runToCompletion();
+        assertThat(listTermNodeIds(0)).containsExactly(List.of(3));
+    }
+
+    @Test
+    void needsNoConfirmationOnceAMajorityOfTheTermHasLearnedOfItsEnd() {
+        cluster.runChange(cluster.createPlanner().addNode("a", NONE));
+        cluster.downNodeIds.add(0);
+
+        cluster.runChange(cluster.createPlanner().replaceNode(0, NONE).markDead(0));
+
+        assertThat(RegistrarChanges.findUnconfirmedNodeIds(cluster.map)).isEqualTo(NodeSet.EMPTY);
+    }
+
+    @Test
+    void makesNewNodesRegistrarsOnlyAfterTheyHaveStarted() {
+        cluster.downNodeIds.addAll(List.of(3, 4, 5));
+        cluster.target = cluster.createPlanner().growSites(2, NONE).createTarget();
+        for (int stepCount = 0; stepCount < 10; stepCount++) {
+            cluster.runStep();
+        }
+
+        cluster.map = ClusterMapCodec.fromBytes(ClusterMapCodec.toBytes(cluster.map));
+        assertThat(List.of(0, 1, 2))
+                .allSatisfy(siteId -> assertThat(listTermNodeIds(siteId)).containsExactly(List.of(siteId)));
+
+        cluster.downNodeIds.clear();
+        cluster.runToCompletion();
+        assertThat(listTermNodeIds(0).getLast()).hasSize(3).contains(0, 3);
+    }
+
+    @Test
+    void replacesADeadRegistrarOnlyByStartedNodes() {
+        cluster.runChange(cluster.createPlanner().addNode("a", NONE));
+        cluster.downNodeIds.addAll(List.of(0, 4));
+        cluster.target =
+                cluster.createPlanner().replaceNode(0, NONE).markDead(0).createTarget();
+
+        cluster.runStep();
+
+        assertThat(listTermNodeIds(0).getLast()).containsExactly(3);
+    }
+
+    @Test
     void activatesAMemberOnlyWhenItHasCaughtUp() {
         replaceUntil(3, Role.JOINING);
 
@@ -400,6 +454,12 @@ class ChangeStepperTest {
         }
 
         assertThat(maxCopyCount).isEqualTo(3);
+    }
+
+    private List<List<Integer>> listTermNodeIds(int siteId) {
+        return RegistrarTerm.listTerms(cluster.map, siteId).stream()
+                .map(RegistrarTerm::nodeIds)
+                .toList();
     }
 
     private void replaceUntil(int nodeId, Role role) {

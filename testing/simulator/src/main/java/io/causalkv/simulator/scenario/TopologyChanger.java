@@ -19,6 +19,7 @@ import io.causalkv.topology.TopologyException;
 import io.causalkv.topology.change.ChangePlanner;
 import io.causalkv.topology.change.ChangeStepper;
 import io.causalkv.topology.change.NodeProgress;
+import io.causalkv.topology.change.RegistrarChanges;
 import io.causalkv.topology.change.Step;
 import io.causalkv.topology.change.Target;
 import java.util.HashMap;
@@ -192,8 +193,25 @@ public final class TopologyChanger {
             environment.counters().incrementSum("topology.forced");
             submitChange(planner -> planner.setForced(true));
         }
+        confirmStoppedNodes();
         ClusterMap newest = cluster.getMap();
         random.drawElement(cluster.getNodes()).runAction(protocol -> protocol.installMap(newest));
+    }
+
+    /** Ends the process of each unconfirmed node that has not learned of its removal, as the operator must. */
+    private void confirmStoppedNodes() {
+        NodeSet nodeIds = RegistrarChanges.findUnconfirmedNodeIds(cluster.getMap());
+        if (nodeIds.isEmpty()) {
+            return;
+        }
+        nodeIds.stream()
+                .mapToObj(cluster::getNode)
+                .filter(node -> node.isRunning() && node.getProtocol().getMap().findNode(node.getId()) != null)
+                .forEach(node -> {
+                    node.killNode();
+                    node.startNode();
+                });
+        cluster.commitMap(RegistrarChanges.confirmStopped(cluster.getMap(), nodeIds));
     }
 
     private static NodeProgress toProgress(NodeDiagnostics diagnostics) {
