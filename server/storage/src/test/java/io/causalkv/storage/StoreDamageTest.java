@@ -243,6 +243,38 @@ final class StoreDamageTest {
         }
     }
 
+    /** The last record of the manifest removes rows. Without it, the store would still have every row that was written. */
+    @ParameterizedTest(name = "isPurge={0} hasCopy={1}")
+    @CsvSource({"false, true", "true, true", "false, false", "true, false"})
+    void restoresNoRemovedRowUnreportedAfterTheManifestIsTruncated(boolean isPurge, boolean hasCopy)
+            throws IOException {
+        long manifestBytes;
+        try (TestNode node = openNode()) {
+            node.store.mergeRow(createRow(KEYS.getFirst(), 1, isPurge ? null : "cleared"));
+            node.commitCheckpoint(List.of());
+            manifestBytes = Files.size(listFiles("MANIFEST-").getLast());
+            if (isPurge) {
+                node.store.setPurgePolicy(_ -> true);
+                node.waitUntil(() -> {
+                    node.flushStore();
+                    return node.storage.getMetric(StorageMetric.PURGED_TOMBSTONES) > 0;
+                });
+            } else {
+                node.store.clearRows(LocatorSet.ALL);
+            }
+            node.commitCheckpoint(List.of());
+        }
+        FileDamage.truncateFile(listFiles("MANIFEST-").getLast(), manifestBytes);
+        if (!hasCopy) {
+            Files.delete(directory.resolve("store/manifest.copy"));
+        }
+
+        try (TestNode node = openNode()) {
+            assertThat(reportedRanges).isEqualTo(hasCopy ? LocatorRanges.EMPTY : LocatorRanges.FULL);
+            assertIntactOutsideReportedRanges(node);
+        }
+    }
+
     @Test
     void removesOnlyRowsUpToTheTimestamp() throws IOException {
         writeTables(1);

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -149,7 +150,7 @@ public final class Engine implements AutoCloseable {
     }
 
     public void clearRows(LocatorSet locators) throws IOException {
-        database.runAction(current -> {
+        database.runWrite(current -> {
             var intervals = new ArrayList<Database.KeyInterval>();
             for (EngineKeys.Range range : EngineKeys.Range.values()) {
                 intervals.addAll(findOccupiedIntervals(current, range, locators));
@@ -157,6 +158,8 @@ public final class Engine implements AutoCloseable {
             if (!intervals.isEmpty()) {
                 current.deleteIntervals(intervals);
             }
+            // Even without rows, since a crash may have come between an earlier deletion and this write.
+            return current.ingestTable(database.getMetadata().applyRemoval()::writeTo);
         });
     }
 
@@ -175,9 +178,12 @@ public final class Engine implements AutoCloseable {
 
     /** Removes a bounded number of the tombstones that {@code policy} accepts. The next call continues from there. */
     public void purgeTombstones(PurgePolicy policy) throws IOException {
-        metrics.addValue(
-                StorageMetric.PURGED_TOMBSTONES,
-                database.computeResult(current -> purger.purgeTombstones(current, policy)));
+        database.runWrite(current -> {
+            EngineMetadata next = database.getMetadata().applyRemoval();
+            OptionalInt removedCount = purger.purgeTombstones(current, policy, next);
+            metrics.addValue(StorageMetric.PURGED_TOMBSTONES, removedCount.orElse(0));
+            return removedCount.isPresent() ? next : database.getMetadata();
+        });
     }
 
     @Override

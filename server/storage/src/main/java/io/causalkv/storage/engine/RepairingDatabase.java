@@ -105,12 +105,15 @@ final class RepairingDatabase implements AutoCloseable {
         });
     }
 
-    /** Runs a write that stores new metadata, and returns them. */
+    /**
+     * Runs a write that stores new metadata and returns them, or that changes nothing and returns the current ones. Every change
+     * of rows must be one, because only the sequence in the metadata exposes a manifest that has lost its last records.
+     */
     void runWrite(Access<EngineMetadata> write) throws IOException {
         runAction(current -> {
             EngineMetadata next = write.applyTo(current);
             checkInvariant(
-                    next.sequence() == metadata.sequence() + 1,
+                    next.sequence() == metadata.sequence() + 1 || next.equals(metadata),
                     "store write sequence=%d follows sequence=%d",
                     next.sequence(),
                     metadata.sequence());

@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 
@@ -31,24 +32,23 @@ final class TombstonePurger {
         addedCount += tombstoneCount;
     }
 
-    /** Returns the number of rows removed. */
-    int purgeTombstones(Database database, PurgePolicy policy) throws IOException {
+    /** Returns the number of rows removed, or nothing if it has written no table. A table ends with {@code nextMetadata}. */
+    OptionalInt purgeTombstones(Database database, PurgePolicy policy, EngineMetadata nextMetadata) throws IOException {
         long budget = Math.min(MIN_BUDGET + 2 * addedCount, MAX_BUDGET);
         addedCount = 0;
         byte[] startKey = resumeKey;
         BitSet candidates =
                 database.iterateKeys(COPIES.getEndKey(), iterator -> findCandidates(iterator, policy, budget));
         if (candidates.isEmpty()) {
-            return 0;
+            return OptionalInt.empty();
         }
         return database.ingestTable(table -> {
             var pass = new Pass(database, policy, table);
             pass.visitCopies(startKey, candidates, pass::addCandidate);
             pass.deleteBatchRows();
-            // The seek key is no copy's key. Its deletion has no effect, but a table must have an entry.
-            table.deleteEntry(COPIES.getSeekKey(0));
             pass.visitCopies(startKey, pass.obsoleteCopies, (_, copyKey) -> table.deleteEntry(copyKey));
-            return pass.removedRowCount;
+            nextMetadata.writeTo(table);
+            return OptionalInt.of(pass.removedRowCount);
         });
     }
 
