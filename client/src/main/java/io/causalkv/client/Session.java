@@ -162,6 +162,7 @@ public final class Session {
     /**
      * Applies any number of writes to distinct keys in parallel. The batch is not atomic: each write succeeds or fails
      * by itself, and other sessions may see them in any order. Later operations of this session are ordered after all.
+     * The timeout applies to the whole batch: the writes that have not begun by then fail with {@code TIMEOUT}.
      *
      * @return the outcome of each write, in the order of {@code mutations}; the caller must check them
      */

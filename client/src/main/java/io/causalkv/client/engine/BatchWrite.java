@@ -29,12 +29,16 @@ final class BatchWrite implements PolledTask {
 
     private static final long COMPACTION_INTERVAL_MICROS = 50_000;
 
+    private static final Failure NOT_STARTED =
+            new Failure(ErrorCode.TIMEOUT, "not written, because the batch's earlier writes took the whole timeout");
+
     private final Dispatcher dispatcher;
     private final SessionState session;
     private final SessionState initial;
     private final List<Mutation> mutations;
     private final Callback<List<WriteOutcome>> callback;
     private final WriteOutcome[] outcomes;
+    private final long deadlineMicros;
     private final SessionState collected = new SessionState();
 
     /** Dots that are not in {@code collected} yet, because adding them one by one would take quadratic time. */
@@ -53,14 +57,17 @@ final class BatchWrite implements PolledTask {
     /** The reply to the last saved write. It covers the initial context, without the dots that the frontier has passed. */
     private @Nullable Context repliedContext;
 
+    /** @param deadlineMicros the monotonic time at which the batch ends; each write also has the engine's timeout */
     BatchWrite(
             Dispatcher dispatcher,
             SessionState session,
             List<Mutation> mutations,
+            long deadlineMicros,
             Callback<List<WriteOutcome>> callback) {
         this.dispatcher = dispatcher;
         this.session = session;
         this.mutations = List.copyOf(mutations);
+        this.deadlineMicros = deadlineMicros;
         this.callback = callback;
         initial = copySession(session);
         outcomes = new WriteOutcome[mutations.size()];
@@ -88,11 +95,12 @@ final class BatchWrite implements PolledTask {
     private void advanceBatch() {
         long nowMicros = dispatcher.host.getMonotonicMicros();
         boolean stalled = dispatcher.getTerminalFailure() != null
+                || nowMicros >= deadlineMicros
                 || (inFlightCount == 0
                         && nextIndex > 0
                         && nowMicros - lastOutcomeMicros > dispatcher.config.timeoutMicros());
         while (nextIndex < outcomes.length && hasCapacity() && (stalled || getDotCount() < MAX_COLLECTED_DOTS)) {
-            startWrite(nextIndex++);
+            startWrite(nextIndex++, nowMicros);
         }
         boolean allDone = nextIndex == outcomes.length && inFlightCount == 0;
         if (savedKey != null
@@ -119,8 +127,12 @@ final class BatchWrite implements PolledTask {
                 && inFlightBytes < MAX_IN_FLIGHT_BYTES;
     }
 
-    private void startWrite(int index) {
+    private void startWrite(int index, long nowMicros) {
         Mutation mutation = mutations.get(index);
+        if (nowMicros >= deadlineMicros) {
+            outcomes[index] = new WriteOutcome(mutation.key(), null, NOT_STARTED);
+            return;
+        }
         if (getDotCount() >= MAX_COLLECTED_DOTS) {
             outcomes[index] = new WriteOutcome(
                     mutation.key(),
@@ -153,7 +165,7 @@ final class BatchWrite implements PolledTask {
                         version -> recorder.accept(new WriteOutcome(mutation.key(), version, null)),
                         failure -> recorder.accept(new WriteOutcome(mutation.key(), null, failure))));
         write.quota = dispatcher.partQuota;
-        write.startOperation();
+        write.startOperation(nowMicros, Math.min(deadlineMicros, nowMicros + dispatcher.config.timeoutMicros()));
     }
 
     private void collectWrite(SessionState writer, WriteOutcome outcome) {

@@ -214,9 +214,24 @@ public final class ClientEngine {
 
     /**
      * Applies independent writes to distinct keys, and reports their outcomes in the same order. The batch is not
-     * atomic, and the timeout applies to each write. The callback gets a failure only if no write was attempted.
+     * atomic, and ends within the timeout. The callback gets a failure only if no write was attempted.
      */
     public void writeBatch(SessionState session, List<Mutation> mutations, Callback<List<WriteOutcome>> callback) {
+        startBatch(
+                session, mutations, dispatcher.host.getMonotonicMicros() + dispatcher.config.timeoutMicros(), callback);
+    }
+
+    /** As {@link #writeBatch}, but the timeout applies to each write, and to the final wait for their replication. */
+    public void writeBatchWithoutDeadline(
+            SessionState session, List<Mutation> mutations, Callback<List<WriteOutcome>> callback) {
+        startBatch(session, mutations, Long.MAX_VALUE, callback);
+    }
+
+    private void startBatch(
+            SessionState session,
+            List<Mutation> mutations,
+            long deadlineMicros,
+            Callback<List<WriteOutcome>> callback) {
         var keys = new HashSet<Key>();
         for (Mutation mutation : mutations) {
             if (!keys.add(mutation.key())) {
@@ -230,7 +245,8 @@ public final class ClientEngine {
             }
         }
         if ((mutations.isEmpty() || checkSession(session, mutations.get(0).key(), callback)) && admitCall(callback)) {
-            startTask(new BatchWrite(dispatcher, session, mutations, dispatcher.callQuota.releaseOnOutcome(callback)));
+            startTask(new BatchWrite(
+                    dispatcher, session, mutations, deadlineMicros, dispatcher.callQuota.releaseOnOutcome(callback)));
         }
     }
 

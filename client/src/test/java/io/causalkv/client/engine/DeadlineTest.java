@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causalkv.client.model.Address;
+import io.causalkv.client.model.Failure;
+import io.causalkv.client.model.Mutation;
 import io.causalkv.client.model.ReadResult;
+import io.causalkv.client.model.WriteOutcome;
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Limits;
 import io.causalkv.core.Version;
@@ -13,6 +17,7 @@ import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Every operation ends, and within its timeout. */
@@ -28,6 +33,24 @@ class DeadlineTest extends EngineFixture {
 
         assertThat(outcome.getFailure().code()).isEqualTo(ErrorCode.TIMEOUT);
         assertThat(outcome.latencyMicros).isBetween(5_000_000L, 5_020_000L);
+    }
+
+    @Test
+    void appliesOneTimeoutToAllWritesOfABatch() {
+        restartEngine(CONFIG.withTimeoutMicros(1_000_000).withMaxOperations(2));
+        cluster.nodes.forEach(node -> node.extraDelayMicros = 50_000);
+        List<Mutation> mutations = IntStream.range(0, 100)
+                .mapToObj(index -> new Mutation(Key.of("carts", "user" + index), VALUE))
+                .toList();
+
+        Outcome<List<WriteOutcome>> outcome =
+                cluster.runOperation(callback -> engine.writeBatch(session, mutations, callback));
+
+        assertThat(outcome.latencyMicros).isBetween(1_000_000L, 1_020_000L);
+        assertThat(outcome.getResult().get(0).version()).isNotNull();
+        assertThat(outcome.getResult().get(99).failure())
+                .extracting(Failure::code, Failure::isIndeterminate)
+                .containsExactly(ErrorCode.TIMEOUT, false);
     }
 
     @Test

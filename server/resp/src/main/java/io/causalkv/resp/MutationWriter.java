@@ -165,7 +165,7 @@ final class MutationWriter {
         SessionState session = execution.getSession();
         session.setVersionTimeLimiter(presence::limitVersionTime);
         if (mutations.size() > 1) {
-            engine.writeBatch(session, mutations, execution.handleWith(this::handleOutcomes));
+            engine.writeBatchWithoutDeadline(session, mutations, execution.handleWith(this::handleOutcomes));
             return;
         }
         Mutation mutation = mutations.getFirst();
