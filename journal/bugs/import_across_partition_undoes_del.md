@@ -8,5 +8,5 @@
 - **Fix:** While an import is unfinished, `DEL` fails as indeterminate if the frontier caps two replicas of a key. It cannot
   tell a partition from two failed sites.
 - **Cost:** During an import, a key with two unreachable replicas cannot be deleted with `DEL`, although it is writable.
-  `HDEL` works. An import whose hold has not reached the node of the `DEL` is not seen.
+  `HDEL` works. See also [del_misses_unknown_import](del_misses_unknown_import.md).
 - **Test:** `KeyDeletionTest.failsDuringAnImportWhileTwoReplicasMayTakeItsWritesUnseen`.

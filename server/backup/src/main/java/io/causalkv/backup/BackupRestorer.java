@@ -83,7 +83,7 @@ public record BackupRestorer(LoadTarget target) {
                     }
                     throw e;
                 }
-                new BulkLoader(target, holds, hold, 0, source, state).loadPart();
+                new BulkLoader(target, holds, hold, 0, source, state, target.client()::importValuesAsync).loadPart();
             }
             state.deleteState();
         }

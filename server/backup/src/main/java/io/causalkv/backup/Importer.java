@@ -3,14 +3,19 @@ package io.causalkv.backup;
 import io.causalkv.backup.hold.ClusterHolds;
 import io.causalkv.backup.load.BulkLoader;
 import io.causalkv.backup.load.CheckedSource;
+import io.causalkv.backup.load.ItemWriter;
 import io.causalkv.backup.load.LoadState;
 import io.causalkv.backup.load.LoadTarget;
 import io.causalkv.backup.load.PartFinishedException;
+import io.causalkv.backup.load.RepeatedKeys;
+import io.causalkv.core.Key;
 import io.causalkv.protocol.message.PurgeHold;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +48,12 @@ public record Importer(LoadTarget target) {
      * @throws IllegalArgumentException with the line and the cause, before anything is written, if a line is invalid
      */
     public void importFile(Path path, @Nullable Part part, LongConsumer onFinished) throws IOException {
-        try (var file = new JsonLinesFile(path, target::checkKey);
+        var keyspaceFilter = new LongAccumulator((first, second) -> first | second, 0);
+        Consumer<Key> keyCheck = key -> {
+            target.checkKey(key);
+            keyspaceFilter.accumulate(key.getSortKey().length == 0 ? 0 : PurgeHold.computeKeyspaceBits(key));
+        };
+        try (var file = new JsonLinesFile(path, keyCheck);
                 ClusterHolds holds = target.connectToHolds()) {
             Residency.checkRestrictions(Exporter.readRestrictions(path), target.map(), target.relocatableKeyspaces());
             String fingerprint = "file-" + file.computeFingerprint();
@@ -67,21 +77,28 @@ public record Importer(LoadTarget target) {
                 }
                 throw e;
             }
-            var merged = new MergedImport(target.client(), hold, file.getMaxTimestampOffset());
-            if (merged.getBaseDifference() > 0) {
-                source = source.mapBlocks(merged::raiseVersions);
-            }
-            writePart(holds, hold, partIndex, source, state);
+            ItemWriter writer = MergedImport.getBaseDifference(hold) > 0
+                    ? new MergedImport(
+                            target.client(), hold, file.getMaxTimestampOffset(), RepeatedKeys.findRepeatedKeys(source))
+                    : target.client()::importValuesAsync;
+            writePart(
+                    holds,
+                    hold.withKeyspaceFilter(hold.keyspaceFilter() | keyspaceFilter.get()),
+                    partIndex,
+                    source,
+                    state,
+                    writer);
             onFinished.accept(source.getItemCount());
             state.deleteState();
         }
     }
 
-    private void writePart(ClusterHolds holds, PurgeHold hold, int partIndex, CheckedSource source, LoadState state)
+    private void writePart(
+            ClusterHolds holds, PurgeHold hold, int partIndex, CheckedSource source, LoadState state, ItemWriter writer)
             throws IOException {
         if (!state.hasUnreportedResult(hold, partIndex)) {
             try {
-                new BulkLoader(target, holds, hold, partIndex, source, state).loadPart();
+                new BulkLoader(target, holds, hold, partIndex, source, state, writer).loadPart();
             } catch (PartFinishedException _) {
                 // The other process has stored the same items at the same versions, and has waited until they are
                 // visible.
@@ -129,6 +146,7 @@ public record Importer(LoadTarget target) {
 
     private PurgeHold createHold(ClusterHolds holds, String name, int partCount) throws IOException {
         long maxTimestamp = holds.findTimestampBefore(target.startNanos());
-        return holds.createHold(name, maxTimestamp - JsonLinesFile.TIMESTAMP_COUNT, maxTimestamp, partCount);
+        return holds.createHoldWithoutKeyspaces(
+                name, maxTimestamp - JsonLinesFile.TIMESTAMP_COUNT, maxTimestamp, partCount);
     }
 }

@@ -111,7 +111,7 @@ public record LostShardRestorer(LoadTarget target) {
             target.readState(hold.name()).deleteState();
             LoadState state = target.readState(hold.name());
             var checked = new CheckedSource(source, manifest.computePartsDigest(), 0);
-            new BulkLoader(target, holds, hold, 0, checked, state).loadPart();
+            new BulkLoader(target, holds, hold, 0, checked, state, target.client()::importValuesAsync).loadPart();
             state.deleteState();
         }
     }

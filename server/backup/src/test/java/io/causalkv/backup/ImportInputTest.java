@@ -40,6 +40,7 @@ import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -169,6 +170,36 @@ class ImportInputTest {
 
         assertThat(readValues().subList(1, ITEM_COUNT - 2)).containsOnly(VALUE);
         assertThat(readValues()).endsWith("edited", VALUE);
+    }
+
+    @Test
+    void continuesAMergedImportOverValuesThatExceedAMultiGet() throws Exception {
+        keys = keys.subList(0, 17);
+        var old = new byte[4 << 20];
+        keys.forEach(key -> client.openSession().putValue(key, old));
+        holds.waitUntilWritesAreVisible();
+        holds.waitUntilWritesAreVisible();
+        writeFile(keys.stream().flatMap(key -> Stream.of(key, key)).toList(), VALUE);
+        long timestamp = holds.findTimestampBefore(System.nanoTime());
+        holds.createHold(part.importName(), timestamp - JsonLinesFile.TIMESTAMP_COUNT - 1000, timestamp, 1);
+
+        new Importer(createTarget("first", Progress.IGNORED)).importFile(file, part, _ -> {});
+
+        assertThat(readValues()).hasSize(17).containsOnly(VALUE);
+    }
+
+    @Test
+    void recordsOnlyTheKeyspacesOfItemsWithASortKey() throws Exception {
+        Key field = Key.of("listings", "1").withSortKey(new byte[] {'a'});
+        writeFile(List.of(Key.of("carts", "1"), field), VALUE);
+
+        new Importer(createTarget("first", Progress.IGNORED))
+                .importFile(file, new Importer.Part(part.importName(), 0, 2), _ -> {});
+
+        assertThat(listActiveHolds()).singleElement().satisfies(hold -> {
+            assertThat(hold.includesKeyspace(field)).isTrue();
+            assertThat(hold.includesKeyspace(Key.of("carts", "1"))).isFalse();
+        });
     }
 
     @Test

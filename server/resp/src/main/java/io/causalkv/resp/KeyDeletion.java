@@ -12,8 +12,6 @@ import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.Shard;
-import io.causalkv.protocol.ProtocolNode;
-import io.causalkv.protocol.backup.PurgeHolds;
 import io.causalkv.protocol.message.PurgeHold;
 import io.causalkv.protocol.request.PartitionTombstones;
 import io.causalkv.server.security.Right;
@@ -33,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * it cannot: one may be on its way here.
  *
  * <p>It also writes each partition's {@link PartitionTombstones tombstone}, which stops an import's later fields. While
- * an import is unfinished, a second pass deletes those that a replica admitted before the tombstone reached it.
+ * an import of fields into its keyspace is unfinished, a second pass deletes those that a replica admitted before the tombstone reached it.
  */
 final class KeyDeletion {
     private static final int MAX_ROUND_RANGES = 32;
@@ -59,6 +57,10 @@ final class KeyDeletion {
     private final Set<Key> startedPartitions = new HashSet<>();
 
     private final Set<Key> existingPartitions = new HashSet<>();
+
+    /** The partitions in which an unfinished import may write fields. */
+    private final Set<KeyRange> importedPartitions = new LinkedHashSet<>();
+
     private long batchBytes;
 
     /** The highest version of the imports that were unfinished during the first pass, or 0. */
@@ -84,25 +86,21 @@ final class KeyDeletion {
     }
 
     private void detectImport(Runnable continuation) {
-        execution.queryProtocol(KeyDeletion::findMaxImportTimestamp, timestamp -> {
-            maxImportTimestamp = Math.max(maxImportTimestamp, timestamp);
+        execution.queryProtocol(protocol -> protocol.getPurgeHolds().listPossibleHolds(), holds -> {
+            for (PurgeHold hold : holds) {
+                for (KeyRange partition : partitions) {
+                    if (hold.includesKeyspace(partition.start())) {
+                        importedPartitions.add(partition);
+                        maxImportTimestamp = Math.max(maxImportTimestamp, hold.maxTimestamp());
+                    }
+                }
+            }
             continuation.run();
         });
     }
 
-    private static long findMaxImportTimestamp(ProtocolNode protocol) {
-        PurgeHolds holds = protocol.getPurgeHolds();
-        return holds.countActiveHolds() == 0
-                ? 0
-                : holds.listHolds().stream()
-                        .filter(PurgeHold::isActive)
-                        .mapToLong(PurgeHold::maxTimestamp)
-                        .max()
-                        .orElse(0);
-    }
-
     private void startPass() {
-        ranges.addAll(partitions);
+        ranges.addAll(importFrontier == null ? partitions : importedPartitions);
         advancePass();
     }
 
@@ -204,7 +202,7 @@ final class KeyDeletion {
                 execution.getSession().getContext().getMaxPosition(),
                 FRONTIER_POLL_COUNT,
                 _ -> awaitFrontier(execution.getEngine().getClusterTimeMicros(), FRONTIER_POLL_COUNT, frontier -> {
-                    partitions.forEach(partition -> checkReplicasReached(partition.start(), frontier));
+                    importedPartitions.forEach(partition -> checkReplicasReached(partition.start(), frontier));
                     importFrontier = frontier;
                     startPass();
                 }));

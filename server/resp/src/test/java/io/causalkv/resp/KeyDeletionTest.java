@@ -15,6 +15,7 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.message.PurgeHold;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -169,6 +170,9 @@ class KeyDeletionTest {
         try (var holds = new ClusterHolds(map, createConnector(map), "");
                 var client = new RawClient(survivorPort)) {
             long timestamp = holds.findTimestampBefore(System.nanoTime());
+            holds.publishHold(holds.createHoldWithoutKeyspaces("other", timestamp, timestamp, 1)
+                    .withKeyspaceFilter(PurgeHold.computeKeyspaceBits(Key.of("listings", "1"))));
+            TestClusters.runUntilSuccess(survivorPort, command);
             holds.createHold("unseen", timestamp, timestamp, 1);
 
             TestClusters.waitUntil(

@@ -99,6 +99,13 @@ public final class ClusterHolds implements AutoCloseable {
         return publishIfAbsent(PurgeHold.createActive(name, user, minTimestamp, maxTimestamp, partCount));
     }
 
+    /** As {@link #createHold}, for an import whose parts each add their keyspaces to the hold before they write. */
+    public PurgeHold createHoldWithoutKeyspaces(String name, long minTimestamp, long maxTimestamp, int partCount)
+            throws IOException {
+        PurgeHold hold = PurgeHold.createActive(name, user, minTimestamp, maxTimestamp, partCount);
+        return publishIfAbsent(recordsDigests ? hold.withKeyspaceFilter(0) : hold);
+    }
+
     /**
      * Returns the newly created {@code hold} if no other one satisfies {@code isConflicting}. Otherwise it cancels
      * {@code hold}, and returns the other. Each process lists the holds after it has published its own, so of two
@@ -150,8 +157,8 @@ public final class ClusterHolds implements AutoCloseable {
         while (fetchReports().values().stream()
                 .anyMatch(response -> response.report.frontierTimestamp() < maxPosition)) {
             if (System.nanoTime() - deadlineNanos > 0) {
-                throw new IOException("all items are saved, but some nodes do not show them after "
-                        + VISIBILITY_TIMEOUT.toSeconds() + " s. Run the command again to finish");
+                throw new IOException("some nodes do not show the saved writes after " + VISIBILITY_TIMEOUT.toSeconds()
+                        + " s. Run the command again to finish");
             }
             Thread.sleep(POLL_INTERVAL);
         }

@@ -60,6 +60,7 @@ public final class BulkLoader {
     private final CheckedSource source;
     private final PartMonitor monitor;
     private final LoadState state;
+    private final ItemWriter writer;
 
     /** Pending blocks below this index were in flight at an interruption, so most of their items are saved. */
     private final int earlierSendLimit;
@@ -73,6 +74,7 @@ public final class BulkLoader {
     private final Map<Integer, Failure> failuresByShard = new HashMap<>();
     private long nextSendNanos = System.nanoTime();
     private long nextSaveNanos = System.nanoTime();
+    private boolean isHoldPropagated;
 
     /** {@code state} must be bound to {@code hold}. */
     public BulkLoader(
@@ -81,7 +83,9 @@ public final class BulkLoader {
             PurgeHold hold,
             int partIndex,
             CheckedSource source,
-            LoadState state) {
+            LoadState state,
+            ItemWriter writer) {
+        this.writer = writer;
         this.target = target;
         this.holds = holds;
         this.hold = hold;
@@ -162,6 +166,9 @@ public final class BulkLoader {
     }
 
     private void sendSlice(Task task, List<VersionedValue> slice) throws IOException, InterruptedException {
+        if (!isHoldPropagated && slice.stream().anyMatch(item -> item.key().getSortKey().length > 0)) {
+            waitForHoldPropagation();
+        }
         waitForCapacity();
         state.raiseSendLimit(task.blockIndex);
         List<VersionedValue> items = deferSuspendedShards(task, slice);
@@ -169,6 +176,14 @@ public final class BulkLoader {
             nextSendNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(items.size()) / target.maxItemsPerSecond();
         }
         startAttempt(task, items, 0);
+    }
+
+    /** The nodes refuse items with a sort key until then. The monitor's thread is using {@code holds}. */
+    private void waitForHoldPropagation() throws IOException, InterruptedException {
+        try (ClusterHolds ownHolds = target.connectToHolds()) {
+            ownHolds.waitUntilWritesAreVisible();
+        }
+        isHoldPropagated = true;
     }
 
     /** Handles finished attempts until the window and the rate limit allow another slice. */
@@ -239,7 +254,7 @@ public final class BulkLoader {
                 items,
                 retryCount,
                 window.acquirePermit(items),
-                dueItems.thenCompose(due -> target.client().importValuesAsync(due, readsFirst)));
+                dueItems.thenCompose(due -> writer.writeItems(due, readsFirst)));
         var _ = attempt.failures.whenComplete((_, _) -> finishedAttempts.add(attempt));
     }
 

@@ -9,7 +9,6 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.function.LongConsumer;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** A source that has been read once, from end to end. Its digest covers every item and version id, and their order, but no timestamp: a merge of holds can lower those. */
@@ -69,13 +68,6 @@ public final class CheckedSource {
             return items;
         });
         return new CheckedSource(verifier, Sha256.finishAsLong(digest), itemCount, versionIdSum);
-    }
-
-    /** Returns this source with {@code mapper}, which must be thread-safe, applied to each verified block. */
-    public CheckedSource mapBlocks(UnaryOperator<List<VersionedValue>> mapper) {
-        var mapped = new BlockSource(
-                source.blockCount(), index -> mapper.apply(source.reader().readBlock(index)));
-        return new CheckedSource(mapped, digest, itemCount, versionIdSum);
     }
 
     public long getItemCount() {

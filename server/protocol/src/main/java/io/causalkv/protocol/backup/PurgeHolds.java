@@ -42,6 +42,9 @@ public final class PurgeHolds {
     /** The results of the requests that are not durable yet, by name. */
     private final Map<String, PurgeHold> stagedHolds = new HashMap<>();
 
+    /** For each active hold, the cluster time since which this process has known all of its versions and keyspaces. */
+    private final Map<String, Long> knownSinceByName = new HashMap<>();
+
     private long importedWriteCount;
 
     public PurgeHolds(LocalNode node, PeerMonitor peers) {
@@ -120,9 +123,42 @@ public final class PurgeHolds {
     /** Logs {@code hold} if it adds to what the node knows. */
     public void mergeHold(PurgeHold hold) {
         PurgeHold known = table.findHold(hold.name());
-        if (known == null || !known.mergeWith(hold).equals(known)) {
+        PurgeHold merged = known == null ? hold : known.mergeWith(hold);
+        if (!merged.equals(known)) {
             node.commits().stageRecord(new LogRecord.HoldChanged(hold));
         }
+        if (known == null
+                || merged.keyspaceFilter() != known.keyspaceFilter()
+                || merged.maxTimestamp() != known.maxTimestamp()) {
+            knownSinceByName.remove(hold.name());
+        }
+        if (!merged.isActive() || merged.isFinished()) {
+            knownSinceByName.remove(hold.name());
+        } else if (node.clock().isEstablished()) {
+            knownSinceByName.putIfAbsent(hold.name(), node.clock().getTimeMicros());
+        }
+    }
+
+    public List<PurgeHold> getActiveHolds() {
+        return table.getActiveHolds();
+    }
+
+    /** Returns the position by which every connected node knows {@code hold}, or {@link Long#MAX_VALUE} if it is unknown. */
+    public long findPropagatedPosition(PurgeHold hold) {
+        Long knownSinceMicros = knownSinceByName.get(hold.name());
+        return knownSinceMicros == null
+                ? Long.MAX_VALUE
+                : knownSinceMicros + node.config().maxClockAheadMicros();
+    }
+
+    /** Returns the active holds. A node without a replica gets no statuses, so it assumes that an import has just begun. */
+    public List<PurgeHold> listPossibleHolds() {
+        if (!node.state().getReplicas().isEmpty()) {
+            return table.getActiveHolds();
+        }
+        long timestamp =
+                Math.max(1, node.clock().getTimeMicros() - node.config().maxClockAheadMicros());
+        return List.of(PurgeHold.createActive("unknown", "", timestamp, timestamp, 1));
     }
 
     public boolean isImported(Version version) {

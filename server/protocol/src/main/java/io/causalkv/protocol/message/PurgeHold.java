@@ -1,5 +1,6 @@
 package io.causalkv.protocol.message;
 
+import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.wire.Fields;
 import io.netty.buffer.ByteBuf;
@@ -22,6 +23,7 @@ import java.util.regex.Pattern;
  *     replicas must have settled, by more than the maximum version age, before the horizon passes {@code minTimestamp}
  * @param digestsByPart identifies the input of each part that has begun to write. An import of several parts keeps only
  *     those of the parts that can continue, because every status carries them
+ * @param keyspaceFilter a Bloom filter of the keyspaces in which it may write items with a sort key; see {@link #computeKeyspaceBits}
  */
 public record PurgeHold(
         String name,
@@ -31,7 +33,8 @@ public record PurgeHold(
         int partCount,
         BitSet finishedParts,
         long endPosition,
-        Map<Integer, Long> digestsByPart) {
+        Map<Integer, Long> digestsByPart,
+        long keyspaceFilter) {
     public static final long ACTIVE = 0;
 
     /** The {@code minTimestamp} of a hold under which the cluster's own lost writes return, with their versions. */
@@ -39,11 +42,16 @@ public record PurgeHold(
 
     public static final int MAX_PART_COUNT = 4096;
 
-    /** The feature level from which a hold may have digests. */
+    /** The feature level from which a hold may have digests, and a {@code keyspaceFilter} other than {@link #ALL_KEYSPACES}. */
     public static final int DIGEST_FEATURE_LEVEL = 3;
 
     /** The merge of two different digests. No input has it. */
     public static final long CONFLICTING_DIGEST = 0;
+
+    public static final long ALL_KEYSPACES = -1;
+
+    /** Set in the encoded part count if a keyspace filter follows the hold. */
+    private static final int FILTER_FLAG = 1 << 14;
 
     /** Set in the encoded part count if digests follow the hold. */
     private static final int DIGESTS_FLAG = 1 << 15;
@@ -76,7 +84,24 @@ public record PurgeHold(
 
     public static PurgeHold createActive(
             String name, String owner, long minTimestamp, long maxTimestamp, int partCount) {
-        return new PurgeHold(name, owner, minTimestamp, maxTimestamp, partCount, new BitSet(), ACTIVE, Map.of());
+        return new PurgeHold(
+                name, owner, minTimestamp, maxTimestamp, partCount, new BitSet(), ACTIVE, Map.of(), ALL_KEYSPACES);
+    }
+
+    /** Returns the bits that the keyspace of {@code key} sets in a {@code keyspaceFilter}. */
+    public static long computeKeyspaceBits(Key key) {
+        long hash = key.getKeyspace().hashCode() * 0x9e3779b97f4a7c15L;
+        return 1L << (hash >>> 58) | 1L << (hash >>> 52 & 63);
+    }
+
+    /** Returns whether the import may write items with a sort key in the keyspace of {@code key}. */
+    public boolean includesKeyspace(Key key) {
+        return (computeKeyspaceBits(key) & ~keyspaceFilter) == 0;
+    }
+
+    public PurgeHold withKeyspaceFilter(long filter) {
+        return new PurgeHold(
+                name, owner, minTimestamp, maxTimestamp, partCount, finishedParts, endPosition, digestsByPart, filter);
     }
 
     public boolean isActive() {
@@ -95,7 +120,8 @@ public record PurgeHold(
     public PurgeHold withFinishedPart(int partIndex) {
         var parts = (BitSet) finishedParts.clone();
         parts.set(partIndex);
-        return new PurgeHold(name, owner, minTimestamp, maxTimestamp, partCount, parts, endPosition, digestsByPart);
+        return new PurgeHold(
+                name, owner, minTimestamp, maxTimestamp, partCount, parts, endPosition, digestsByPart, keyspaceFilter);
     }
 
     /** Returns whether the part may still write. */
@@ -108,18 +134,44 @@ public record PurgeHold(
         var combined = new TreeMap<>(digests);
         combined.keySet().removeIf(index -> index >= partCount || !isPartActive(index));
         combined.putAll(digestsByPart);
-        return new PurgeHold(name, owner, minTimestamp, maxTimestamp, partCount, finishedParts, endPosition, combined);
+        return new PurgeHold(
+                name,
+                owner,
+                minTimestamp,
+                maxTimestamp,
+                partCount,
+                finishedParts,
+                endPosition,
+                combined,
+                keyspaceFilter);
     }
 
     public PurgeHold withoutDigests() {
-        return new PurgeHold(name, owner, minTimestamp, maxTimestamp, partCount, finishedParts, endPosition, Map.of());
+        return new PurgeHold(
+                name,
+                owner,
+                minTimestamp,
+                maxTimestamp,
+                partCount,
+                finishedParts,
+                endPosition,
+                Map.of(),
+                keyspaceFilter);
     }
 
     /** Returns an ended hold whose {@code endPosition} is at least {@code position}. */
     public PurgeHold withEnd(long position) {
         long newEndPosition = Math.max(Math.max(endPosition, maxTimestamp), position);
         return new PurgeHold(
-                name, owner, minTimestamp, maxTimestamp, partCount, finishedParts, newEndPosition, digestsByPart);
+                name,
+                owner,
+                minTimestamp,
+                maxTimestamp,
+                partCount,
+                finishedParts,
+                newEndPosition,
+                digestsByPart,
+                keyspaceFilter);
     }
 
     /** Combines two states of one import. It is commutative, associative and idempotent, so all nodes converge. */
@@ -137,7 +189,8 @@ public record PurgeHold(
                 Math.max(partCount, other.partCount),
                 parts,
                 Math.max(endPosition, other.endPosition),
-                digests);
+                digests,
+                keyspaceFilter | other.keyspaceFilter);
     }
 
     public static void writeHold(ByteBuf output, PurgeHold hold) {
@@ -145,13 +198,17 @@ public record PurgeHold(
         Fields.writeString(output, hold.owner);
         boolean hasDigests = !hold.digestsByPart.isEmpty();
         output.writeLong(hold.minTimestamp).writeLong(hold.maxTimestamp);
-        output.writeShort(hold.partCount | (hasDigests ? DIGESTS_FLAG : 0));
+        boolean hasFilter = hold.keyspaceFilter != ALL_KEYSPACES;
+        output.writeShort(hold.partCount | (hasDigests ? DIGESTS_FLAG : 0) | (hasFilter ? FILTER_FLAG : 0));
         Fields.writeBytes(output, hold.finishedParts.toByteArray());
         output.writeLong(hold.endPosition);
         if (hasDigests) {
             output.writeShort(hold.digestsByPart.size());
             hold.digestsByPart.forEach(
                     (index, digest) -> output.writeShort(index).writeLong(digest));
+        }
+        if (hasFilter) {
+            output.writeLong(hold.keyspaceFilter);
         }
     }
 
@@ -172,9 +229,10 @@ public record PurgeHold(
                 owner,
                 minTimestamp,
                 maxTimestamp,
-                flaggedPartCount & ~DIGESTS_FLAG,
+                flaggedPartCount & ~(DIGESTS_FLAG | FILTER_FLAG),
                 finishedParts,
                 endPosition,
-                digests);
+                digests,
+                (flaggedPartCount & FILTER_FLAG) == 0 ? ALL_KEYSPACES : input.readLong());
     }
 }

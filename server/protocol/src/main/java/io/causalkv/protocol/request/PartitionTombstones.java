@@ -5,20 +5,28 @@ import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.map.Node;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.backup.PurgeHolds;
+import io.causalkv.protocol.message.PurgeHold;
+import io.causalkv.protocol.node.GroupQuorum;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.state.Replica;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes an imported item lose to a later deletion of its whole partition, which could not name the item.
  *
  * <p>Such a deletion leaves an ordinary tombstone at a reserved sort key. The origin of an imported item reads that key
  * first, and writes a tombstone instead of the value if the deletion is newer.
+ *
+ * <p>A deletion that knows the import's hold also removes the items that an origin admitted before the tombstone reached it.
+ * One that does not know it cannot, so the origin first waits for all writes from before the hold had propagated.
  */
 public final class PartitionTombstones {
     /** Not valid UTF-8, so it is no text key, and neither is any prefix of it. */
@@ -55,7 +63,17 @@ public final class PartitionTombstones {
             writes.handleWrite(request, onReply);
             return;
         }
-        var get = new Request.Get(request.id(), createKey(key), Context.EMPTY, Request.ReadMode.LATEST, true, false);
+        Context context = holds.isReturned(request.version()) ? Context.EMPTY : findCheckContext(request);
+        if (context == null) {
+            onReply.accept(new Reply.Failure(
+                    request.id(),
+                    ErrorCode.REPLICA_BEHIND,
+                    "node " + node.id()
+                            + " may lack a deletion of the partition from before all nodes knew of the import;"
+                            + " the import has just begun, or two replicas are unreachable"));
+            return;
+        }
+        var get = new Request.Get(request.id(), createKey(key), context, Request.ReadMode.LATEST, true, false);
         gets.handleGet(get, reply -> {
             if (reply instanceof Reply.Failure failure && !isLost(key, failure)) {
                 onReply.accept(new Reply.Failure(request.id(), failure.code(), failure.message()));
@@ -63,6 +81,49 @@ public final class PartitionTombstones {
                 writes.handleWrite(isSuperseded(request, reply) ? toDelete(request) : request, onReply);
             }
         });
+    }
+
+    /** Returns a context that covers the deletions that did not know the hold of {@code request}, or null if none does yet. */
+    private @Nullable Context findCheckContext(Request.Write request) {
+        Replica replica = node.state().findReplicaByLocator(request.key().getLocator());
+        if (replica == null) {
+            return Context.EMPTY; // The read is refused.
+        }
+        Context frontier = node.state().getFrontier();
+        for (PurgeHold hold : holds.getActiveHolds()) {
+            long position = holds.findPropagatedPosition(hold);
+            if (hold.admitsVersion(request.version())
+                    && hold.includesKeyspace(request.key())
+                    && frontier.getTimestamp() >= position
+                    && !mayHideDeletion(replica, frontier, hold, position)) {
+                return frontier.truncateAt(position);
+            }
+        }
+        return null;
+    }
+
+    /** Returns whether two replicas may have committed a deletion above their caps and between {@code hold} and {@code position}. */
+    private boolean mayHideDeletion(Replica replica, Context frontier, PurgeHold hold, long position) {
+        if (frontier.getCapCount() == 0) {
+            return false;
+        }
+        long[] limits = replica.getShard().members().stream()
+                .mapToLong(member -> frontier.getLimit(member.nodeId()))
+                .filter(limit -> limit < position)
+                .sorted()
+                .toArray();
+        // Without a quorum, they stopped writing at most two timeouts after they were cut off.
+        return limits.length > 1
+                && (limits[limits.length - 1] + 2 * node.getTimeoutMicros() >= hold.minTimestamp()
+                        || isQuorumUnreachable());
+    }
+
+    private boolean isQuorumUnreachable() {
+        List<Node> nodes = node.getMap().getNodes();
+        return new GroupQuorum(node.getMap(), nodes.stream().mapToInt(Node::id))
+                .isMetBy(nodes.stream()
+                        .mapToInt(Node::id)
+                        .filter(id -> !admission.getReportingNodes().contains(id)));
     }
 
     /** A restore must be able to fill what all replicas have lost, including any tombstone. */

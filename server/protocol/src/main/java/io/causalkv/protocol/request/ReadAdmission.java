@@ -4,6 +4,7 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.frontier.FrontierTracker;
@@ -48,6 +49,10 @@ public final class ReadAdmission {
         this.repair = repair;
         this.parked = parked;
         diskReads = new DiskReadQueue(node.config().maxPendingReads(), node.getTimeoutMicros() / 2);
+    }
+
+    NodeSet getReportingNodes() {
+        return tracker.getReportingNodes();
     }
 
     /**

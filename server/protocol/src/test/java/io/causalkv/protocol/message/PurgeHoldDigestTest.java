@@ -28,6 +28,15 @@ class PurgeHoldDigestTest {
     }
 
     @Test
+    void decodesAndUnitesKeyspaceFilters() {
+        PurgeHold hold = HOLD.withAbsentDigests(Map.of(0, -7L)).withKeyspaceFilter(5);
+
+        assertThat(Fields.decodeFully(encodeHold(hold), PurgeHold::readHold)).isEqualTo(hold);
+        assertThat(hold.mergeWith(HOLD.withKeyspaceFilter(2)).keyspaceFilter()).isEqualTo(7);
+        assertThat(hold.mergeWith(HOLD).keyspaceFilter()).isEqualTo(PurgeHold.ALL_KEYSPACES);
+    }
+
+    @Test
     void mergesDifferentDigestsToAConflictInAnyOrder() {
         PurgeHold first = HOLD.withAbsentDigests(Map.of(0, 7L));
         PurgeHold second = HOLD.withAbsentDigests(Map.of(0, 8L, 1, 9L));

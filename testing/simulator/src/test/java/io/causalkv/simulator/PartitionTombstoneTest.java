@@ -1,0 +1,88 @@
+package io.causalkv.simulator;
+
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.core.Key;
+import io.causalkv.core.Version;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.protocol.message.PurgeHold;
+import io.causalkv.protocol.request.PartitionTombstones;
+import io.causalkv.simulator.scenario.Fault;
+import io.causalkv.simulator.scenario.Fault.NodeAction;
+import io.causalkv.simulator.scenario.Scope;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An imported field and the deletion of its partition, in a shard of the nodes 0, 1, 4 and 5 of six. */
+class PartitionTombstoneTest {
+    private static final Key FIELD = ScriptedCluster.PARTITION_KEYS.getFirst();
+    private static final Key TOMBSTONE = PartitionTombstones.createKey(FIELD);
+
+    private final ScriptedCluster cluster = ScriptedCluster.startCluster(
+            ScriptedCluster.createMap(List.of(List.of(0, 1, 4, 5))), ProtocolConfig.DEFAULT, List.of(FIELD, TOMBSTONE));
+
+    @Test
+    void refusesAFieldWhileTheOtherSideOfAPartitionMayDeleteWithoutKnowingTheHold() {
+        cluster.injectFault(
+                Fault.LinkAction.dropMessages(Scope.ofNodes(3, 4, 5), Fault.Direction.BOTH), 20 * SECOND, 0, 1, 2);
+        cluster.runFor(8 * SECOND);
+        Version imported = beginImport();
+        var deletion = new Version(cluster.getCluster().getTrueTimeMicros(), 0);
+        assertThat(cluster.sendRequest(4, cluster.createWrite(TOMBSTONE, true, deletion)))
+                .isInstanceOf(Reply.Done.class);
+
+        assertThat(cluster.sendRequest(0, cluster.createWrite(FIELD, false, imported)))
+                .isInstanceOf(Reply.Failure.class);
+    }
+
+    @Test
+    void refusesAFieldWhileTwoFailedReplicasMayHaveADeletionFromAfterTheImportsStart() {
+        var imported = new Version(cluster.getCluster().getTrueTimeMicros(), 0);
+        cluster.runFor(SECOND);
+        cluster.injectFault(NodeAction.POWER_LOSS, 20 * SECOND, 4, 5);
+        cluster.runFor(5 * SECOND);
+        sendHold(imported);
+        Request.Write write = cluster.createWrite(FIELD, false, imported);
+
+        assertThat(cluster.sendRequest(0, write)).isInstanceOf(Reply.Failure.class);
+        cluster.runFor(30 * SECOND);
+        assertThat(cluster.sendRequest(0, write)).isInstanceOf(Reply.Done.class);
+    }
+
+    @Test
+    void admitsAFieldOfAnImportThatBeganDuringAnOutageOfTwoGroups() {
+        cluster.injectFault(NodeAction.POWER_LOSS, 20 * SECOND, 4, 5);
+        cluster.runFor(5 * SECOND);
+
+        Version imported = beginImport();
+
+        assertThat(cluster.sendRequest(0, cluster.createWrite(FIELD, false, imported)))
+                .isInstanceOf(Reply.Done.class);
+    }
+
+    @Test
+    void admitsAFieldOfAnImportThatBeganBeforeAnOutageOfTwoGroups() {
+        Version imported = beginImport();
+
+        cluster.injectFault(NodeAction.POWER_LOSS, 20 * SECOND, 4, 5);
+        cluster.runFor(5 * SECOND);
+
+        assertThat(cluster.sendRequest(0, cluster.createWrite(FIELD, false, imported)))
+                .isInstanceOf(Reply.Done.class);
+    }
+
+    private Version beginImport() {
+        var version = new Version(cluster.getCluster().getTrueTimeMicros() - SECOND, 0);
+        sendHold(version);
+        return version;
+    }
+
+    private void sendHold(Version version) {
+        PurgeHold hold = PurgeHold.createActive("carts", "", version.timestamp(), version.timestamp(), 1);
+        cluster.getNode(0).runAction(protocol -> protocol.getPurgeHolds().mergeHold(hold));
+        cluster.runFor(3 * SECOND);
+    }
+}
