@@ -87,6 +87,22 @@ class AggregatorTest {
                 .allMatch(id -> cluster.getFrontierLagMicros(id) < SECOND);
     }
 
+    /** Such a node hears no view, so it takes over, and the site follows it if it is first in the order. */
+    @Test
+    void replacesSuccessorThatReceivesNothingWithinTheTransitionTime() {
+        int firstId = findAggregatorId();
+        cluster.injectFault(NodeAction.KILL, 2 * SECOND, firstId);
+        cluster.runFor(6 * SECOND);
+        assertThat(findAggregatorId()).isNotEqualTo(firstId);
+        cluster.injectFault(
+                Fault.LinkAction.dropMessages(Scope.EVERYTHING, Fault.Direction.INBOUND), OUTAGE_MICROS, firstId);
+
+        cluster.runFor(2500 * MILLISECOND);
+
+        assertThat(listSiteNodeIds().filter(id -> id != firstId))
+                .allMatch(id -> cluster.getFrontierLagMicros(id) < SECOND);
+    }
+
     private long measureMaxLagMicros() {
         long maxLagMicros = 0;
         for (int step = 0; step < 300; step++) {

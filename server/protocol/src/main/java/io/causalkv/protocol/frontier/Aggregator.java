@@ -56,7 +56,7 @@ final class Aggregator {
 
     private long sequence;
 
-    /** The last round in which another node of the site reported. */
+    /** The last round in which another node of the site reported, or that of the takeover of a connected site. */
     private long reportedAtSequence = NEVER;
 
     /** The last round in which the cluster was idle, this site was isolated, or {@link #states} changed. */
@@ -80,6 +80,8 @@ final class Aggregator {
         long nowMicros = node.getMonotonicMicros();
         takeoverEndMicros = nowMicros + (lastView.connected() ? node.getTimeoutMicros() * 3 / 4 : 0);
         connectedSinceMicros = lastView.connected() ? nowMicros : NEVER;
+        // A successor that can send but not receive gets no report at all.
+        reportedAtSequence = lastView.connected() ? 0 : NEVER;
         expectedNodes = lastView.connected() && !states.reporting().isEmpty()
                 ? states.reporting()
                 : listAllNodes(node.getMap());
