@@ -119,7 +119,8 @@ public final class LivenessChecker implements OperationListener {
         if (!isSteadySince(startMicros) || isDueToSettings(failure.code())) {
             return;
         }
-        if (classifier.isWritable(write.getKey())) {
+        long startPosition = cluster.getClusterTimeMicros() - (environment.getNowMicros() - startMicros);
+        if (classifier.isWritableAt(write.getKey(), startPosition)) {
             throw new Violation(Violation.Kind.UNAVAILABLE, write + " failed avoidably: " + failure);
         }
         environment.counters().incrementSum("outage.necessary_refusals");

@@ -4,7 +4,6 @@ import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
-import io.causalkv.core.map.Member;
 import io.causalkv.protocol.message.Entry;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
@@ -53,9 +52,14 @@ record RefusalClassifier(SimulatedCluster cluster, WriteLedger ledger, FaultHist
 
     /** Returns whether the healthy replicas that no topology change has replaced span two groups. */
     boolean isWritable(Key key) {
+        return isWritableAt(key, Long.MAX_VALUE);
+    }
+
+    /** As {@link #isWritable}, but without the members whose activation takes effect after {@code position}. */
+    boolean isWritableAt(Key key, long position) {
         return cluster.spansTwoGroups(
                 cluster.getShard(key).members().stream()
-                        .filter(Member::isActive)
+                        .filter(member -> member.isActive() && member.startPosition() <= position)
                         .map(member -> cluster.getNode(member.nodeId()))
                         .filter(faults::isHealthy)
                         .toList(),
