@@ -322,7 +322,7 @@ public final class ProtocolNode {
             if (isStreaming()) {
                 fencer.stageFences();
             }
-            peers.sendStatuses(frontier::listContactIds);
+            peers.sendStatuses(frontier::listContactIds, frontier.isConnected());
         }
         node.commits().runAfterCommit(() -> finishTick(busy));
     }

@@ -20,6 +20,7 @@ import io.causalkv.core.wire.Request.ReadMode;
 import io.causalkv.simulator.host.SimulatedClient;
 import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
+import io.causalkv.simulator.scenario.Scope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -90,6 +91,26 @@ class ClockAndIdentityTest {
         cluster.runFor(46 * SECOND);
 
         assertServed(session);
+        assertThat(cluster.getFrontierLagMicros(3)).isBetween(0L, SECOND);
+    }
+
+    /** Nodes 0 and 1 are a quorum among the peers of node 0, but not in the cluster. */
+    @Test
+    void keepsTheRunningTimeWhenTwoCutOffGroupsRestartAnHourAhead() {
+        var cluster = ScriptedCluster.startCluster();
+        ScriptedCluster.Session session = cluster.openSession(3);
+        cluster.injectFault(
+                Fault.LinkAction.dropMessages(Scope.ofNodes(2, 3, 4, 5), Fault.Direction.BOTH), 15 * SECOND, 0, 1);
+        cluster.injectFault(new Fault.ClockSkew(HOUR_MICROS), 100 * SECOND, 0, 1);
+        cluster.injectFault(NodeAction.POWER_LOSS, 2 * SECOND, 0, 1);
+        cluster.runFor(14 * SECOND);
+
+        for (int count = 0; count < 60; count++) {
+            session.putValue(ScriptedCluster.getKeys(1).getFirst());
+        }
+        cluster.awaitConvergence();
+
+        assertThat(cluster.getFrontierLagMicros(0)).isBetween(0L, SECOND);
         assertThat(cluster.getFrontierLagMicros(3)).isBetween(0L, SECOND);
     }
 

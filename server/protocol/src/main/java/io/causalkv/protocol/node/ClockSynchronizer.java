@@ -122,21 +122,26 @@ final class ClockSynchronizer {
                         : sample);
     }
 
-    /** Establishes or slews the time. Call it periodically, with the nodes from which samples are expected. */
-    void applyWallClocks(Collection<Integer> sourceIds) {
+    /**
+     * Establishes or slews the time. Call it periodically, with the nodes from which samples are expected.
+     *
+     * @param isConnected whether this node's site hears a quorum of the cluster's failure groups
+     */
+    void applyWallClocks(Collection<Integer> sourceIds, boolean isConnected) {
         long nowMicros = node.getMonotonicMicros();
         if (clock.isEstablished()) {
             slewToWallClocks(Math.clamp(nowMicros - appliedAtMicros, 0, node.getTimeoutMicros()));
         } else {
-            establishFromWallClocks(sourceIds);
+            establishFromWallClocks(sourceIds, isConnected);
         }
         appliedAtMicros = nowMicros;
     }
 
-    private void establishFromWallClocks(Collection<Integer> sourceIds) {
+    private void establishFromWallClocks(Collection<Integer> sourceIds, boolean isConnected) {
         long targetMicros = estimateWallTime();
         // Failure groups that restart while they are cut off must wait, because the others may have a cluster time.
         if (wallSamples.isEmpty()
+                || (!isConnected && mayExpireVersions(targetMicros))
                 || node.getMonotonicMicros() < awaitsTimeUntilMicros
                 || !new GroupQuorum(node.getMap(), addSelf(sourceIds)).isMetBy(addSelf(wallSamples.keySet()))) {
             quorumSinceMicros = NEVER;
@@ -164,8 +169,21 @@ final class ClockSynchronizer {
             return node.getTimeoutMicros();
         }
         // Except in a new cluster, a needless time origin would make a lost shard refuse its rewritten keys.
-        boolean isNew = loggedMicros == 0 && node.disk().getRecordedTimeOriginMicros() == 0;
-        return isNew && wallSamples.keySet().containsAll(sourceIds) ? 0 : node.getTimeoutMicros() / 2;
+        return isNewCluster() && wallSamples.keySet().containsAll(sourceIds) ? 0 : node.getTimeoutMicros() / 2;
+    }
+
+    private boolean isNewCluster() {
+        return node.state().getFrontier().getTimestamp() == 0 && node.disk().getRecordedTimeOriginMicros() == 0;
+    }
+
+    /**
+     * Returns whether running nodes that later step to {@code wallMicros} could refuse their clients' versions as too old. A
+     * quorum of this node's peers does not rule such nodes out, because it can be just two groups.
+     */
+    private boolean mayExpireVersions(long wallMicros) {
+        return !isNewCluster()
+                && wallMicros - node.state().getFrontier().getTimestamp()
+                        > node.config().maxVersionAgeMicros() / 2;
     }
 
     private void establishTime(long timeMicros) {

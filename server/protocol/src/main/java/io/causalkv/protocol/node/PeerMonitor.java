@@ -100,8 +100,9 @@ public final class PeerMonitor {
      * Sends a status to every peer after the next commit.
      *
      * @param contactIds further nodes to compare the time with, since peers alone do not connect all of the cluster
+     * @param isConnected whether this node's site hears a quorum of the cluster's failure groups
      */
-    public void sendStatuses(Supplier<IntStream> contactIds) {
+    public void sendStatuses(Supplier<IntStream> contactIds, boolean isConnected) {
         // The epoch and the echoes are taken before the commit and the watermarks after it, so the watermarks include
         // every record that was accepted from an older incarnation or from a member that this epoch dropped.
         int epoch = node.getMap().getEpoch();
@@ -125,7 +126,7 @@ public final class PeerMonitor {
                                     .map(replica -> replicaStatuses.computeIfAbsent(replica, Replica::getStatus))
                                     .toList(),
                             selectHolds(peerId, replicas))));
-            synchronizeClock(contactIds);
+            synchronizeClock(contactIds, isConnected);
         });
     }
 
@@ -261,8 +262,9 @@ public final class PeerMonitor {
                 status.clusterTimeMicros() > 0);
     }
 
-    private void synchronizeClock(Supplier<IntStream> contactIds) {
-        synchronizer.applyWallClocks(replicasByPeer.isEmpty() ? requestWallClocks() : replicasByPeer.keySet());
+    private void synchronizeClock(Supplier<IntStream> contactIds, boolean isConnected) {
+        synchronizer.applyWallClocks(
+                replicasByPeer.isEmpty() ? requestWallClocks() : replicasByPeer.keySet(), isConnected);
         boolean established = node.clock().isEstablished();
         if (established && node.getMonotonicMicros() < nextClockExchangeMicros) {
             return;

@@ -170,7 +170,7 @@ class ClusterClockTest {
                 synchronizer.addWallSample(PEER_IDS.get(index), host.getTrueMicros() + errorsMicros[index], false);
             }
             long previousMicros = clock.getTimeMicros();
-            synchronizer.applyWallClocks(PEER_IDS);
+            synchronizer.applyWallClocks(PEER_IDS, true);
             assertThat(clock.getTimeMicros()).isGreaterThanOrEqualTo(previousMicros);
         }
     }
