@@ -115,6 +115,8 @@ final class Dispatcher {
 
     /** Call it before the callback of an operation that the cache has answered. */
     void recordCacheHit() {
+        // Otherwise hits would withhold the retries that the same reads earn without the cache.
+        retryBudget.recordOperation();
         servingSite = Objects.requireNonNull(selector).getCurrent().getSite();
         servedFromCache = true;
     }

@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class OverloadTest extends EngineFixture {
     /** Three replicas that serve 2,000 requests a second each. */
@@ -58,8 +60,10 @@ class OverloadTest extends EngineFixture {
         assertThat(maxLatencyMicros).isLessThan(1_000_000);
     }
 
-    @Test
-    void refusesNothingWhenAllReplicasShedBriefly() {
+    @ParameterizedTest
+    @EnumSource(names = {"OFF", "HOT_KEYS"})
+    void refusesNothingWhenAllReplicasShedBriefly(CacheMode cacheMode) {
+        restartEngine(CONFIG.withCacheMode(cacheMode));
         refuseEverywhere(ErrorCode.OVERLOADED);
         IntStream.range(0, 3000).forEach(index -> startRead());
         cluster.runFor(200_000);
