@@ -1,25 +1,24 @@
-# Under writes of 4 MB, a pause of 1.5 s of one node stops another with OutOfMemoryError
+# Under writes of 4 MB, a pause of 1.5 s of one node stopped another with OutOfMemoryError
 
-- **Found by:** an independent tester (a model), on node processes. Line numbers are those of commit 87065ccd.
-- **Status:** open. No fix has been tried yet.
-- **Trigger:** five sites at the default sizes of a 1 GiB host (heap 307 MiB, storage 205 MiB). One client at each site keeps 8 puts of 4 MB in
-  flight. Every 3 s, one node is paused for 1.5 s. Variant: `--site-count 3 --reader-count 2` also reads one partition of 60 MB.
-- **Expected:** `OVERLOADED` or timeouts, and no exit.
-- **Got:** within 3 to 9 pauses, a running node **exits with `OutOfMemoryError`**.
-- **Runs:** 2 of 2, and the variant 2 of 2. With 4 puts in flight and rarer pauses, 4 of 7. With 3 puts a second for each client, 0 of 2: the load
-  must saturate the cluster. The machine's load average was 50 to 85 on 32 cores. **Control** (no pauses): 0 of 1, and 0 of 2 with 4 puts in flight.
-- **c407f588:** has it too (1 of 2, and the variant 1 of 1), so it is no regression.
-- **Cause:** the budgets are separate, and their sum exceeds the heap. The table has the MB of values in four heap dumps, by the object that
-  references them. The replication limit is 134 MB, and each dump has 268 to 276 MB of values.
-- | owner | 5 sites | 5 sites | variant | variant | | --- | --- | --- | --- | --- | | unsettled table | 36 | 76 | 52 | 28 | | only the checkpoint in
-  flight | 108 | 64 | 80 | 84 | | spilled rows of the store (`Generation`) | 88, none in the checkpoint | 48 | 56, none in the checkpoint | 12 | |
-  incoming and outgoing transfers | 28 | 60 | 12 | 40 | | backlogs (`StreamFollower`) | 4 | 20 | 0 | 32 | | range snapshot | 0 | 0 | 60 | 60 |
-- 1. state/DurableState.java:192 charges `max(retainedBytes, store.getHeapBytesIfFull())`, but the two are disjoint once the checkpoint's rows have
-  been flushed and later writes fill the store. A step of 128 writes (state/Settler.java:14) moves the whole table into the store, and so out of the
-  charge. 2. The entries of catch-ups are not charged (recovery/IncomingCatchUp.java:57, recovery/OutgoingCatchUp.java:62), which the journal lists as
-  open. The backlogs are outside the limit, and since 9c6b5554 a busy stream keeps more (replication/StreamFollower.java:64). 3. The only range read
-  takes 64 MiB whatever else the heap holds (request/RangeSnapshots.java:144). 4. The checkpoint is always paced (storage/log/SegmentedLog.java:205),
-  so it retains its values for seconds, and no flush starts until it ends (state/Checkpointer.java:27).
-- **Fix to try:** charge the sum in 1; add catch-up entries, backlogs and range snapshots to `exceedsReplicationLimit`; do not pace a checkpoint while
-  the store is full or that limit is exceeded.
-- **Test:** `testing/known-bugs/run paused_peer_large_writes_heap`, which is expected to fail.
+- **Found by:** an independent tester (a model), on node processes.
+- **How it showed:** five sites at the default sizes of a 1 GiB host (heap 307 MiB). One client at each site kept 8 puts of 4 MB in flight, and every
+  3 s one node was paused for 1.5 s. Within 3 to 9 pauses a running node exited. So did a variant with three sites and readers of a partition of 60 MB.
+- **Cause:** the budgets were separate, and their sum exceeded the heap. The replication limit was 134 MB, and six heap dumps had 268 to 276 MB of values:
+
+  | owner | most MB in a dump | why it was not limited |
+  | --- | --- | --- |
+  | only the checkpoint in flight | 108 | the limit took the maximum of this and the next; the checkpoint was always paced |
+  | spilled rows of the store | 88 | the same |
+  | entries of catch-ups | 80 | not counted |
+  | appends behind a gap | 32 | not counted |
+  | range snapshot | 60 | not counted |
+  | undecided writes, retained while rows are missing | 128 | not counted, and retained for intact ranges too |
+
+  Pacing follows the log's rate, so a checkpoint also stalled writes and catch-ups for 8 to 30 s once they waited for it.
+- **Fix:** `DurableState.exceedsReplicationLimit` adds all of these. Above the limit, client writes are refused too, and one catch-up at a time receives
+  entries. Above 3 times `max_unsettled_bytes`, snapshots and outgoing catch-ups that hold settled writes are dropped, and that catch-up waits for their memory.
+  A replica that is short of memory does not let rows be deferred. A checkpoint is not paced while the next flush or the heap waits for it.
+- **Cost:** earlier `OVERLOADED` and serial catch-ups under such a load. A sum over the replicas and transfers for each write and append; not measured.
+- **Remaining risk:** the one catch-up proceeds if only it and the unsettled table hold the memory, since nothing else can let writes settle.
+- **Test:** `DurableStateTest`, `CheckpointerTest`, `RangeSnapshotsTest`, `ReplicaTest.countsRetainedWrites...`, `StreamFollowerTest.countsBacklogs...` and
+  `LargeTransferTest.boundsTheEntriesThatAllCatchUpsOfAReceiverHold`. On node processes, the variant passed 3 of 3 runs of 25 pauses.

@@ -211,10 +211,8 @@ class ClientTest {
     /** Writes a value that exceeds the direct memory of its process, and a small one behind it, and reads it. */
     static final class LowMemoryApplication {
         static void main(String[] seeds) {
-            try (CausalKvClient limited = CausalKvClient.createBuilder()
-                    .setSeeds(seeds)
-                    .setTimeout(Duration.ofMinutes(1))
-                    .connect()) {
+            try (CausalKvClient limited =
+                    CausalKvClient.createBuilder().setSeeds(seeds).connect()) {
                 Session session = limited.openSession();
                 CompletableFuture<Version> large = session.putValueAsync(Key.of("memory", "large"), new byte[4 << 20]);
                 session.putText(Key.of("memory", "small"), "1");

@@ -12,7 +12,6 @@ import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.Row;
-import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,24 +45,41 @@ public final class StalledHost implements HostClock, DurableLog {
             List.of(new PeerMessage.MapUpdate(MAP), new LogRecord.ReplicaMarked(0, true, false));
 
     private final List<Row> mergedRows = new ArrayList<>();
+    private final List<String> checkpointCalls = new ArrayList<>();
+    private boolean flushNeeded;
+    private long fullStoreBytes;
     private long nowMicros;
 
     public Host toHost() {
         var store = (VersionStore) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {VersionStore.class}, (proxy, method, arguments) -> {
-                    if (method.isDefault()) {
-                        return InvocationHandler.invokeDefault(proxy, method, arguments);
-                    }
-                    if (!method.getName().equals("mergeRow")) {
-                        throw new UnsupportedOperationException(method.getName());
-                    }
-                    return mergedRows.add((Row) arguments[0]);
+                getClass().getClassLoader(), new Class<?>[] {VersionStore.class}, (_, method, arguments) -> {
+                    return switch (method.getName()) {
+                        case "mergeRow" -> mergedRows.add((Row) arguments[0]);
+                        case "getHeapBytesIfFull" -> fullStoreBytes;
+                        case "needsFlush" -> flushNeeded;
+                        case "isFull" -> fullStoreBytes > 0;
+                        case "flush", "expediteFlush" -> checkpointCalls.add(method.getName());
+                        default -> throw new UnsupportedOperationException(method.getName());
+                    };
                 });
         return new Host(this, (_, _) -> {}, this, store, null, new SplittableRandom(1), _ -> {});
     }
 
     public List<Row> getMergedRows() {
         return mergedRows;
+    }
+
+    public void setFullStoreBytes(long byteCount) {
+        fullStoreBytes = byteCount;
+    }
+
+    public void setFlushNeeded(boolean value) {
+        flushNeeded = value;
+    }
+
+    /** Returns the names of the methods of the store and the log that checkpoints have called. */
+    public List<String> getCheckpointCalls() {
+        return checkpointCalls;
     }
 
     public void advanceTime(long micros) {
@@ -95,6 +111,14 @@ public final class StalledHost implements HostClock, DurableLog {
 
     @Override
     public Checkpoint beginCheckpoint() {
-        return (_, _) -> {};
+        return new Checkpoint() {
+            @Override
+            public void commit(List<LogRecord> snapshot, Runnable onDurable) {}
+
+            @Override
+            public void expediteCommit() {
+                checkpointCalls.add("expediteCommit");
+            }
+        };
     }
 }

@@ -8,6 +8,7 @@ import io.causalkv.client.engine.Callback;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.Row;
@@ -120,6 +121,75 @@ final class LargeTransferTest {
                 .allSatisfy(stream -> assertThat(cluster.getCluster().getTrueTimeMicros() - stream.complete())
                         .isLessThan(200 * MILLISECOND));
         assertThat(cluster.getCount("event.catch_up_started")).isLessThan(10);
+    }
+
+    @Test
+    void boundsTheEntriesThatAllCatchUpsOfAReceiverHold() {
+        var map = ScriptedCluster.createMap(
+                List.of(List.of(0, 1, 2), List.of(3, 4, 2), List.of(6, 7, 2), List.of(9, 10, 2)), 2);
+        // With a failure timeout of 12 s, no write settles without node 2, which requests catch-ups after 3 s.
+        cluster = ScriptedCluster.startCluster(
+                map,
+                new ProtocolConfig(
+                        40_000, 12 * SECOND, 120 * SECOND, SECOND, 100_000, 4 * MIB, 16_384, 8, 32, MIB / 4, 16));
+        var filter = new UnfinishedCatchUps();
+        cluster.getCluster().setFilter(filter);
+        var versions = new ArrayList<Version>();
+        for (Shard shard : map.getShards()) {
+            ScriptedCluster.Session session =
+                    cluster.openSession(shard.members().getFirst().nodeId() % 6);
+            ScriptedCluster.KEYS.stream()
+                    .filter(key -> shard.equals(map.findShard(key.getLocator())))
+                    .limit(14)
+                    .forEach(key -> {
+                        int expectedCount = versions.size() + 1;
+                        session.checked.putValue(
+                                key,
+                                MIB / 4,
+                                Callback.of(
+                                        versions::add,
+                                        failure -> assertThat(failure).isNull()));
+                        cluster.runUntil(() -> versions.size() == expectedCount, 5 * SECOND);
+                    });
+        }
+
+        cluster.runFor(6 * SECOND);
+
+        assertThat(versions).hasSize(56);
+        assertThat(filter.countConfirmedBytes()).isBetween(8L * MIB, 12L * MIB);
+        cluster.getCluster().setFilter(recorder);
+        cluster.runUntil(() -> cluster.getNode(2).getRows().size() == 56, 200 * SECOND);
+    }
+
+    /** Lets node 2 receive writes only in catch-ups that do not end. */
+    private static final class UnfinishedCatchUps implements MessageFilter {
+        private final Map<Integer, TreeMap<Integer, Long>> sizesByShardId = new HashMap<>();
+        private final Map<Integer, Integer> confirmedCountsByShardId = new HashMap<>();
+
+        @Override
+        public @Nullable PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
+            if (receiverId == 2 && message instanceof PeerMessage.TransferChunk chunk) {
+                sizesByShardId
+                        .computeIfAbsent(chunk.shardId(), _ -> new TreeMap<>())
+                        .put(
+                                chunk.sequence(),
+                                chunk.entries().stream()
+                                        .mapToLong(held -> held.entry().getByteCount())
+                                        .sum());
+                return chunk.end() == null ? message : null;
+            }
+            if (senderId == 2 && message instanceof PeerMessage.TransferAcknowledge acknowledge) {
+                confirmedCountsByShardId.put(acknowledge.shardId(), acknowledge.nextSequence());
+            }
+            return receiverId == 2 && message instanceof PeerMessage.Append ? null : message;
+        }
+
+        long countConfirmedBytes() {
+            return confirmedCountsByShardId.entrySet().stream()
+                    .flatMap(count -> sizesByShardId.get(count.getKey()).headMap(count.getValue()).values().stream())
+                    .mapToLong(Long::longValue)
+                    .sum();
+        }
     }
 
     private static PeerMessage requestRowsFirst(PeerMessage.TransferRequest request) {

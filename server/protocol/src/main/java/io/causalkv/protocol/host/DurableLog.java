@@ -29,5 +29,8 @@ public interface DurableLog {
     interface Checkpoint {
         /** Atomically replaces the records before this position with {@code snapshot}. Appends continue meanwhile. */
         void commit(List<LogRecord> snapshot, Runnable onDurable);
+
+        /** Lets {@link #commit}, whether it has begun or not, write at full speed even if that delays batches. */
+        default void expediteCommit() {}
     }
 }

@@ -102,6 +102,9 @@ public interface VersionStore {
     /** Makes all earlier changes durable. At most one flush is in flight. */
     void flush(Runnable onDurable);
 
+    /** Lets the flush in flight, if any, write at full speed even if that delays the log. */
+    default void expediteFlush() {}
+
     /**
      * The result of reading one key.
      *

@@ -44,6 +44,7 @@ public final class CatchUp {
         this.streams = streams;
         this.tracker = tracker;
         this.repair = repair;
+        node.state().registerBuffer(this::countEntryBytes);
     }
 
     /** Returns the peer from which the shard is being transferred, or -1. */
@@ -81,10 +82,49 @@ public final class CatchUp {
                 .orElse(Long.MIN_VALUE);
         // Each source bounds only what it sends itself.
         boolean hasMemory = streamTransfers()
-                        .mapToLong(IncomingTransfer::getUnconfirmedBytes)
-                        .sum()
-                < Math.max(node.config().maxUnsettledBytes(), Limits.MAX_VALUE_BYTES);
+                                .mapToLong(IncomingTransfer::getUnconfirmedBytes)
+                                .sum()
+                        < Math.max(node.config().maxUnsettledBytes(), Limits.MAX_VALUE_BYTES)
+                && (chunk.entries().isEmpty() || hasMemoryForEntries(chunk.transferId()));
         streamTransfers().forEach(transfer -> transfer.handleChunk(senderId, chunk, requestedAtMicros, hasMemory));
+    }
+
+    /**
+     * Above the replication limit, only the transfer with the most entries takes more, since its end can let writes
+     * settle. It too waits while the heap is critical and other memory is about to be freed.
+     */
+    private boolean hasMemoryForEntries(long transferId) {
+        if (!node.state().exceedsReplicationLimit(node.commits().getStagedBytes())) {
+            return true;
+        }
+        long ownBytes = 0;
+        long otherBytes = 0;
+        for (IncomingTransfer transfer : transfersByShardId.values()) {
+            if (transfer.transferId == transferId) {
+                ownBytes = transfer.getEntryBytes();
+            } else if (peers.isResponsive(transfer.getSourceId())) {
+                otherBytes = Math.max(otherBytes, transfer.getEntryBytes());
+            }
+        }
+        return (ownBytes >= otherBytes || otherBytes < TransferBudget.SMALL_CHUNK_BYTES)
+                && !(node.state().isHeapCritical() && isMemoryReclaimable());
+    }
+
+    /** Returns whether memory will be freed without the end of any catch-up. */
+    private boolean isMemoryReclaimable() {
+        return node.state().countBufferedBytes() - countEntryBytes()
+                        > Math.max(node.config().maxUnsettledBytes() / 2, Limits.MAX_VALUE_BYTES)
+                || (node.state().areMissingRowsRetainingMemory()
+                        && node.state().getReplicas().stream()
+                                .anyMatch(replica -> replica.isInitialized() && repair.isCopying(replica)));
+    }
+
+    private long countEntryBytes() {
+        long byteCount = 0;
+        for (IncomingTransfer transfer : transfersByShardId.values()) {
+            byteCount += transfer.getEntryBytes();
+        }
+        return byteCount;
     }
 
     private Stream<IncomingTransfer> streamTransfers() {
@@ -108,15 +148,17 @@ public final class CatchUp {
             if (sourceId >= 0) {
                 ReplicaStatus source = Objects.requireNonNull(peers.findStatus(sourceId, replica));
                 transfersByShardId.put(
-                        shardId,
-                        new IncomingCatchUp(
-                                node,
-                                replica,
-                                sourceId,
-                                source,
-                                !tracker.isCurrent() && replica.isInitialized() && replica.hasAllRows()));
+                        shardId, new IncomingCatchUp(node, replica, sourceId, source, acceptsKeysFirst(replica)));
             }
         }
+    }
+
+    /** While rows are deferred, the replica retains the undecided writes that it passes, so that needs spare memory. */
+    private boolean acceptsKeysFirst(Replica replica) {
+        return !tracker.isCurrent()
+                && replica.isInitialized()
+                && replica.hasAllRows()
+                && !node.state().exceedsReplicationLimit(node.config().maxUnsettledBytes());
     }
 
     /** A transfer may pass the limit on appends, because it can let writes settle. With a full store it cannot. */
@@ -137,7 +179,9 @@ public final class CatchUp {
             return transfer.getStalledMicros() > getStallTimeouts(transfer, replica) * node.getTimeoutMicros();
         }
         transfer.recordProgress(); // The transfer resumes when its source returns.
-        return !transfer.hasStarted();
+        return !transfer.hasStarted()
+                || (transfer.getEntryBytes() >= TransferBudget.SMALL_CHUNK_BYTES
+                        && node.state().exceedsReplicationLimit(0));
     }
 
     /**

@@ -31,6 +31,7 @@ abstract class IncomingTransfer {
     private long receivedBytes;
     private long durableBytes;
     private long confirmedBytes;
+    private long entryBytes;
     private long rowCount;
     private boolean endReceived;
     private boolean resendRequested;
@@ -74,6 +75,11 @@ abstract class IncomingTransfer {
     /** Returns the size of the chunks that await the log, or room in the store. */
     long getUnconfirmedBytes() {
         return receivedBytes - confirmedBytes;
+    }
+
+    /** Returns the size of the entries that stay on the heap until the transfer's end is applied. */
+    long getEntryBytes() {
+        return finished ? 0 : entryBytes;
     }
 
     /** Returns whether the source has confirmed that it is sending rows. */
@@ -162,6 +168,7 @@ abstract class IncomingTransfer {
         lastChunkMicros = lastProgressMicros;
         receivedCount++;
         receivedBytes += byteCount;
+        entryBytes += TransferBudget.countBytes(chunk.entries());
         rowCount += chunk.getRows().size();
         endReceived = chunk.end() != null;
         acceptChunk(chunk);

@@ -24,7 +24,7 @@ abstract class OutgoingTransfer {
     /** For how many failure timeouts a transfer outlasts the last acknowledgment. */
     static final int MAX_SILENT_TIMEOUTS = 30;
 
-    /** The same while other transfers wait for memory. */
+    /** The same while other transfers or replication wait for memory. */
     private static final int MAX_CONTENDED_SILENT_TIMEOUTS = 5;
 
     private static final int INITIAL_WINDOW_CHUNKS = 3;
@@ -54,6 +54,9 @@ abstract class OutgoingTransfer {
     private final Runnable windowFiller = this::fillWindow;
     private final ArrayDeque<SentChunk> unconfirmedChunks = new ArrayDeque<>();
     private VersionStore.@Nullable RowCursor cursor;
+    private final long initialRemovedBytes;
+    private long unconfirmedEntryBytes;
+    private long unconfirmedRowBytes;
     private int nextSequence;
     private int confirmedCount;
     private long unconfirmedBytes;
@@ -73,6 +76,7 @@ abstract class OutgoingTransfer {
         this.peerId = peerId;
         this.transferId = transferId;
         lastHeardMicros = node.getMonotonicMicros();
+        initialRemovedBytes = getRemovedBytes();
     }
 
     /** Returns the rows to send, or null if there are none. */
@@ -83,6 +87,8 @@ abstract class OutgoingTransfer {
 
     /** A transfer with rows, or with {@code needsReceipt}, confirms the request, so that the peer waits longer for it. */
     void start(boolean needsReceipt) {
+        unconfirmedEntryBytes =
+                entryBatches.stream().mapToLong(TransferBudget::countBytes).sum();
         cursor = openCursor();
         if (cursor != null || needsReceipt) {
             Shard shard = replica.getShard();
@@ -96,11 +102,24 @@ abstract class OutgoingTransfer {
         return transferId;
     }
 
+    /** Returns a bound on the heap that only this transfer holds: rows, and entries that have left the unsettled table. */
+    long getRetainedBytes() {
+        return unconfirmedRowBytes + Math.min(unconfirmedEntryBytes, getRemovedBytes() - initialRemovedBytes);
+    }
+
+    private long getRemovedBytes() {
+        return replica.getTable().getAddedBytes() - replica.getTable().getByteCount();
+    }
+
     boolean isObsolete() {
-        int maxSilentTimeouts = unconfirmedBytes >= TransferBudget.SMALL_CHUNK_BYTES && budget.hasWaitingTransfers()
+        int maxSilentTimeouts = unconfirmedBytes + unconfirmedEntryBytes >= TransferBudget.SMALL_CHUNK_BYTES
+                        && (budget.hasWaitingTransfers() || node.state().exceedsReplicationLimit(0))
                 ? MAX_CONTENDED_SILENT_TIMEOUTS
                 : MAX_SILENT_TIMEOUTS;
         return replica.isReplaced()
+                // The peer asks again, and then gets the settled entries as rows.
+                || (getRetainedBytes() - unconfirmedRowBytes > Limits.MAX_VALUE_BYTES
+                        && node.state().isHeapCritical())
                 || (endSent && unconfirmedChunks.isEmpty())
                 || node.getMonotonicMicros() - lastHeardMicros > maxSilentTimeouts * node.getTimeoutMicros();
     }
@@ -216,6 +235,9 @@ abstract class OutgoingTransfer {
     private SentChunk removeFirstChunk() {
         SentChunk sent = unconfirmedChunks.removeFirst();
         unconfirmedBytes -= sent.byteCount;
+        long entryBytes = TransferBudget.countBytes(sent.chunk.entries());
+        unconfirmedEntryBytes -= entryBytes;
+        unconfirmedRowBytes -= sent.byteCount - entryBytes;
         budget.addBytes(peerId, -sent.byteCount);
         return sent;
     }
@@ -240,6 +262,7 @@ abstract class OutgoingTransfer {
         long byteCount = TransferBudget.countBytes(chunk);
         unconfirmedChunks.add(new SentChunk(chunk, byteCount, replica.getTable().getAddedBytes()));
         unconfirmedBytes += byteCount;
+        unconfirmedRowBytes += byteCount - TransferBudget.countBytes(entries);
         budget.addBytes(peerId, byteCount);
         node.sendMessage(peerId, chunk);
     }

@@ -34,6 +34,15 @@ public final class TransferSource {
         this.changes = changes;
         this.node = node;
         budget = new TransferBudget(node.config());
+        node.state().registerBuffer(this::countBufferedBytes);
+    }
+
+    private long countBufferedBytes() {
+        long byteCount = 0;
+        for (OutgoingTransfer transfer : transfers.values()) {
+            byteCount += transfer.getRetainedBytes();
+        }
+        return byteCount;
     }
 
     public void handleRequest(Replica replica, int senderId, PeerMessage.TransferRequest request) {

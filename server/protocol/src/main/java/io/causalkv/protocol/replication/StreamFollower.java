@@ -7,7 +7,7 @@ import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
 import java.util.ArrayDeque;
-import java.util.function.LongSupplier;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Accepts the appends of another origin's stream in order, and holds back those that follow a gap. */
 public final class StreamFollower {
@@ -19,14 +19,14 @@ public final class StreamFollower {
     /** Appends after a gap. Once a transfer closes the gap, they bring the replica up to the present. */
     private final ArrayDeque<PeerMessage.Append> backlog = new ArrayDeque<>();
 
-    private final LongSupplier totalBacklogBytes;
+    private final AtomicLong totalBacklogBytes;
     private long backlogBytes;
     private Watermarks staged;
     private long lastAcceptedMicros;
     private boolean acknowledgmentDue;
 
     /** {@code totalBacklogBytes} sums the backlogs of all followers of the node. */
-    StreamFollower(LocalNode node, Replica replica, OriginStream stream, LongSupplier totalBacklogBytes) {
+    StreamFollower(LocalNode node, Replica replica, OriginStream stream, AtomicLong totalBacklogBytes) {
         this.totalBacklogBytes = totalBacklogBytes;
         this.node = node;
         this.replica = replica;
@@ -57,13 +57,15 @@ public final class StreamFollower {
             return;
         }
         backlog.add(append);
-        backlogBytes += countBytes(append);
+        addBacklogBytes(countBytes(append));
         long sharedBytes = node.config().maxUnsettledBytes() / 3;
         // A busy stream may exceed its share while others leave theirs, or else each transfer would need another.
-        while (backlogBytes > sharedBytes / node.state().getReplicas().size()
-                && backlog.size() > 1
-                && totalBacklogBytes.getAsLong() > sharedBytes) {
-            backlogBytes -= countBytes(backlog.removeFirst());
+        while (backlog.size() > 1
+                && ((backlogBytes > sharedBytes / node.state().getReplicas().size()
+                                && totalBacklogBytes.get() > sharedBytes)
+                        // Far above the replication limit, the transfer that closes the gap needs the memory.
+                        || (backlogBytes > sharedBytes / 16 && node.state().exceedsReplicationLimit(-sharedBytes)))) {
+            addBacklogBytes(-countBytes(backlog.removeFirst()));
         }
     }
 
@@ -73,7 +75,7 @@ public final class StreamFollower {
 
     void discardBacklog() {
         backlog.clear();
-        backlogBytes = 0;
+        addBacklogBytes(-backlogBytes);
     }
 
     void handleBatchApplied() {
@@ -87,8 +89,13 @@ public final class StreamFollower {
                             stream.getAcknowledgedPosition()));
         }
         while (!backlog.isEmpty() && tryAccept(backlog.getFirst())) {
-            backlogBytes -= countBytes(backlog.removeFirst());
+            addBacklogBytes(-countBytes(backlog.removeFirst()));
         }
+    }
+
+    private void addBacklogBytes(long byteCount) {
+        backlogBytes += byteCount;
+        totalBacklogBytes.addAndGet(byteCount);
     }
 
     private boolean tryAccept(PeerMessage.Append append) {

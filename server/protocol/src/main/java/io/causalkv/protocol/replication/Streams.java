@@ -9,16 +9,19 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the {@link StreamWriter} and the {@link StreamFollower}s of every replica, and routes events to them. */
 public final class Streams {
     private final LocalNode node;
+    private final AtomicLong totalBacklogBytes = new AtomicLong();
     private Map<Replica, StreamWriter> writers = new LinkedHashMap<>();
     private Map<Replica, List<StreamFollower>> followers = new LinkedHashMap<>();
 
     public Streams(LocalNode node) {
         this.node = node;
+        node.state().registerBuffer(totalBacklogBytes::longValue);
     }
 
     /** Returns the writer of a replica that has a stream of its own. */
@@ -54,9 +57,10 @@ public final class Streams {
                             oldFollowers.get(replica),
                             () -> replica.getStreams().stream()
                                     .filter(stream -> stream.getOrigin() != node.id())
-                                    .map(stream -> new StreamFollower(node, replica, stream, this::countBacklogBytes))
+                                    .map(stream -> new StreamFollower(node, replica, stream, totalBacklogBytes))
                                     .toList()));
         }
+        totalBacklogBytes.set(countBacklogBytes());
         writers.values().forEach(StreamWriter::findIndependentPeers);
         oldWriters.values().forEach(old -> old.passToSuccessors(writers));
     }

@@ -23,6 +23,9 @@ final class RangeSnapshots {
     /** For how many failure timeouts a snapshot waits for the request of its next page, for each MiB of the last one. */
     private static final int IDLE_TIMEOUTS = 5;
 
+    /** For how many failure timeouts a read in progress may keep its memory from other reads. */
+    private static final int MAX_CONTENDED_READ_TIMEOUTS = 30;
+
     /** Pages double up to this size, so that the largest range takes few round trips. One more value still fits a frame. */
     private static final int MAX_LATER_PAGE_BYTES = 8 << 20;
 
@@ -51,6 +54,7 @@ final class RangeSnapshots {
     }
 
     private final LocalNode node;
+    private long refusedAtMicros = Long.MIN_VALUE;
     private final Map<Long, Snapshot> snapshots = new LinkedHashMap<>();
 
     /** The memory of the snapshots, and of the rows that reads in progress have collected. */
@@ -58,15 +62,22 @@ final class RangeSnapshots {
 
     RangeSnapshots(LocalNode node) {
         this.node = node;
+        node.state().registerBuffer(this::getChargedBytes);
     }
 
-    /** Changes the reservation of a read from {@code reservedBytes} to {@code byteCount}. The only read is never refused. */
+    /** Changes the reservation of a read from {@code reservedBytes} to {@code byteCount}. The only read has no limit of its own. */
     boolean tryReserve(long byteCount, long reservedBytes) {
         if (byteCount > reservedBytes && !makeRoom(byteCount - reservedBytes, reservedBytes)) {
+            refusedAtMicros = node.getMonotonicMicros();
             return false;
         }
         usedBytes += byteCount - reservedBytes;
         return true;
+    }
+
+    /** Returns whether a read that began at {@code startMicros} is past its deadline, which applies only if others lack memory. */
+    boolean isReadOverdue(long startMicros) {
+        return refusedAtMicros > startMicros + MAX_CONTENDED_READ_TIMEOUTS * node.getTimeoutMicros();
     }
 
     /** Returns the first page of {@code result}, and keeps the rest. */
@@ -105,10 +116,11 @@ final class RangeSnapshots {
     }
 
     void removeIdleSnapshots() {
-        removeSnapshots(snapshot -> node.getMonotonicMicros() - snapshot.advancedAtMicros
-                > IDLE_TIMEOUTS
-                        * node.getTimeoutMicros()
-                        * Math.max(1, snapshot.lastPageBytes / ScanService.MAX_PAGE_BYTES));
+        removeSnapshots(snapshot -> node.state().isHeapCritical()
+                || node.getMonotonicMicros() - snapshot.advancedAtMicros
+                        > IDLE_TIMEOUTS
+                                * node.getTimeoutMicros()
+                                * Math.max(1, snapshot.lastPageBytes / ScanService.MAX_PAGE_BYTES));
     }
 
     Refusal refuseForMemory() {
@@ -140,9 +152,14 @@ final class RangeSnapshots {
         }
     }
 
+    /** Leaves {@code maxUnsettledBytes} of the replication limit to writes, so that no reader stops them. */
+    private long getChargedBytes() {
+        return Math.min(usedBytes, node.config().maxUnsettledBytes() * 3 / 2);
+    }
+
     private boolean hasMemoryFor(long byteCount, long reservedBytes) {
-        return usedBytes == reservedBytes
-                || usedBytes + byteCount <= node.config().maxUnsettledBytes() / 2;
+        return usedBytes + byteCount <= node.config().maxUnsettledBytes() / 2
+                || (usedBytes == reservedBytes && !node.state().isHeapCritical());
     }
 
     private static long countBytes(List<Reply.Item> items) {

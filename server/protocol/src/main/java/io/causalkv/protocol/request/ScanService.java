@@ -94,6 +94,7 @@ public final class ScanService {
         private final long partition;
         private final boolean wholeRange;
         private final long deadlineMicros = admission.computeDeadline();
+        private final long startMicros = node.getMonotonicMicros();
         private Context context;
         private long damageCount;
         private int round;
@@ -187,6 +188,7 @@ public final class ScanService {
                                 true);
             }
             return stored.getMetadataBytes() <= MAX_METADATA_BYTES
+                            && !snapshots.isReadOverdue(startMicros)
                             && tryReserve(partitionKeyBytes + stored.getHeapBytes())
                     ? null
                     : snapshots.refuseForMemory();

@@ -5,6 +5,7 @@ import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.Watermarks;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the log: flushes the version store, then replaces the log's prefix with a snapshot of the rest of the state.
@@ -15,6 +16,9 @@ public final class Checkpointer {
     private final VersionStore store;
     private boolean inFlight;
 
+    /** The checkpoint in flight, until it is expedited. */
+    private DurableLog.@Nullable Checkpoint pacedCheckpoint;
+
     public Checkpointer(DurableState state, DurableLog log, VersionStore store) {
         this.state = state;
         this.log = log;
@@ -23,6 +27,7 @@ public final class Checkpointer {
 
     /** Starts a checkpoint if one is due. No batch may be in flight, so that the state reflects the whole log. */
     public void checkpointIfDue() {
+        expediteIfAwaited();
         if (inFlight
                 || !state.isMapLogged()
                 || !(log.needsCheckpoint() || state.needsCheckpoint() || store.needsFlush() || isDepartureWaiting())) {
@@ -30,17 +35,28 @@ public final class Checkpointer {
         }
         inFlight = true;
         DurableLog.Checkpoint checkpoint = log.beginCheckpoint();
+        pacedCheckpoint = checkpoint;
         List<LogRecord> snapshot = state.createSnapshot();
         List<Replica> replicas = state.getReplicas();
         long[] settledThrough =
                 replicas.stream().mapToLong(Replica::getSettledThrough).toArray();
         store.flush(() -> checkpoint.commit(snapshot, () -> {
             inFlight = false;
+            pacedCheckpoint = null;
             state.releaseSnapshot();
             for (int index = 0; index < settledThrough.length; index++) {
                 replicas.get(index).setCheckpointedPosition(settledThrough[index]);
             }
         }));
+    }
+
+    /** Pacing follows the log's rate, which falls to nothing once writes wait for the checkpoint's end. */
+    private void expediteIfAwaited() {
+        if (pacedCheckpoint != null && (store.needsFlush() || store.isFull() || state.isCheckpointRetainingMemory())) {
+            store.expediteFlush();
+            pacedCheckpoint.expediteCommit();
+            pacedCheckpoint = null;
+        }
     }
 
     /** Returns whether a sealed stream has an entry that a map without that stream would discard. */

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,8 @@ public final class DurableState {
     /** Several origins may each fill their own table with writes that they send to this node. */
     private static final double REPLICATION_LIMIT_RATIO = 2.5;
 
+    private static final double CRITICAL_RATIO = 3;
+
     private final int nodeId;
     private final ProtocolConfig config;
     private final VersionStore store;
@@ -55,6 +58,7 @@ public final class DurableState {
 
     private final LogSalvage salvage;
     private final RowWatchers rowWatchers = new RowWatchers();
+    private final List<LongSupplier> bufferSizes = new ArrayList<>();
     private ClusterMap map;
     private boolean mapLogged;
     private boolean firstStart;
@@ -69,6 +73,9 @@ public final class DurableState {
     private long snapshotBytes;
     /** A bound on those that have settled since, which the snapshot keeps on the heap. */
     private long retainedBytes;
+
+    /** The writes in that snapshot that replicas retained for missing rows. */
+    private long snapshotRetainedWriteBytes;
 
     /** The damage that reads must respect although its records are not durable yet. */
     private final List<LogRecord.StoreDamaged> unloggedDamage = new ArrayList<>();
@@ -186,11 +193,58 @@ public final class DurableState {
         return config.maxUnsettledBytes();
     }
 
-    /** Returns whether the writes on the heap, and {@code stagedBytes} more, exceed what replication may add to. */
-    public boolean exceedsReplicationLimit(long stagedBytes) {
-        // A large row that has settled during a checkpoint is in both.
-        long settledBytes = Math.max(retainedBytes, store.getHeapBytesIfFull());
-        return getUnsettledBytes() + settledBytes + stagedBytes > REPLICATION_LIMIT_RATIO * config.maxUnsettledBytes();
+    /** Counts the heap that {@code byteCount} reports toward {@link #exceedsReplicationLimit}, for the node's lifetime. */
+    public void registerBuffer(LongSupplier byteCount) {
+        bufferSizes.add(byteCount);
+    }
+
+    /** Returns whether the values on the heap, and {@code extraBytes} more, exceed what replication may add to. */
+    public boolean exceedsReplicationLimit(long extraBytes) {
+        return countHeapBytes() + extraBytes > REPLICATION_LIMIT_RATIO * config.maxUnsettledBytes();
+    }
+
+    /** Returns whether catch-ups have passed the replication limit so far that every dispensable buffer must be freed. */
+    public boolean isHeapCritical() {
+        return countHeapBytes() > CRITICAL_RATIO * config.maxUnsettledBytes();
+    }
+
+    /** Returns the heap of the registered buffers, of a full store, and of the checkpoint in flight. */
+    public long countBufferedBytes() {
+        // A row that has settled during a checkpoint may count twice, but only until the store has flushed it.
+        long byteCount = countCheckpointBytes() + store.getHeapBytesIfFull();
+        for (LongSupplier bufferSize : bufferSizes) {
+            byteCount += bufferSize.getAsLong();
+        }
+        return byteCount;
+    }
+
+    private long countHeapBytes() {
+        return getUnsettledBytes() + countRetainedWriteBytes() + countBufferedBytes();
+    }
+
+    private long countCheckpointBytes() {
+        return retainedBytes
+                + (snapshotRetainedWriteBytes == 0
+                        ? 0
+                        : Math.max(0, snapshotRetainedWriteBytes - countRetainedWriteBytes()));
+    }
+
+    /** Returns whether the repair of missing rows will free a large part of the heap. */
+    public boolean areMissingRowsRetainingMemory() {
+        return countRetainedWriteBytes() > config.maxUnsettledBytes() / 4;
+    }
+
+    private long countRetainedWriteBytes() {
+        long byteCount = 0;
+        for (Replica replica : replicas) {
+            byteCount += replica.getMissingData().getRetainedBytes();
+        }
+        return byteCount;
+    }
+
+    /** Returns whether the end of the checkpoint in flight will free a large part of the heap. */
+    boolean isCheckpointRetainingMemory() {
+        return countCheckpointBytes() > config.maxUnsettledBytes() / 4;
     }
 
     public RowWatchers getRowWatchers() {
@@ -211,6 +265,7 @@ public final class DurableState {
     void releaseSnapshot() {
         salvage.handleCheckpointDurable();
         snapshotBytes = 0;
+        snapshotRetainedWriteBytes = 0;
         retainedBytes = 0;
     }
 
@@ -373,6 +428,7 @@ public final class DurableState {
     /** Returns records that recreate this state, given a version store with everything that is settled now. */
     List<LogRecord> createSnapshot() {
         snapshotBytes = getUnsettledBytes();
+        snapshotRetainedWriteBytes = countRetainedWriteBytes();
         var records = new ArrayList<LogRecord>();
         records.add(new PeerMessage.MapUpdate(map));
         records.add(diskHistory);

@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -37,6 +38,7 @@ final class MissingData {
     private MissingRows missingRows = MissingRows.NONE;
 
     private long changeCount;
+    private long retainedBytes;
 
     MissingData(Replica replica) {
         this.replica = replica;
@@ -52,6 +54,10 @@ final class MissingData {
 
     long getChangeCount() {
         return changeCount;
+    }
+
+    long getRetainedBytes() {
+        return retainedBytes;
     }
 
     List<HeldEntry> listRetainedWrites() {
@@ -103,7 +109,9 @@ final class MissingData {
     }
 
     void retainWrites(List<HeldEntry> writes) {
-        retainedWrites.addAll(writes);
+        for (HeldEntry held : writes) {
+            retainedBytes += retainedWrites.add(held) ? held.entry().getByteCount() : 0;
+        }
     }
 
     void releaseRetainedWrites(List<Row> storedRows) {
@@ -111,7 +119,7 @@ final class MissingData {
             Set<Map.Entry<Key, Version>> stored = storedRows.stream()
                     .map(row -> Map.entry(row.key(), row.version()))
                     .collect(Collectors.toSet());
-            retainedWrites.removeIf(held -> held.entry() instanceof Entry.Write write
+            removeRetainedWrites(held -> held.entry() instanceof Entry.Write write
                     && stored.contains(Map.entry(write.key(), write.version())));
         }
     }
@@ -121,7 +129,7 @@ final class MissingData {
         if (retainedWrites.isEmpty() || replica.getLoss().remount().retainsWrites()) {
             return;
         }
-        retainedWrites.removeIf(held -> replica.holdsDot(held.toDot())
+        removeRetainedWrites(held -> replica.holdsDot(held.toDot())
                 && !missingRows.ranges().contains(held.entry().getLocator()));
     }
 
@@ -131,6 +139,14 @@ final class MissingData {
         retainWrites(old.retainedWrites.stream()
                 .filter(held -> locators.contains(held.entry().getLocator()))
                 .toList());
+    }
+
+    private void removeRetainedWrites(Predicate<HeldEntry> filter) {
+        if (retainedWrites.removeIf(filter)) {
+            retainedBytes = retainedWrites.stream()
+                    .mapToLong(held -> held.entry().getByteCount())
+                    .sum();
+        }
     }
 
     private void setMissingParts(Stream<MissingRows> candidates) {

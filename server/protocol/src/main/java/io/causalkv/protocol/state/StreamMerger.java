@@ -43,7 +43,8 @@ final class StreamMerger {
             addEntry(stream, entry, false);
         }
         List<Long> aborted = append.abortedPositions();
-        if (!aborted.isEmpty() && !replica.hasAllRows()) {
+        boolean retainsWrites = !aborted.isEmpty() && !replica.hasAllRows();
+        if (retainsWrites) {
             // A collected stream also aborts an acknowledged write that a row has superseded, which may be missing
             // here.
             retainUndecidedWrites(stream, aborted.getLast());
@@ -52,6 +53,9 @@ final class StreamMerger {
 
         stream.advanceWatermarks(
                 append.to(), position -> !aborted.isEmpty() && Collections.binarySearch(aborted, position) >= 0);
+        if (retainsWrites) {
+            replica.getMissingData().releaseReplacedWrites();
+        }
         meetRequirements();
     }
 
@@ -85,6 +89,9 @@ final class StreamMerger {
                 }
                 stream.advanceWatermarks(adopted, _ -> true);
             }
+        }
+        if (replica.isInitialized()) {
+            replica.getMissingData().releaseReplacedWrites();
         }
         meetRequirements();
     }

@@ -2,14 +2,19 @@ package io.causalkv.protocol.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.core.Key;
+import io.causalkv.core.Version;
+import io.causalkv.core.context.Context;
 import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.protocol.StalledHost;
+import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.state.Replica;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class StreamFollowerTest {
@@ -46,11 +51,27 @@ class StreamFollowerTest {
         assertThat(follower.isInterrupted()).isTrue();
     }
 
+    @Test
+    void countsBacklogsTowardTheReplicationLimit() {
+        var streams = new Streams(node);
+        streams.handleReplicasChanged();
+        var write = new Entry.Write(3, Key.of("items", "key"), new Version(3, 1), new byte[3 << 20], Context.EMPTY);
+        PeerMessage.Append afterGap = createHeartbeat(2);
+
+        streams.handleAppend(
+                node.state().getReplicas().getFirst(),
+                new PeerMessage.Append(0, 0, afterGap.from(), afterGap.to(), List.of(write), List.of()));
+
+        assertThat(node.state().exceedsReplicationLimit(0)).isTrue();
+        streams.discardBacklogs(ORIGIN);
+        assertThat(node.state().exceedsReplicationLimit(0)).isFalse();
+    }
+
     private static StreamFollower createFollower(LocalNode node) {
         StalledHost.INITIAL_RECORDS.forEach(node.state()::applyRecord);
         Replica replica = node.state().getReplicas().getFirst();
         return new StreamFollower(
-                node, replica, Objects.requireNonNull(replica.findStream(ORIGIN)), () -> Long.MAX_VALUE);
+                node, replica, Objects.requireNonNull(replica.findStream(ORIGIN)), new AtomicLong(Long.MAX_VALUE / 2));
     }
 
     private static PeerMessage.Append createHeartbeat(long position) {

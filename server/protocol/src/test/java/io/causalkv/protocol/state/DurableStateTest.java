@@ -18,7 +18,8 @@ import org.junit.jupiter.api.Test;
 class DurableStateTest {
     private static final int MAX_UNSETTLED_BYTES = 1 << 10;
 
-    private final VersionStore store = new StalledHost().toHost().store();
+    private final StalledHost host = new StalledHost();
+    private final VersionStore store = host.toHost().store();
     private final DurableState state = new DurableState(
             0,
             StalledHost.MAP,
@@ -40,20 +41,34 @@ class DurableStateTest {
     /** Otherwise the table fills a second time during a slow flush, and the two together exceed the heap. */
     @Test
     void countsSettledWritesUntilSnapshotReleasesThem() {
-        StalledHost.INITIAL_RECORDS.forEach(state::applyRecord);
-        var write = new Entry.Write(
-                200, Key.of("items", "key"), new Version(190, 1), new byte[3 * MAX_UNSETTLED_BYTES], Context.EMPTY);
-        state.applyRecord(new PeerMessage.Append(
-                0, 0, new Watermarks(1, 0, 0), new Watermarks(1, 1000, 1000), List.of(write), List.of()));
-        state.createSnapshot();
-        Context frontier = Context.of(0, 1000, List.of());
-        state.applyRecord(new LogRecord.FrontierAdvanced(frontier, frontier));
-
-        new Settler(state, (dot, _) -> dot.position(), ProtocolConfig.DEFAULT.failureTimeoutMicros()).settleWrites(10);
+        settleDuringCheckpoint(3 * MAX_UNSETTLED_BYTES);
 
         assertThat(state.getUnsettledBytes()).isZero();
         assertThat(state.exceedsReplicationLimit(0)).isTrue();
         state.releaseSnapshot();
         assertThat(state.exceedsReplicationLimit(0)).isFalse();
+    }
+
+    @Test
+    void addsTheCheckpointTheStoreAndTheBuffersTowardTheReplicationLimit() {
+        settleDuringCheckpoint(MAX_UNSETTLED_BYTES);
+        host.setFullStoreBytes(MAX_UNSETTLED_BYTES);
+        assertThat(state.exceedsReplicationLimit(0)).isFalse();
+
+        state.registerBuffer(() -> MAX_UNSETTLED_BYTES / 2);
+
+        assertThat(state.exceedsReplicationLimit(0)).isTrue();
+    }
+
+    private void settleDuringCheckpoint(int valueBytes) {
+        StalledHost.INITIAL_RECORDS.forEach(state::applyRecord);
+        var write =
+                new Entry.Write(200, Key.of("items", "key"), new Version(190, 1), new byte[valueBytes], Context.EMPTY);
+        state.applyRecord(new PeerMessage.Append(
+                0, 0, new Watermarks(1, 0, 0), new Watermarks(1, 1000, 1000), List.of(write), List.of()));
+        state.createSnapshot();
+        Context frontier = Context.of(0, 1000, List.of());
+        state.applyRecord(new LogRecord.FrontierAdvanced(frontier, frontier));
+        new Settler(state, (dot, _) -> dot.position(), ProtocolConfig.DEFAULT.failureTimeoutMicros()).settleWrites(10);
     }
 }

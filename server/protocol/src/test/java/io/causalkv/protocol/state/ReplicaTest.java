@@ -13,10 +13,13 @@ import io.causalkv.protocol.StalledHost;
 import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.message.LogRecord;
+import io.causalkv.protocol.message.MissingRows;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.ReplicaPhase;
+import io.causalkv.protocol.message.SettledBound;
 import io.causalkv.protocol.message.Watermarks;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ReplicaTest {
@@ -56,6 +59,33 @@ class ReplicaTest {
         state.applyRecord(new PeerMessage.Append(0, 0, new Watermarks(1, 0, 0), sealed, List.of(write), List.of(500L)));
 
         assertThat(replica.listRetainedWrites()).extracting(HeldEntry::entry).containsExactly(write);
+    }
+
+    @Test
+    void countsRetainedWritesTowardTheReplicationLimitAndRetainsOnlyThoseOfMissingRanges() {
+        StalledHost.INITIAL_RECORDS.forEach(state::applyRecord);
+        var missing = new Entry.Write(500, Key.of("k", "p"), new Version(499, 0), new byte[1000], Context.EMPTY);
+        var intact = new Entry.Write(600, Key.of("k", "q"), new Version(599, 0), new byte[1000], Context.EMPTY);
+        state.applyRecord(new LogRecord.RowsOmitted(
+                0,
+                0,
+                new MissingRows(
+                        LocatorRanges.ofPartitions(LongStream.of(missing.getLocator())),
+                        List.of(new SettledBound(1, 100)))));
+
+        state.applyRecord(new PeerMessage.Append(
+                0,
+                0,
+                new Watermarks(1, 0, 0),
+                new Watermarks(1, 700, 700),
+                List.of(missing, intact),
+                List.of(500L, 600L)));
+
+        assertThat(state.getReplicas().getFirst().listRetainedWrites())
+                .extracting(HeldEntry::entry)
+                .containsExactly(missing);
+        assertThat(state.exceedsReplicationLimit(ProtocolConfig.DEFAULT.maxUnsettledBytes() * 5 / 2 - 1000))
+                .isTrue();
     }
 
     @Test

@@ -4,7 +4,6 @@ import io.causalkv.protocol.host.DurableLog;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.storage.StorageConfig;
 import io.causalkv.storage.StorageMetric;
-import io.causalkv.storage.io.Disk;
 import io.causalkv.storage.io.Metrics;
 import io.causalkv.storage.io.StorageRuntime;
 import io.causalkv.storage.io.WriteListener;
@@ -154,17 +153,7 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
         checkpointJitter = ThreadLocalRandom.current().nextDouble(0.75, 1);
         checkpointNanos = System.nanoTime();
         metrics.setValue(StorageMetric.LOG_REPLAY_BYTES, 0);
-        LogPosition position = target.getPosition();
-        return (snapshot, onDurable) -> checkpointWorker.submitTask(() -> {
-            var header = new CheckpointFile.Header(target.getSalt(), position, storeSequence.getAsLong());
-            writeCheckpoint(runtime.getDisk(), header, snapshot);
-            target.releaseSegments(position.segmentIndex());
-            runtime.postCallback(() -> {
-                checkpointInFlight = false;
-                metrics.addValue(StorageMetric.CHECKPOINTS, 1);
-                onDurable.run();
-            });
-        });
+        return new PendingCheckpoint(target, target.getPosition());
     }
 
     /** Returns the age of the batch in flight, or 0. Thread-safe. */
@@ -199,19 +188,49 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
         });
     }
 
-    private void writeCheckpoint(Disk disk, CheckpointFile.Header header, List<LogRecord> snapshot) throws IOException {
-        try (Arena checkpointArena = Arena.ofConfined()) {
-            var writer = new FrameWriter(checkpointArena);
-            var pacer = new WritePacer(runtime, () -> false);
-            disk.performWrite(() -> checkpointFile.writeCheckpoint(header, snapshot, writer, pacer));
-        }
-    }
-
     private LogAppender getIdleAppender() {
         if (appender == null || batchStartNanos != IDLE) {
             throw new IllegalStateException(
                     appender == null ? "the log has not been replayed" : "a batch is in flight");
         }
         return appender;
+    }
+
+    private final class PendingCheckpoint implements Checkpoint {
+        private final LogAppender target;
+        private final LogPosition position;
+        private volatile boolean expedited;
+
+        PendingCheckpoint(LogAppender target, LogPosition position) {
+            this.target = target;
+            this.position = position;
+        }
+
+        @Override
+        public void commit(List<LogRecord> snapshot, Runnable onDurable) {
+            checkpointWorker.submitTask(() -> {
+                writeCheckpoint(snapshot);
+                target.releaseSegments(position.segmentIndex());
+                runtime.postCallback(() -> {
+                    checkpointInFlight = false;
+                    metrics.addValue(StorageMetric.CHECKPOINTS, 1);
+                    onDurable.run();
+                });
+            });
+        }
+
+        @Override
+        public void expediteCommit() {
+            expedited = true;
+        }
+
+        private void writeCheckpoint(List<LogRecord> snapshot) throws IOException {
+            var header = new CheckpointFile.Header(target.getSalt(), position, storeSequence.getAsLong());
+            try (Arena checkpointArena = Arena.ofConfined()) {
+                var writer = new FrameWriter(checkpointArena);
+                var pacer = new WritePacer(runtime, () -> expedited);
+                runtime.getDisk().performWrite(() -> checkpointFile.writeCheckpoint(header, snapshot, writer, pacer));
+            }
+        }
     }
 }

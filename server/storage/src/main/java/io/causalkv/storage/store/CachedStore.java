@@ -44,7 +44,7 @@ public final class CachedStore implements VersionStore, AutoCloseable {
     /** Separate from the readers, so that a catch-up does not delay clients. */
     private final StorageRuntime.Worker cursorWorker;
 
-    /** The catch-ups and clears that wait for the writer thread. */
+    /** The catch-ups, clears and expedited flushes that wait for the writer thread. */
     private final AtomicInteger urgentTaskCount = new AtomicInteger();
 
     private long trimPosition = Long.MIN_VALUE;
@@ -237,6 +237,13 @@ public final class CachedStore implements VersionStore, AutoCloseable {
             }
             onDurable.run();
         });
+    }
+
+    @Override
+    public void expediteFlush() {
+        if (flushInFlight) {
+            expediteSubmittedTasks();
+        }
     }
 
     /** The runtime must be closed first. */
