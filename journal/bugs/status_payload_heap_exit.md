@@ -8,7 +8,7 @@ exited.
 **Cause.** Up to 256 running commands kept their payloads, which nothing counted.
 
 **Fix.** The payloads of all running administrative commands are limited to 16 MiB. The status commands, which any user may run, refuse a payload, so
-they cannot use up that limit. `lookup` and `purge-holds` still decode a payload before they check the right.
+they cannot use up that limit.
 
 **Cost.** A command beside others with large payloads can get `OVERLOADED`.
 

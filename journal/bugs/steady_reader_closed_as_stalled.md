@@ -4,7 +4,7 @@
 - **Symptom:** A client that read 50 replies of 1,000 bytes a second was closed after 4,157 of 12,000.
 - **Cause:** The node saw progress only when the socket accepted bytes, and Linux reports that only after a third of a send
   buffer of up to 4 MiB has drained.
-- **Fix:** Before it closes a Redis connection, the node asks the kernel when it last sent data. The native port is
-  unchanged.
+- **Fix:** Before it closes a Redis or native connection, the node asks the kernel when it last sent data.
 - **Cost:** None known.
-- **Test:** `RespAdmissionTest.keepsAClientThatReadsSlowlyForLongerThanTheStallTimeout`.
+- **Test:** `RespAdmissionTest.keepsAClientThatReadsSlowlyForLongerThanTheStallTimeout`,
+  `ClientFrontendTest.closesABlockedConnectionOnlyIfTheKernelSendsNothing`.

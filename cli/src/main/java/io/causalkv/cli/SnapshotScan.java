@@ -25,7 +25,7 @@ record SnapshotScan(
         BiFunction<KeyRange, Integer, ScanPage> pageReader,
         Function<KeyRange, List<ReadResult>> rangeReader,
         int limit) {
-    /** Returns fewer than {@code limit} items and a remaining range only if more than a page is deleted meanwhile. */
+    /** Returns fewer than {@code limit} items and a remaining range only under concurrent deletes. */
     ScanPage readSnapshot(KeyRange range) {
         ScanPage firstPage = readPage(range, 0);
         if (!isIncomplete(firstPage, firstPage.items().size())) {
@@ -33,12 +33,20 @@ record SnapshotScan(
         }
         ScanPage snapshot = readPrefix(range, findRemainingRange(firstPage));
         KeyRange remaining = snapshot.remainingRange();
-        // Concurrent deletes have shortened the prefix, so it is read once more, with a page in reserve.
-        return remaining != null && snapshot.items().size() < limit
-                ? readPrefix(
-                        range,
-                        pageReader.apply(remaining, Limits.MAX_SCAN_ITEMS).remainingRange())
-                : snapshot;
+        if (remaining == null || snapshot.items().size() >= limit) {
+            return snapshot;
+        }
+        // Concurrent deletes have shortened the prefix, so it is read once more, with a page in reserve if that fits.
+        try {
+            return readPrefix(
+                    range, pageReader.apply(remaining, Limits.MAX_SCAN_ITEMS).remainingRange());
+        } catch (CausalKvException exception) {
+            if (exception.getCode() != ErrorCode.FRAME_TOO_LARGE) {
+                throw exception;
+            }
+            return readPrefix(
+                    range, readPage(remaining, snapshot.items().size()).remainingRange());
+        }
     }
 
     /** Reads {@code range} up to the start of {@code remaining}, and cuts the result at the limit. */

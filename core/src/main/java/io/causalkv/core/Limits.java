@@ -25,6 +25,9 @@ public final class Limits {
     /** The most caps in a request. A frontier has one for each group of nodes that failed together. */
     public static final int MAX_CONTEXT_CAPS = 1024;
 
+    /** The most memory of the caps in a request. Each takes a bit for every node id up to its highest. */
+    public static final int MAX_CONTEXT_CAP_BYTES = 1 << 20;
+
     private static final int ITEM_OVERHEAD_BYTES = 128;
 
     private Limits() {}

@@ -99,6 +99,11 @@ public final class NodeSet {
         return byteCount;
     }
 
+    /** Returns the size of the bit set in memory. */
+    public int getBitSetBytes() {
+        return words.length * Long.BYTES;
+    }
+
     /** Returns a 64-bit hash of the set and {@code seed}. */
     public long computeHash(long seed) {
         long hash = seed + words.length;

@@ -81,15 +81,15 @@ public final class ContextCodec {
     /** Reads any context that {@link #writeContext} can write, so that a node logs and sends nothing undecodable. */
     public static Context readContext(ByteBuf input) {
         // The origins of the caps are disjoint and not empty.
-        return readContext(input, Limits.MAX_NODE_ID + 1, Integer.MAX_VALUE);
+        return readContext(input, Limits.MAX_NODE_ID + 1, Integer.MAX_VALUE, Integer.MAX_VALUE);
     }
 
     /** Reads the context of a request or a token, within limits that bound the memory that it takes. */
     public static Context readClientContext(ByteBuf input) {
-        return readContext(input, Limits.MAX_CONTEXT_CAPS, Limits.MAX_CONTEXT_DOTS);
+        return readContext(input, Limits.MAX_CONTEXT_CAPS, Limits.MAX_CONTEXT_CAP_BYTES, Limits.MAX_CONTEXT_DOTS);
     }
 
-    private static Context readContext(ByteBuf input, int maxCapCount, int maxDotCount) {
+    private static Context readContext(ByteBuf input, int maxCapCount, int maxCapBytes, int maxDotCount) {
         long header = input.readLong();
         long timestamp = header >>> 8;
         int dotCount = (header & 0xFF) < 0xFF
@@ -102,7 +102,9 @@ public final class ContextCodec {
         if (capCount > maxCapCount) {
             throw createMalformed("a context has " + capCount + " caps; the limit is " + maxCapCount);
         }
-        Context limits = capCount == 0 ? Context.of(epoch, timestamp) : readLimits(input, epoch, timestamp, capCount);
+        Context limits = capCount == 0
+                ? Context.of(epoch, timestamp)
+                : readLimits(input, epoch, timestamp, capCount, maxCapBytes);
         if (dotCount == 0) {
             return limits;
         }
@@ -136,10 +138,15 @@ public final class ContextCodec {
     }
 
     /** A method of its own, so that the first cap does not deoptimize the caller. See journal/jit-compilation.md. */
-    private static Context readLimits(ByteBuf input, int epoch, long timestamp, int capCount) {
+    private static Context readLimits(ByteBuf input, int epoch, long timestamp, int capCount, int maxCapBytes) {
         List<Cap> caps = new ArrayList<>();
+        long capBytes = 0;
         for (int index = 0; index < capCount; index++) {
             caps.add(new Cap(checkPosition(timestamp - readVarLong(input)), readNodeSet(input)));
+            capBytes += caps.get(index).origins().getBitSetBytes();
+            if (capBytes > maxCapBytes) {
+                throw createMalformed("the caps of a context take more than " + maxCapBytes + " bytes of memory");
+            }
         }
         return Context.of(epoch, timestamp, caps);
     }

@@ -11,6 +11,7 @@ import io.netty.buffer.Unpooled;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
@@ -105,6 +106,22 @@ class ContextTest {
                 .isEqualTo(context);
         assertThatThrownBy(() -> Fields.decodeFully(encodeContext(context), ContextCodec::readClientContext))
                 .isInstanceOf(InvalidInputException.class);
+    }
+
+    @Test
+    void boundsTheMemoryOfTheCapsOfAClient() {
+        IntFunction<Context> createContext = firstNodeId -> Context.of(
+                0,
+                10_000,
+                IntStream.range(0, 1024)
+                        .mapToObj(index -> new Cap(index, NodeSet.of(firstNodeId + index)))
+                        .toList());
+
+        assertThat(Fields.decodeFully(encodeContext(createContext.apply(7_000)), ContextCodec::readClientContext))
+                .isEqualTo(createContext.apply(7_000));
+        assertThatThrownBy(() ->
+                        Fields.decodeFully(encodeContext(createContext.apply(60_000)), ContextCodec::readClientContext))
+                .hasMessageContaining("bytes of memory");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.causalkv.monitoring;
 
 import io.causalkv.core.context.Context;
+import io.causalkv.core.wire.Fields;
 import io.causalkv.monitoring.ReplicaExplanation.Query;
 import io.causalkv.monitoring.ReplicaExplanation.ReadRefusal;
 import io.causalkv.monitoring.ReplicaExplanation.StreamProgress;
@@ -18,6 +19,7 @@ import io.causalkv.server.admin.AdminCommand;
 import io.causalkv.server.admin.Json;
 import io.causalkv.server.security.Principal;
 import io.causalkv.server.security.Right;
+import io.netty.buffer.Unpooled;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +33,7 @@ record ExplainKeyCommand(NodeContext node, Executor executor) implements AdminCo
 
     @Override
     public void checkAccess(Principal principal, byte[] payload) {
-        principal.checkRight(Query.fromBytes(payload).key(), Right.ADMIN);
+        principal.checkRight(Fields.readKey(Unpooled.wrappedBuffer(payload)), Right.ADMIN);
     }
 
     @Override

@@ -61,7 +61,7 @@ public record ReplicaExplanation(
         static Query fromBytes(byte[] bytes) {
             return Fields.decodeFully(
                     Unpooled.wrappedBuffer(bytes),
-                    input -> new Query(Fields.readKey(input), ContextCodec.readContext(input)));
+                    input -> new Query(Fields.readKey(input), ContextCodec.readClientContext(input)));
         }
     }
 }

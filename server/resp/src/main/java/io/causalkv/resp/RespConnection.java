@@ -244,7 +244,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter
                 return !charge.canAdd(2 * CommandRunner.estimateMemory(call)) && input.tryTrimBuffer()
                         ? Wait.TURN
                         : Wait.CAPACITY;
-            } else if (output.getUnsentBytes() - initialUnsentBytes > TURN_REPLY_BYTES) {
+            } else if (output.getUnsentBytes() - initialUnsentBytes > TURN_REPLY_BYTES
+                    || scheduler.isTurnOverdue(count)) {
                 break;
             }
             incompleteSinceNanos = NEVER;

@@ -3,12 +3,11 @@ package io.causalkv.resp;
 import io.causalkv.client.transport.OutputBatcher;
 import io.causalkv.server.admission.RequestScheduler;
 import io.causalkv.server.metrics.ServerMetrics.Counter;
+import io.causalkv.server.net.SocketStream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
-import io.netty.channel.epoll.EpollSocketChannel;
 import java.nio.charset.StandardCharsets;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -58,14 +57,8 @@ final class RespOutput extends OutputBatcher {
         }
     }
 
-    /**
-     * Returns for how long the kernel has sent no data, or a long time if that is unknown. A slow reader shows only here,
-     * because Linux accepts more bytes only after a third of a send buffer of megabytes has drained.
-     */
     long readSocketIdleNanos() {
-        return channel instanceof EpollSocketChannel socket && socket.isOpen()
-                ? TimeUnit.MILLISECONDS.toNanos(socket.tcpInfo().lastDataSent())
-                : Long.MAX_VALUE;
+        return SocketStream.readSendIdleNanos(channel);
     }
 
     /** While the socket is full, replies accumulate in one buffer instead of taking one each. */

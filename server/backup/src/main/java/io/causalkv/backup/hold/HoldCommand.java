@@ -29,6 +29,7 @@ public final class HoldCommand implements AdminCommand {
 
     @Override
     public void checkAccess(Principal principal, byte[] payload) {
+        principal.checkAnyRight();
         HoldRequest request = HoldRequest.fromBytes(payload);
         principal.checkWriterOrAdmin(request.user());
         request.holds().forEach(hold -> principal.checkWriterOrAdmin(hold.owner()));

@@ -17,6 +17,9 @@ import java.util.List;
 record HoldRequest(String user, boolean onlyIfAbsent, List<PurgeHold> holds) {
     static final String COMMAND = "purge-holds";
 
+    /** Above the size of one hold with a digest for each of its parts. */
+    private static final int MAX_BYTES = 64 << 10;
+
     byte[] toBytes() {
         ByteBuf output = Unpooled.buffer();
         Fields.writeString(output, user);
@@ -25,6 +28,10 @@ record HoldRequest(String user, boolean onlyIfAbsent, List<PurgeHold> holds) {
     }
 
     static HoldRequest fromBytes(byte[] bytes) {
+        if (bytes.length > MAX_BYTES) {
+            throw Fields.createMalformed(
+                    COMMAND + " has a payload of " + bytes.length + " bytes; the limit is " + MAX_BYTES);
+        }
         return Fields.decodeFully(
                 Unpooled.wrappedBuffer(bytes),
                 input -> new HoldRequest(

@@ -40,6 +40,7 @@ public final class LookupCommand implements AdminCommand {
 
     @Override
     public void checkAccess(Principal principal, byte[] payload) {
+        principal.checkAnyRight();
         decodeKeys(payload).forEach(key -> principal.checkRight(key, Right.ADMIN));
     }
 
@@ -70,12 +71,11 @@ public final class LookupCommand implements AdminCommand {
     }
 
     private static List<Key> decodeKeys(byte[] payload) {
-        List<Key> keys =
-                Fields.decodeFully(Unpooled.wrappedBuffer(payload), input -> Fields.readList(input, Fields::readKey));
-        if (keys.size() > MAX_KEY_COUNT) {
+        int keyCount = Fields.readCount(Unpooled.wrappedBuffer(payload));
+        if (keyCount > MAX_KEY_COUNT) {
             throw Fields.createMalformed(
-                    String.format(Locale.ROOT, "lookup has %d keys; the limit is %d", keys.size(), MAX_KEY_COUNT));
+                    String.format(Locale.ROOT, "lookup has %d keys; the limit is %d", keyCount, MAX_KEY_COUNT));
         }
-        return keys;
+        return Fields.decodeFully(Unpooled.wrappedBuffer(payload), input -> Fields.readList(input, Fields::readKey));
     }
 }

@@ -23,6 +23,9 @@ public final class RequestScheduler {
     /** One pause of the process must not count as overload, so the backlog has to outlast this many iterations. */
     private static final int OVERLOAD_ITERATION_COUNT = 16;
 
+    /** The requests between two reads of the clock within a turn. */
+    private static final int CLOCK_CHECK_INTERVAL = 16;
+
     /** A prime, so that a periodic mix of requests is sampled evenly. */
     private static final int LATENCY_SAMPLE_INTERVAL = 31;
 
@@ -38,6 +41,7 @@ public final class RequestScheduler {
     private final long maxQueueDelayNanos;
     private final ArrayDeque<RequestSource> readySources = new ArrayDeque<>();
     private final PauseDetector pauses = new PauseDetector();
+    private long deadlineNanos;
     private int backlogIterationCount;
     private int requestsUntilSample;
     private int requestsInFlight;
@@ -58,13 +62,18 @@ public final class RequestScheduler {
     /** Runs turns until there are none or the iteration's budget is used. */
     public void serveRequests() {
         pauses.recordTime(loop.getNanos());
-        long deadlineNanos = loop.getNanos() + ITERATION_BUDGET_NANOS;
+        deadlineNanos = loop.getNanos() + ITERATION_BUDGET_NANOS;
         while (!readySources.isEmpty() && loop.getNanos() < deadlineNanos) {
             readySources.remove().serveRequests();
             loop.refreshTime();
         }
         backlogIterationCount =
                 readySources.isEmpty() ? 0 : Math.min(backlogIterationCount + 1, OVERLOAD_ITERATION_COUNT);
+    }
+
+    /** Returns whether a turn that has served {@code requestCount} requests has used up the iteration's budget. */
+    public boolean isTurnOverdue(int requestCount) {
+        return requestCount > 0 && requestCount % CLOCK_CHECK_INTERVAL == 0 && loop.refreshTime() >= deadlineNanos;
     }
 
     public boolean hasWaitingRequests() {

@@ -67,6 +67,11 @@ final class EmulatedStream implements ByteStream, ByteStream.Listener {
     }
 
     @Override
+    public long readSendIdleNanos() {
+        return socket.readSendIdleNanos();
+    }
+
+    @Override
     public void setReading(boolean reading) {
         socket.setReading(reading);
     }

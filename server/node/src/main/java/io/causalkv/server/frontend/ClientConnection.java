@@ -137,7 +137,9 @@ final class ClientConnection
                 } else if (!requests.hasRequest()) {
                     handleIncompleteRequest();
                     break;
-                } else if (count == TURN_REQUEST_COUNT || turnReplyBytes >= TURN_REPLY_BYTES) {
+                } else if (count == TURN_REQUEST_COUNT
+                        || turnReplyBytes >= TURN_REPLY_BYTES
+                        || scheduler.isTurnOverdue(count)) {
                     scheduleTurn();
                     break;
                 }
@@ -166,6 +168,8 @@ final class ClientConnection
             unsentSinceNanos = nowNanos;
         } else if (output.getUnsentBytes() == 0) {
             unsentSinceNanos = NEVER;
+        } else if (nowNanos - unsentSinceNanos > timeoutNanos) {
+            unsentSinceNanos = Math.max(unsentSinceNanos, nowNanos - stream.readSendIdleNanos());
         }
         if (nowNanos - Math.min(incompleteSinceNanos, unsentSinceNanos) > timeoutNanos) {
             metrics.addCount(Counter.STALLED_CONNECTIONS, 1);

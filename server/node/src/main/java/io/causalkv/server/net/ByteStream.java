@@ -12,6 +12,11 @@ public interface ByteStream {
     /** Returns the memory of the chunks that the operating system has not accepted yet. */
     long getUnsentBytes();
 
+    /** See {@link SocketStream#readSendIdleNanos(io.netty.channel.Channel)}. */
+    default long readSendIdleNanos() {
+        return Long.MAX_VALUE;
+    }
+
     /** Pauses or resumes reading. A few chunks may still arrive after a pause. */
     void setReading(boolean reading);
 

@@ -4,8 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +55,21 @@ public final class SocketStream extends ChannelInboundHandlerAdapter implements 
     @Override
     public long getUnsentBytes() {
         return unsentBytes;
+    }
+
+    /**
+     * Returns for how long the kernel has sent no data, or a long time if that is unknown. A slow reader shows only here,
+     * because Linux accepts more bytes only after a third of a send buffer of megabytes has drained.
+     */
+    public static long readSendIdleNanos(Channel channel) {
+        return channel instanceof EpollSocketChannel socket && socket.isOpen()
+                ? TimeUnit.MILLISECONDS.toNanos(socket.tcpInfo().lastDataSent())
+                : Long.MAX_VALUE;
+    }
+
+    @Override
+    public long readSendIdleNanos() {
+        return readSendIdleNanos(channel);
     }
 
     @Override

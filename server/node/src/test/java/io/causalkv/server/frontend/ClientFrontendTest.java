@@ -14,6 +14,7 @@ import io.causalkv.core.wire.Request;
 import io.causalkv.core.wire.RequestCodec;
 import io.causalkv.core.wire.WireVersion;
 import io.causalkv.server.admission.AdmissionControl;
+import io.causalkv.server.admission.MemoryAccount;
 import io.causalkv.server.config.ServerLimits;
 import io.causalkv.server.metrics.ServerMetrics;
 import io.causalkv.server.net.ByteStream;
@@ -26,6 +27,7 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.AfterEach;
@@ -38,6 +40,7 @@ class ClientFrontendTest {
     private static final long REQUEST_COST_NANOS = 20_000;
     private static final int FLOOD_COUNT = 20_000;
 
+    private long requestCostNanos = REQUEST_COST_NANOS;
     private long prefetchCount;
     private Executor replyExecutor = Runnable::run;
     private LongFunction<Reply> replyFactory = id -> new Reply.Done(id, Context.EMPTY);
@@ -158,6 +161,36 @@ class ClientFrontendTest {
                         failure -> assertThat(failure.code()).isEqualTo(ErrorCode.OVERLOADED));
     }
 
+    @Test
+    void endsATurnOfSlowRequestsEarly() {
+        requestCostNanos = 1_000_000;
+        var client = new TestClient();
+        client.sendRequests(128, ClientFrontendTest::createRequest);
+
+        runIteration();
+
+        assertThat(client.replies).hasSizeLessThanOrEqualTo(16);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "60000000000, 1"})
+    void closesABlockedConnectionOnlyIfTheKernelSendsNothing(long sendIdleNanos, int expectedCloseCount)
+            throws InterruptedException {
+        var closeCount = new AtomicInteger();
+        var stream = new StubByteStream(ByteBuf::release, closeCount::incrementAndGet);
+        stream.setBlocked(sendIdleNanos);
+        var connection =
+                (MemoryAccount.Holder) frontend.acceptConnection(stream, Principal.UNRESTRICTED, WireVersion.LATEST, 0);
+
+        for (int checkCount = 0; checkCount < 2; checkCount++) {
+            Thread.sleep(2);
+            loop.refreshTime();
+            connection.closeIfStalled(1_000_000);
+        }
+
+        assertThat(closeCount).hasValue(expectedCloseCount);
+    }
+
     private static Request createRequest(long id) {
         return new Request.Compact(id, Context.EMPTY);
     }
@@ -169,7 +202,7 @@ class ClientFrontendTest {
     }
 
     private void handleSlowly(Request request, Principal principal, Consumer<Reply> onReply) {
-        long endNanos = System.nanoTime() + REQUEST_COST_NANOS;
+        long endNanos = System.nanoTime() + requestCostNanos;
         while (System.nanoTime() < endNanos) {
             Thread.onSpinWait();
         }

@@ -7,6 +7,8 @@ import java.util.function.Consumer;
 public final class StubByteStream implements ByteStream {
     private final Consumer<ByteBuf> chunkConsumer;
     private final Runnable onClose;
+    private long unsentBytes;
+    private long sendIdleNanos = Long.MAX_VALUE;
 
     /** {@code chunkConsumer} takes ownership of each chunk. */
     public StubByteStream(Consumer<ByteBuf> chunkConsumer, Runnable onClose) {
@@ -21,7 +23,18 @@ public final class StubByteStream implements ByteStream {
 
     @Override
     public long getUnsentBytes() {
-        return 0;
+        return unsentBytes;
+    }
+
+    @Override
+    public long readSendIdleNanos() {
+        return sendIdleNanos;
+    }
+
+    /** Makes the stream report a full socket, from which the kernel last sent data {@code idleNanos} ago. */
+    public void setBlocked(long idleNanos) {
+        unsentBytes = 1;
+        sendIdleNanos = idleNanos;
     }
 
     @Override
