@@ -50,6 +50,9 @@ public final class MapExchange {
     public boolean stagePendingMap() {
         ClusterMap map = pendingMap;
         if (map != null) {
+            if (node.state().isMapLogged()) {
+                map = DeadNodeList.restoreEntry(node.id(), node.getMap(), map);
+            }
             MapCompatibility.checkSuccession(node.id(), node.getMap(), map);
             pendingMap = null;
             node.commits().stageRecord(new PeerMessage.MapUpdate(map));

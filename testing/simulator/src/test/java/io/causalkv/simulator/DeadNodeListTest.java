@@ -1,0 +1,84 @@
+package io.causalkv.simulator;
+
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.core.Key;
+import io.causalkv.core.Version;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Member;
+import io.causalkv.core.map.Member.Role;
+import io.causalkv.core.map.Node;
+import io.causalkv.core.map.Shard;
+import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.simulator.host.SimulatedClient;
+import io.causalkv.simulator.host.SimulatedNode;
+import io.causalkv.topology.Topology;
+import io.causalkv.topology.placement.Placement;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A node that was replaced as dead gets a map that an earlier release has forwarded without the list of dead nodes. */
+class DeadNodeListTest {
+    private static final Key KEY = ScriptedCluster.KEYS.getFirst();
+
+    enum Stage {
+        DEAD_MEMBER,
+        IN_NO_SHARD,
+        REMOVED,
+        REMOVED_AND_UPGRADED
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void keepsItsRows(Stage stage) {
+        ClusterMap placed = Placement.createMap(Topology.fromMap(ScriptedCluster.MAP), 1, 1, SimulatedClient.ADDRESSES);
+        ClusterMap initial = placed.withProperties(placed.getProperties().withFeatureLevel(2));
+        var cluster = ScriptedCluster.startCluster(initial, ProtocolConfig.DEFAULT);
+        int deadId = cluster.getCluster().getShard(KEY).members().getFirst().nodeId();
+        int keyShardId = cluster.getCluster().getShard(KEY).id();
+        SimulatedNode node = cluster.getNode(deadId);
+        Version version = cluster.openSession(deadId).putValue(KEY);
+        cluster.awaitConvergence();
+        cluster.getCluster().getNodes().stream().filter(other -> other != node).forEach(SimulatedNode::cutPower);
+
+        List<Shard> shards = initial.getShards().stream()
+                .map(shard -> removeMember(shard, deadId, stage == Stage.DEAD_MEMBER && shard.id() != keyShardId))
+                .toList();
+        List<Node> nodes = initial.getNodes().stream()
+                .filter(other -> other.id() != deadId || stage.compareTo(Stage.REMOVED) < 0)
+                .toList();
+        ClusterMap next = new ClusterMap(
+                        initial.getClusterId(),
+                        5,
+                        initial.getSites(),
+                        nodes,
+                        initial.getKeyspaces(),
+                        shards,
+                        initial.getRings())
+                .withProperties(initial.getProperties().withFeatureLevel(stage == Stage.REMOVED_AND_UPGRADED ? 3 : 2));
+        for (ClusterMap map : List.of(next, next.createSuccessor(shards))) {
+            node.runAction(protocol -> protocol.installMap(map));
+            cluster.runFor(SECOND);
+            node.cutPower();
+            node.startNode();
+            cluster.runFor(SECOND);
+
+            assertThat(node.getProtocol().getMap().getEpoch()).isEqualTo(map.getEpoch());
+            assertThat(node.getRows()).anyMatch(row -> row.version().equals(version));
+            assertThat(node.getProtocol().getMap().getProperties().deadNodeIds().contains(deadId))
+                    .isTrue();
+        }
+    }
+
+    private static Shard removeMember(Shard shard, int nodeId, boolean keepsDeadMember) {
+        List<Member> members = shard.members().stream()
+                .filter(member -> member.nodeId() != nodeId || keepsDeadMember)
+                .map(member -> member.nodeId() == nodeId
+                        ? new Member(nodeId, Role.DEAD, member.joinEpoch(), member.startPosition())
+                        : member)
+                .toList();
+        return new Shard(shard.id(), shard.parentId(), shard.rangeEpoch(), members);
+    }
+}
