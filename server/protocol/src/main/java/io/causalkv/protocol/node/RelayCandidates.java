@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -32,6 +33,7 @@ public final class RelayCandidates {
     private final Site destination;
     private final NodeSet endpointIds;
     private final NodeSet sharedMemberIds;
+    private final Predicate<String> allowedRegions;
     /** For each site, in order of preference. */
     private final List<List<Integer>> siteCandidateIds;
 
@@ -41,6 +43,7 @@ public final class RelayCandidates {
         source = map.getSiteOf(sourceId);
         destination = map.getSiteOf(destinationId);
         endpointIds = NodeSet.of(sourceId, destinationId);
+        allowedRegions = findAllowedRegions(map, sourceId, destinationId);
         sharedMemberIds = findSharedMembers(map, sourceId, destinationId);
         Map<Integer, List<Integer>> nodeIdsBySiteId = map.getNodes().stream()
                 .sorted(Comparator.comparingInt(Node::index))
@@ -71,7 +74,7 @@ public final class RelayCandidates {
             }
         }
         return relayIds.stream()
-                .filter(id -> keepsResidency(map, source, destination, map.getSiteOf(id)))
+                .filter(id -> allowedRegions.test(map.getSiteOf(id).region()))
                 .boxed()
                 .sorted(Comparator.comparingInt(id -> {
                     List<Integer> roundTripMicros = map.getSiteOf(id).roundTripMicros();
@@ -90,14 +93,31 @@ public final class RelayCandidates {
     /** Returns whether {@code map} has the three nodes, and the relay may hold every keyspace that both ends may hold. */
     static boolean keepsResidency(ClusterMap map, int sourceId, int destinationId, int relayId) {
         return IntStream.of(sourceId, destinationId, relayId).allMatch(id -> map.findNode(id) != null)
-                && keepsResidency(map, map.getSiteOf(sourceId), map.getSiteOf(destinationId), map.getSiteOf(relayId));
+                && findAllowedRegions(map, sourceId, destinationId)
+                        .test(map.getSiteOf(relayId).region());
     }
 
-    private static boolean keepsResidency(ClusterMap map, Site source, Site destination, Site relay) {
-        return map.getKeyspaces().stream()
-                .map(Keyspace::regions)
-                .filter(regions -> regions.contains(source.region()) && regions.contains(destination.region()))
-                .allMatch(regions -> regions.contains(relay.region()));
+    /** During a change, an end can still hold a keyspace that its region is no longer allowed to. */
+    private static Predicate<String> findAllowedRegions(ClusterMap map, int sourceId, int destinationId) {
+        List<String> endRegions = List.of(
+                map.getSiteOf(sourceId).region(), map.getSiteOf(destinationId).region());
+        List<Keyspace> restrictedKeyspaces = map.getKeyspaces().stream()
+                .filter(keyspace -> !keyspace.regions().isEmpty())
+                .filter(keyspace -> keyspace.regions().containsAll(endRegions)
+                        || hasSharedShard(map, keyspace, sourceId, destinationId))
+                .toList();
+        return region -> endRegions.contains(region)
+                || restrictedKeyspaces.stream()
+                        .allMatch(keyspace -> keyspace.regions().contains(region));
+    }
+
+    private static boolean hasSharedShard(ClusterMap map, Keyspace keyspace, int sourceId, int destinationId) {
+        int keyspaceTag = keyspace.getTag();
+        return map.getRings().stream()
+                .filter(ring -> ring.keyspaceTag() == keyspaceTag)
+                .flatMap(ring -> ring.slices().stream())
+                .map(slice -> map.getShards().get(slice.shardId()))
+                .anyMatch(shard -> shard.findMember(sourceId) != null && shard.findMember(destinationId) != null);
     }
 
     private static NodeSet findSharedMembers(ClusterMap map, int sourceId, int destinationId) {

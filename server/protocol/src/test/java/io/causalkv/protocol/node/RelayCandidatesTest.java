@@ -7,6 +7,7 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
+import io.causalkv.core.map.Ring;
 import io.causalkv.core.map.Shard;
 import io.causalkv.core.map.Site;
 import java.util.Collections;
@@ -25,6 +26,32 @@ class RelayCandidatesTest {
                 .containsExactly(2);
         assertThat(new RelayCandidates(map, 0, 3).listRelayIds(listAllNodes(map), true))
                 .containsExactly(1, 2);
+    }
+
+    @Test
+    void restrictsTheRelaysOfAMemberWhoseRegionTheKeyspaceIsLeaving() {
+        ClusterMap unrestricted = createMap(1, List.of());
+        var keyspace = new Keyspace("orders", 3, List.of("eu"));
+        var asiaSite = new Site(2, "site2", "asia", List.of(), Collections.nCopies(REGIONS.size(), 0));
+        List<Site> sites = unrestricted.getSites();
+        var shard = new Shard(
+                0,
+                Shard.NO_PARENT,
+                0,
+                Stream.of(0, 1, 3).map(Member::createFounder).toList());
+        var map = new ClusterMap(
+                1,
+                0,
+                List.of(sites.get(0), sites.get(1), asiaSite, sites.get(3)),
+                unrestricted.getNodes(),
+                List.of(keyspace),
+                List.of(shard),
+                List.of(new Ring(keyspace.getTag(), 0, List.of(new Ring.Slice(0, 0)))));
+
+        assertThat(new RelayCandidates(map, 3, 0).listRelayIds(listAllNodes(map), true))
+                .containsExactly(1);
+        assertThat(RelayCandidates.keepsResidency(map, 3, 0, 2)).isFalse();
+        assertThat(RelayCandidates.keepsResidency(map, 3, 2, 0)).isTrue();
     }
 
     @Test
