@@ -35,6 +35,7 @@ final class ControlHost implements Closeable {
     private static final long TICK_MILLIS = 200;
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
     private static final Duration MISSING_VOTER_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration RESUME_DELAY = Duration.ofSeconds(5);
     private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
     private final NodeContext node;
@@ -46,6 +47,7 @@ final class ControlHost implements Closeable {
     private volatile int generation;
     private volatile @Nullable RaftMember raft;
     private volatile @Nullable Coordinator coordinator;
+    private RaftVolume.@Nullable Term lastTerm;
     private boolean ticking;
     private long nextRoundNanos;
 
@@ -66,6 +68,9 @@ final class ControlHost implements Closeable {
         if (generation != NodeReport.NO_GENERATION) {
             var _ = startVoting(new Start(generation, List.of())).exceptionally(error -> {
                 LOGGER.error("event=control_start_failed directory={} cause=\"{}\"", directory, error.getMessage());
+                if (!RaftVolume.hasFreeSpace(directory)) {
+                    scheduleResume();
+                }
                 return ControlCommands.NO_PAYLOAD;
             });
         }
@@ -180,6 +185,10 @@ final class ControlHost implements Closeable {
         List<Node> founders =
                 start.founderIds().stream().map(node.getMap()::getNode).toList();
         generation = start.generation();
+        if (lastTerm != null) {
+            RaftVolume.restoreMetadata(lastTerm);
+            lastTerm = null;
+        }
         raft = new RaftMember(node, directory.resolve(GENERATION_PREFIX + generation), generation, founders);
         LOGGER.info("event=control_started generation={}", generation);
         if (!ticking) {
@@ -192,7 +201,12 @@ final class ControlHost implements Closeable {
         try {
             RaftMember member = raft;
             Coordinator leader = coordinator;
-            if (leader != null && !leader.isTermCurrent()) {
+            String storageFailure = member == null ? null : member.findStorageFailure();
+            if (storageFailure != null) {
+                LOGGER.error("event=control_write_failed directory={} cause=\"{}\"", directory, storageFailure);
+                scheduleResume();
+                stopVoting();
+            } else if (leader != null && !leader.isTermCurrent()) {
                 stopLeading();
             } else if (member != null && (!member.isRunning() || generation < getMinGeneration())) {
                 stopVoting();
@@ -208,6 +222,20 @@ final class ControlHost implements Closeable {
         } catch (IOException | RuntimeException exception) {
             LOGGER.warn("event=control_round_failed cause=\"{}\"", exception.toString());
             nextRoundNanos = System.nanoTime() + RETRY_DELAY.toNanos();
+        }
+    }
+
+    /** Resumes voting once the volume has space. */
+    private void scheduleResume() {
+        Runnable attempt = () -> {
+            if (RaftVolume.hasFreeSpace(directory)) {
+                resumeVoting();
+            } else {
+                scheduleResume();
+            }
+        };
+        if (!executor.isShutdown()) {
+            var _ = executor.schedule(attempt, RESUME_DELAY.toMillis(), TimeUnit.MILLISECONDS);
         }
     }
 
@@ -235,6 +263,7 @@ final class ControlHost implements Closeable {
         raft = null;
         if (member != null) {
             member.close();
+            lastTerm = member.getLastTerm();
         }
     }
 

@@ -34,6 +34,7 @@ final class ControlStateMachine extends BaseStateMachine {
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
     private final Consumer<ClusterMap> mapConsumer;
     private volatile @Nullable ControlState state;
+    private volatile @Nullable Throwable logFailure;
 
     /** Creates a state machine that passes each committed map to {@code mapConsumer}, possibly more than once. */
     ControlStateMachine(Consumer<ClusterMap> mapConsumer) {
@@ -43,6 +44,16 @@ final class ControlStateMachine extends BaseStateMachine {
     @Nullable
     ControlState getState() {
         return state;
+    }
+
+    @Nullable
+    Throwable getLogFailure() {
+        return logFailure;
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto failedEntry) {
+        logFailure = cause;
     }
 
     @Override

@@ -8,7 +8,6 @@ import io.causalkv.server.NodeContext;
 import io.causalkv.server.security.TlsMaterial;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
@@ -65,7 +64,8 @@ final class RaftMember implements Closeable {
     RaftMember(NodeContext node, Path directory, int generation, List<Node> founders) throws IOException {
         // A failure of the control plane, such as a port that is in use, must not stop the node.
         ExitUtils.disableSystemExit();
-        TornLogTail.truncateTornEntry(Files.createDirectories(directory));
+        RaftVolume.checkFreeSpace(directory);
+        TornLogTail.truncateTornEntry(directory);
         ClusterMap map = node.getMap();
         Node self = map.getNode(node.getConfig().nodeId());
         stateMachine = new ControlStateMachine(node::installMap);
@@ -95,6 +95,21 @@ final class RaftMember implements Closeable {
     /** Returns false once Ratis has shut the member down, which it does to one that was removed from the group. */
     boolean isRunning() {
         return division.getInfo().isAlive();
+    }
+
+    /** Returns the cause of a failed write, or null. Such a member commits nothing, but can still win an election. */
+    @Nullable
+    String findStorageFailure() {
+        Throwable logFailure = stateMachine.getLogFailure();
+        if (logFailure != null) {
+            return logFailure.toString();
+        }
+        return RaftVolume.isEmptyFile(getMetadataFile()) ? getMetadataFile() + " is empty" : null;
+    }
+
+    /** Call it after {@link #close}, when the term no longer changes. */
+    RaftVolume.Term getLastTerm() {
+        return new RaftVolume.Term(getMetadataFile(), getTerm(), server.getId());
     }
 
     /**
@@ -217,6 +232,14 @@ final class RaftMember implements Closeable {
     @Override
     public void close() throws IOException {
         server.close();
+    }
+
+    private Path getMetadataFile() {
+        return division.getRaftStorage()
+                .getStorageDir()
+                .getCurrentDir()
+                .toPath()
+                .resolve("raft-meta");
     }
 
     private List<ServerRpcProto> listFollowers() {
