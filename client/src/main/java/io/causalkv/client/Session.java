@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A sequence of causally ordered operations, usually those of one user. A session sees its own writes, never sees a key
  * go back to an older version, and sees everything that was written causally before what it reads. This holds at every
- * site and through every failure: a read that could break it fails instead.
+ * site and through crashes, outages and partitions: a read that could break it fails instead. The exceptions, under
+ * "Limits of the promises" in docs/guarantees.md, need lost data at two replicas, or an old machine image.
  *
  * <p>An operation is ordered after those that completed before it started. A session is thread-safe, but operations
  * that overlap in time are not ordered with each other.
@@ -176,8 +177,8 @@ public final class Session {
 
     /**
      * Returns the session's causal past as URL-safe text of under 1,024 characters, for a cookie, a header or a message.
-     * If the past has more than about 50 writes that are not replicated everywhere yet, this waits for them: normally
-     * for under half a second, and in an outage for up to 3 seconds.
+     * If the past has more than about 50 writes that are not replicated everywhere yet, or 35 with sort keys, this waits
+     * for them: normally for under half a second, and in an outage for up to 3 seconds.
      *
      * @throws CausalKvException with the retryable code TOO_MANY_DEPENDENCIES if the writes still do not fit then, or with
      *     CLOSED or OVERLOADED if the client cannot wait for them. The session remains usable.
