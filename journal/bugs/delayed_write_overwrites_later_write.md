@@ -34,5 +34,22 @@ To refuse in both is to refuse every first `SET` of a connection to a key that h
 
 A fix needs a time or a sequence number from the client. The Java client assigns its own versions, and is not affected.
 
+## Independent check
+
+Another model tried to refute this, and found no fix. The argument holds, but it needs a proxy, and covers only the site's session.
+
+**`SESSION RUN` has the bug too**, as the script showed on node processes with one token in both writes. The token's time does not help. If the
+proxy holds the first call, the node receives `new` and then `old`. If it only drops the first reply, the node receives `old` and then `new`. The
+token is the same in all four calls and values are opaque, so no rule picks `new` in both.
+
+| further attempt | result |
+| --- | --- |
+| refuse a connection's first write of a changed key, and accept its repetition | The departed client does not repeat, so A is right. B gets an error in a healthy cluster, which breaks P4, and stock clients do not repeat after an error. |
+| assign the version, send a byte of TCP urgent data, and commit once it is acknowledged | It can work without a proxy: on Linux loopback a closed client answered with a reset, and a connected or half-closed one read its reply unchanged. A proxy's kernel acknowledges it, so A remains. It adds a round trip to each write, and a middlebox that clears the urgent flag would corrupt the reply. Not built. |
+| if the end of the input has already arrived, refuse the write only if its key has changed since the connection's last reply | It would spare netcat, and narrow the bug for direct connections whose command and FIN arrive together. A remains. Not built. |
+
+The delayed write was never acknowledged, so no acknowledged write loses its durability, and the replicas agree. What fails is the rule that a new
+write supersedes the session's indeterminate ones.
+
 A later write that is delayed on its way to the replicas is the same limit from the other side; see
 [abandoned_write_beats_write_in_flight](abandoned_write_beats_write_in_flight.md).
