@@ -3,8 +3,11 @@ package io.causalkv.simulator;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.map.Member;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.ProtocolConfig;
@@ -72,6 +75,30 @@ class PartitionTombstoneTest {
 
         assertThat(cluster.sendRequest(0, cluster.createWrite(FIELD, false, imported)))
                 .isInstanceOf(Reply.Done.class);
+    }
+
+    @Test
+    void refusesAFieldWhileALossHidesTheTombstone() {
+        Version imported = beginImport();
+        var deletion = new Version(cluster.getCluster().getTrueTimeMicros(), 0);
+        assertThat(cluster.sendRequest(0, cluster.createWrite(TOMBSTONE, true, deletion)))
+                .isInstanceOf(Reply.Done.class);
+        cluster.runFor(3 * SECOND);
+        cluster.injectFault(NodeAction.POWER_LOSS, 100 * SECOND, 4, 5);
+        cluster.runFor(3 * SECOND);
+        for (int nodeId : List.of(4, 5)) {
+            cluster.changeMember(new Member(nodeId, Member.Role.DEAD, 0, 0), 0);
+        }
+        cluster.runFor(20 * SECOND);
+        assertThat(cluster.sendGet(0, TOMBSTONE, Context.EMPTY, Request.ReadMode.LATEST))
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.DATA_LOST));
+
+        assertThat(cluster.sendRequest(0, cluster.createWrite(FIELD, false, imported)))
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.RECOVERING));
     }
 
     private Version beginImport() {

@@ -77,6 +77,12 @@ public final class PartitionTombstones {
         gets.handleGet(get, reply -> {
             if (reply instanceof Reply.Failure failure && !isLost(key, failure)) {
                 onReply.accept(new Reply.Failure(request.id(), failure.code(), failure.message()));
+            } else if (reply instanceof Reply.Failure failure && !holds.isReturned(request.version())) {
+                onReply.accept(new Reply.Failure(
+                        request.id(),
+                        ErrorCode.RECOVERING,
+                        "a deletion of the partition cannot be excluded until the loss has ended: "
+                                + failure.message()));
             } else {
                 writes.handleWrite(isSuperseded(request, reply) ? toDelete(request) : request, onReply);
             }
@@ -126,7 +132,7 @@ public final class PartitionTombstones {
                         .filter(id -> !admission.getReportingNodes().contains(id)));
     }
 
-    /** A restore must be able to fill what all replicas have lost, including any tombstone. */
+    /** Only the return of lost writes may then do without the tombstone, because it ends the loss. */
     private boolean isLost(Key key, Reply.Failure failure) {
         Replica replica = node.state().findReplicaByLocator(key.getLocator());
         return failure.code() == ErrorCode.DATA_LOST
