@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * replies. From then on the client may have written the same keys elsewhere, and the connection's writes must lose.
  *
  * <p>A closed socket looks like a half-closed one until it answers a reply with a reset, which fails the next write.
- * After a pause of the node an open socket proves nothing either, because the end of its input may still be unread.
+ * After a pause of the node, or behind a backlog of input, an open socket proves nothing either, because the end of its input may still be unread.
  */
 final class ClientPresence {
     /** For how long after the contact time a write may start. */
@@ -33,6 +33,9 @@ final class ClientPresence {
     /** The time of continuous reading after which the node has reached an end of the input that waited behind data. */
     private static final long READ_TO_END_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /** For how long a reply stands for a connected client while the end of the input may be hidden. At most the shortest pause. */
+    private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     /** Below this age of the contact time, a write that is dated at it loses only to concurrent ones. */
     private static final long RECENT_CONTACT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -40,7 +43,7 @@ final class ClientPresence {
 
     private final LongSupplier clock;
     private final Supplier<@Nullable Pause> pauseFinder;
-    private final BooleanSupplier establishedCheck;
+    private final BooleanSupplier acknowledgmentCheck;
 
     /** The timestamps of the connection's own writes that may be above {@link #contactMicros}. */
     private Set<Long> ownTimestamps = Set.of();
@@ -54,8 +57,16 @@ final class ClientPresence {
     /** The time of a reply for which the reset may not have arrived yet. */
     private long probeNanos = NONE;
 
-    /** The time of the last reply that the open socket is known to have answered with no reset. */
-    private long confirmedProbeNanos = Long.MIN_VALUE;
+    /** The time of the last reply or command that shows that the client was connected. */
+    private long evidenceNanos = Long.MIN_VALUE;
+
+    private long lastReplyNanos;
+
+    /** The earliest time of an end of the input that may wait behind the data that the node has left unread. */
+    private long backlogStartNanos = NONE;
+
+    /** When the node last resumed reading that data. */
+    private long backlogEndNanos = NONE;
 
     /** Since when the socket has been read without interruption. */
     private long readingSinceNanos;
@@ -70,10 +81,10 @@ final class ClientPresence {
 
     /**
      * @param pauseFinder also refreshes {@code clock}
-     * @param establishedCheck returns true only if the kernel has received neither a reset nor the end of the input
+     * @param acknowledgmentCheck returns true only if the socket is open in both directions, and the client's kernel has acknowledged all that was sent
      */
-    ClientPresence(LongSupplier clock, Supplier<@Nullable Pause> pauseFinder, BooleanSupplier establishedCheck) {
-        this.establishedCheck = establishedCheck;
+    ClientPresence(LongSupplier clock, Supplier<@Nullable Pause> pauseFinder, BooleanSupplier acknowledgmentCheck) {
+        this.acknowledgmentCheck = acknowledgmentCheck;
         this.clock = clock;
         this.pauseFinder = pauseFinder;
     }
@@ -82,6 +93,7 @@ final class ClientPresence {
     void recordInput(boolean wasIdle) {
         if (wasIdle && !inputEnded) {
             setContactTime(NONE);
+            evidenceNanos = pauseFinder.get() == null ? clock.getAsLong() : evidenceNanos;
         }
         detectPause();
     }
@@ -90,7 +102,26 @@ final class ClientPresence {
         readingSinceNanos = isReading ? Math.min(readingSinceNanos, clock.getAsLong()) : NONE;
     }
 
+    /** Records whether the node leaves input in the socket, where it can hold back the end of the input. */
+    void recordBacklog(boolean hasBacklog) {
+        if (hasBacklog) {
+            endBacklogIfRead();
+            backlogStartNanos = Math.min(backlogStartNanos, clock.getAsLong() - READ_TO_END_NANOS);
+            backlogEndNanos = NONE;
+        } else if (backlogStartNanos != NONE) {
+            backlogEndNanos = Math.min(backlogEndNanos, clock.getAsLong());
+        }
+    }
+
+    private void endBacklogIfRead() {
+        if (backlogEndNanos != NONE && clock.getAsLong() - backlogEndNanos >= READ_TO_END_NANOS) {
+            backlogStartNanos = NONE;
+            backlogEndNanos = NONE;
+        }
+    }
+
     void recordEndOfInput() {
+        detectPause();
         inputEnded = true;
         Pause pause = pauseFinder.get();
         limitContactTime(pause == null ? clock.getAsLong() : pause.startNanos());
@@ -100,44 +131,57 @@ final class ClientPresence {
         closed = true;
         acceptsReplies = false;
         recordEndOfInput();
+        if (backlogStartNanos != NONE) {
+            // The client left before the reply that has caused the reset.
+            limitContactTime(clock.getAsLong() - MAX_SILENCE_NANOS);
+        }
     }
 
     /** Records that the socket has accepted bytes, so the client had not reset the connection for earlier ones. */
     void recordSentReply() {
-        detectPause();
-        if (contactNanos == NONE || closed) {
+        lastReplyNanos = clock.getAsLong();
+        detectBlindPeriod();
+        if (closed) {
             return;
         }
-        if (isProbeDue()) {
-            confirmProbe();
+        if (clock.getAsLong() - probeNanos >= PROBE_NANOS) {
+            boolean isDraining = isOpenAfterShortPause() && pauseFinder.get() != null;
+            evidenceNanos = probeNanos;
+            setContactTime(inputEnded || isDraining ? probeNanos : NONE);
+            acceptsReplies = !isDraining;
         }
-        probeNanos = Math.min(probeNanos, clock.getAsLong());
-    }
-
-    private boolean isProbeDue() {
-        return clock.getAsLong() - probeNanos >= PROBE_NANOS;
-    }
-
-    private void confirmProbe() {
-        boolean isDraining = isOpenAfterShortPause() && pauseFinder.get() != null;
-        confirmedProbeNanos = isDraining ? probeNanos : confirmedProbeNanos;
-        setContactTime(inputEnded || isDraining ? probeNanos : NONE);
-        acceptsReplies = !isDraining;
+        if (contactNanos == NONE) {
+            evidenceNanos = clock.getAsLong();
+            ownTimestamps = Set.of();
+        } else {
+            probeNanos = Math.min(probeNanos, clock.getAsLong());
+        }
     }
 
     /** Call it shortly after each pause for a connection that has unanswered commands. */
     void detectPause() {
-        Pause pause = pauseFinder.get();
-        if (pause != null) {
-            limitContactTime(Math.max(pause.startNanos(), confirmedProbeNanos));
-            afterLongPause |= pause.durationNanos() > MAX_AGE_NANOS;
-        } else if (isOpenAfterShortPause() && clock.getAsLong() - readingSinceNanos >= READ_TO_END_NANOS) {
+        if (isOpenAfterShortPause() && probeNanos != NONE && acknowledgmentCheck.getAsBoolean()) {
+            evidenceNanos = lastReplyNanos;
             setContactTime(NONE);
         }
-        // A write that waits for this evidence holds back the next reply, which would otherwise provide it.
-        boolean ranSinceProbe = pause == null || pause.startNanos() < probeNanos;
-        if (isOpenAfterShortPause() && ranSinceProbe && isProbeDue() && establishedCheck.getAsBoolean()) {
-            confirmProbe();
+        detectBlindPeriod();
+    }
+
+    /** While the end of the input may be hidden, the client counts as connected only shortly after a reply. */
+    private void detectBlindPeriod() {
+        Pause pause = pauseFinder.get();
+        long nowNanos = clock.getAsLong();
+        endBacklogIfRead();
+        long blindSinceNanos =
+                Math.min(pause == null ? NONE : pause.startNanos(), inputEnded ? NONE : backlogStartNanos);
+        if (blindSinceNanos != NONE) {
+            long lastSeenNanos = Math.max(blindSinceNanos, evidenceNanos);
+            if (nowNanos - lastSeenNanos >= MAX_SILENCE_NANOS) {
+                limitContactTime(lastSeenNanos);
+                afterLongPause |= pause != null && pause.durationNanos() > MAX_AGE_NANOS;
+            }
+        } else if (isOpenAfterShortPause() && nowNanos - readingSinceNanos >= READ_TO_END_NANOS) {
+            setContactTime(NONE);
         }
     }
 
@@ -190,7 +234,8 @@ final class ClientPresence {
     }
 
     void recordOwnWrite(Version version) {
-        if (contactNanos != NONE && (contactMicros == NONE || version.timestamp() > contactMicros)) {
+        if ((contactNanos != NONE || backlogStartNanos != NONE)
+                && (contactMicros == NONE || version.timestamp() > contactMicros)) {
             ownTimestamps = ownTimestamps.isEmpty() ? new HashSet<>() : ownTimestamps;
             ownTimestamps.add(version.timestamp());
         }
@@ -216,6 +261,6 @@ final class ClientPresence {
         firstWaitNanos = NONE;
         acceptsReplies = false;
         afterLongPause &= newNanos != NONE;
-        ownTimestamps = newNanos == NONE ? Set.of() : ownTimestamps;
+        ownTimestamps = newNanos == NONE && backlogStartNanos == NONE ? Set.of() : ownTimestamps;
     }
 }

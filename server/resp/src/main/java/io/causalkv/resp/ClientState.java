@@ -5,6 +5,7 @@ import io.causalkv.server.admission.RequestScheduler;
 import io.causalkv.server.security.Principal;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -32,15 +33,19 @@ final class ClientState {
         this.id = id;
         admission = server.getSecurity().isEnabled() ? server.awaitAuthentication(channel) : null;
         RequestScheduler scheduler = server.getScheduler();
-        presence = new ClientPresence(scheduler::readTime, scheduler::findRecentPause, () -> isEstablished(channel));
+        presence = new ClientPresence(
+                scheduler::readTime, scheduler::findRecentPause, () -> areRepliesAcknowledged(channel));
         session = new ConnectionSession(server);
         resetState();
     }
 
-    private static boolean isEstablished(Channel channel) {
-        return channel instanceof EpollSocketChannel socket
-                && socket.isOpen()
-                && socket.tcpInfo().state() == TCP_ESTABLISHED;
+    /** A closed socket answers data with a reset. One that has unread data sends it as it closes. */
+    private static boolean areRepliesAcknowledged(Channel channel) {
+        if (!(channel instanceof EpollSocketChannel socket && socket.isOpen())) {
+            return false;
+        }
+        EpollTcpInfo info = socket.tcpInfo();
+        return info.state() == TCP_ESTABLISHED && info.unacked() == 0;
     }
 
     /** Restores the state of a new connection. */

@@ -326,6 +326,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter
         if (!inputShutDown && channel.isOpen()) {
             channel.config().setAutoRead(reads);
             client.getPresence().recordReading(reads);
+            // A client that closes with unread replies sends a reset, which no backlog holds back.
+            client.getPresence().recordBacklog(!reads && wait == Wait.CAPACITY && !output.isSocketFull());
         }
     }
 

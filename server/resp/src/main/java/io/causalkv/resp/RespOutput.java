@@ -61,6 +61,10 @@ final class RespOutput extends OutputBatcher {
         return SocketStream.readSendIdleNanos(channel);
     }
 
+    boolean isSocketFull() {
+        return submittedBytes > 0;
+    }
+
     /** While the socket is full, replies accumulate in one buffer instead of taking one each. */
     void flushUnlessBlocked() {
         if (submittedBytes == 0) {

@@ -14,9 +14,9 @@ class ClientPresenceTest {
 
     private final PauseDetector pauses = new PauseDetector();
     private long nowNanos;
-    private boolean established;
+    private boolean acknowledged;
     private final ClientPresence presence =
-            new ClientPresence(() -> nowNanos, () -> pauses.recordTime(nowNanos), () -> established);
+            new ClientPresence(() -> nowNanos, () -> pauses.recordTime(nowNanos), () -> acknowledged);
 
     @BeforeEach
     void connectClient() {
@@ -70,24 +70,71 @@ class ClientPresenceTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void decidesByTheSocketsStateIfAWaitingWriteHoldsBackTheSecondReply(boolean staysEstablished) {
+    @ValueSource(ints = {400, 4900})
+    void trustsAnUnreadSocketAfterAPauseOnceItsReplyIsAcknowledged(int pauseMillis) {
+        presence.recordReading(false);
+        presence.recordBacklog(true);
+        pauseLoop(pauseMillis);
+        presence.detectPause();
+        runLoop(400);
+        presence.recordSentReply();
+        runLoop(40);
+        assertThat(presence.isUndecided()).isTrue();
+
+        acknowledged = true;
+
+        assertThat(presence.hasExpired()).isFalse();
+        assertThat(presence.mayHaveLeft()).isFalse();
+    }
+
+    @Test
+    void waitsForAReplyThatTheSitesSessionDelaysAfterAPause() {
         presence.recordReading(false);
         pauseLoop(4900);
         presence.detectPause();
-        runLoop(1600);
+
+        runLoop(2000);
+
         assertThat(presence.isUndecided()).isTrue();
+    }
+
+    @Test
+    void datesABacklogAtItsLastReplyAlsoAfterTheReset() {
+        presence.recordReading(false);
+        presence.recordBacklog(true);
+        for (int count = 0; count < 50; count++) {
+            runLoop(200);
+            presence.recordSentReply();
+            assertThat(presence.mayHaveLeft()).isFalse();
+        }
+        long replyMicros = getMicros();
+        runLoop(40);
+        var own = new Version(getMicros(), 0);
+        presence.recordOwnWrite(own);
+        runLoop(240);
+        assertThat(presence.limitVersionTime(getMicros())).isEqualTo(replyMicros);
+        assertThat(presence.isLaterWrite(own, getMicros())).isFalse();
+
+        runLoop(2000);
         presence.recordSentReply();
-        established = staysEstablished;
+        presence.recordClose();
+
+        assertThat(presence.limitVersionTime(getMicros())).isEqualTo(replyMicros);
+    }
+
+    @Test
+    void trustsASocketWhoseBacklogHasBeenRead() {
+        presence.recordReading(false);
+        presence.recordBacklog(true);
         runLoop(400);
         assertThat(presence.isUndecided()).isTrue();
 
-        runLoop(120);
+        presence.recordReading(true);
+        presence.recordBacklog(false);
+        runLoop(10_000);
 
-        assertThat(presence.hasExpired()).isEqualTo(!staysEstablished);
-        assertThat(presence.mayHaveLeft()).isEqualTo(!staysEstablished);
-        runLoop(3000);
-        assertThat(presence.isUndecided()).isFalse();
+        assertThat(presence.hasExpired()).isFalse();
+        assertThat(presence.mayHaveLeft()).isFalse();
     }
 
     @Test
