@@ -1,14 +1,22 @@
-# The site's session reads stale data after an image of the whole machine
+# The site's session read stale data after an image of the whole machine
 
 - **Found by:** an independent tester (a model), on node processes.
 - **Symptom:** the only node of a site restarted from an image of its volume and `started`, while the only node that had heard from it since was down. A connection without a token read the older value.
-- **Cause:** `PastRecords.isIntact` trusts two copies that agree, and the image has both. The [batch counter](l2_image_and_wipe.md) is in the image too.
-- **Status:** open. No code was tried.
+- **Cause:** `PastRecords.isIntact` trusted two copies that agree, and the image has both.
+- **Fix:** at feature level 3, a record is not intact if it is from before `DiskTracker.getUnverifiedTimeMicros`, which rises at a reboot and when `started` is proved old. The registrar
+  recovers from the other registrars or from the frontier, at once after its start, and then saves a newer record. A restart of the process changes nothing.
+- **Cost:** if a majority of a site's registrars reboots while an outage has left a cap or a gap, the site refuses commands without a token until the missing nodes return or are removed. It used to continue.
+  Speed was not measured.
+- **Tests:** `SiteSessionTest.refusesAfterAnImageOfTheWholeMachineEvenAfterAnotherCrash` and `trustsARecordAgainThatWasRecoveredAfterAPowerLoss`. The simulator's images now contain both copies.
 
-The running nodes have the same state and inputs as after a power loss at the time of the image, with the same node down. In that execution the session continues today. The connection brings no token, so nothing else can tell them apart.
+## Why a power loss is refused too
 
-Adding the shard dots of the node's own gaps to the recovered past would pass the known script, but is not exact: the lost past can name a write of any origin, in any shard whose holders are down.
+Node X is its site's only registrar, and node Y is down at the end of both executions.
 
-**Recommended:** store the kernel's boot id with the batch counter. A record from the current boot is intact as today, which covers crashes and restarts of the process. After a reboot a record counts only together with a reply from a registrar
-that has not rebooted, and otherwise the session recovers from the frontier, which waits for the capped nodes. A site of one node then refuses these connections after a reboot until the outage ends. This does not cover a copy of the files
-without a reboot, as in the script, for which the counter must also have its file's inode number and birth time, nor a snapshot of a machine's memory.
+1. X loses power at time T, and starts again.
+2. An image of X is taken at T. X goes on, and answers a write or a read that only Y knows of. Y fails, and X starts from the image.
+
+All running nodes have the same state and inputs, and the connection brings no token. In 2 a read of that key must be refused, and nobody knows the key.
+
+Refusing only the shards of the missing nodes would be narrower. But the site's writes would then have to depend on those whole shards, and their readers at all other sites would be refused them too.
+A snapshot that includes the machine's memory remains undetectable.

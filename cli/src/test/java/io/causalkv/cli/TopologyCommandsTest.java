@@ -101,6 +101,24 @@ class TopologyCommandsTest {
         }
     }
 
+    @Test
+    void waitsForNoNodeThatAnUnfollowedChangeHasRemoved() throws IOException {
+        var options = new ClusterOptions(TopologyReader.parseText("t", "sites: {a: , b: , c: , d: }"))
+                .setHeapBytes(256 << 20)
+                .setStorageMemoryBytes(32 << 20);
+        try (var cluster = LocalCluster.startTemporary(options)) {
+            String seed = cluster.getSeedAddresses().getFirst();
+            assertThat(runCommand("topology", "drain-site", "d", "--seed", seed).exitStatus())
+                    .isZero();
+            cluster.stop();
+
+            cluster.healAll();
+            cluster.waitUntilReady(LocalCluster.READY_TIMEOUT);
+
+            assertThat(cluster.getMap().getNodes()).hasSize(3);
+        }
+    }
+
     private static void assertOlderFileNeedsAnOption(LocalCluster cluster, Path olderFile, Path exportedFile) {
         runSuccessfully(cluster, "topology", "set-keyspace", "", "--replicas=4", "--no-wait");
 

@@ -83,9 +83,12 @@ public final class ControlClient implements AutoCloseable {
 
     /** Returns the leader's view. For a cluster that was never changed, this does not start the control plane. */
     public ControlStatus fetchStatus() throws IOException {
-        if (leader == null && findGeneration(pollAllNodes()) == NodeReport.NO_GENERATION && map.getEpoch() == 0) {
-            return new ControlStatus(map, ChangePlanner.recoverTarget(map), List.of(), true, List.of());
-        }
+        return leader == null && isUnchanged(pollAllNodes())
+                ? new ControlStatus(map, ChangePlanner.recoverTarget(map), List.of(), true, List.of())
+                : fetchLeaderStatus();
+    }
+
+    private ControlStatus fetchLeaderStatus() throws IOException {
         ControlStatus status =
                 ControlCodec.STATUS.decode(callLeader(ControlCommands.STATUS, ControlCommands.NO_PAYLOAD));
         map = status.map();
@@ -153,24 +156,46 @@ public final class ControlClient implements AutoCloseable {
      * @throws IllegalArgumentException if the group has a leader
      */
     public ControlStatus resetControlPlane() throws IOException {
-        try {
-            fetchStatus();
+        if (hasWorkingGroup()) {
             throw new IllegalArgumentException("the control plane works, so it needs no reset");
-        } catch (NoLeaderException expected) {
-            Map<Integer, NodeReport> reports = pollAllNodes();
-            List<Node> founders = Voters.selectVoters(map, List.of(), reports::containsKey);
-            if (founders.isEmpty()) {
-                throw expected;
-            }
-            int highestKnown = Math.max(findGeneration(reports), map.getEpoch());
-            startGroup(Resets.selectGeneration(highestKnown, founders.getFirst().id()), founders);
-            return fetchStatus();
         }
+        Map<Integer, NodeReport> reports = pollAllNodes();
+        List<Node> founders = Voters.selectVoters(map, List.of(), reports::containsKey);
+        if (founders.isEmpty()) {
+            throw new NoLeaderException(leaderTimeout, "no node answers");
+        }
+        int highestKnown = Math.max(findGeneration(reports), map.getEpoch());
+        startGroup(Resets.selectGeneration(highestKnown, founders.getFirst().id()), founders);
+        return fetchLeaderStatus();
     }
 
     @Override
     public void close() {
         poller.close();
+    }
+
+    /** Returns whether no reachable node has seen the start of the control plane. */
+    private boolean isUnchanged(Map<Integer, NodeReport> reports) {
+        return findGeneration(reports) == NodeReport.NO_GENERATION && map.getEpoch() == 0;
+    }
+
+    /** Returns whether there is a leader, or a majority of the founders that a first change would start. */
+    private boolean hasWorkingGroup() throws IOException {
+        Map<Integer, NodeReport> reports = pollAllNodes();
+        if (isUnchanged(reports)) {
+            List<Node> founders = Voters.selectVoters(map, List.of(), _ -> true);
+            return 2
+                            * founders.stream()
+                                    .filter(node -> reports.containsKey(node.id()))
+                                    .count()
+                    > founders.size();
+        }
+        try {
+            fetchLeaderStatus();
+            return true;
+        } catch (NoLeaderException expected) {
+            return false;
+        }
     }
 
     private byte[] callLeader(String command, byte[] payload) throws IOException {

@@ -2,6 +2,7 @@ package io.causalkv.control;
 
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.protocol.NodeDiagnostics;
+import io.causalkv.protocol.message.ReplicaPhase;
 import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.topology.change.NodeProgress;
@@ -70,7 +71,7 @@ record NodeReport(
         ReplicaStatus status = replica.status();
         return new ReplicaProgress(
                 status.isWholeCopy(),
-                status.collecting(),
+                status.collecting() && status.phase() != ReplicaPhase.NEW,
                 status.getMaxReceived(),
                 replica.awaitsCheckpoint(),
                 status.hasGap(),

@@ -3,6 +3,8 @@ package io.causalkv.control;
 import io.causalkv.core.Limits;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.topology.change.Target;
+import io.causalkv.topology.placement.Placement;
+import java.util.List;
 
 /**
  * Separates the maps of a new Raft group from those of the group that it replaces. The new generation is also the epoch
@@ -11,8 +13,8 @@ import io.causalkv.topology.change.Target;
 final class Resets {
     /** Exceeds the number of maps that a replaced group commits before any of its nodes hears of the reset. */
     private static final int EPOCH_BLOCK_SIZE = 4096;
-    /** Exceeds the number of removed nodes whose ids are above those of all remaining nodes. */
-    private static final int SKIPPED_NODE_ID_COUNT = 1024;
+    /** Exceeds the number of ids that abandoned maps may have used, which a growth to 1,000 nodes in blocks does not reach. */
+    private static final int SKIPPED_NODE_ID_COUNT = 4096;
 
     private Resets() {}
 
@@ -28,11 +30,10 @@ final class Resets {
     static ClusterMap createFirstMap(ClusterMap newestMap, int generation) {
         ClusterMap map = newestMap.createResetSuccessor(generation);
         Target target = Target.createInitial(newestMap);
-        // A map that release 0.1.0 committed does not record the ids of removed nodes.
-        boolean hasUnknownIds =
-                newestMap.getEpoch() > 0 && newestMap.getProperties().nextNodeId() == 0;
-        int nextNodeId =
-                Math.min(target.nextNodeId() + (hasUnknownIds ? SKIPPED_NODE_ID_COUNT : 0), Limits.MAX_NODE_ID + 1);
-        return map.withProperties(map.getProperties().withNextIds(nextNodeId, target.nextIndexes()));
+        int nextNodeId = Math.min(target.nextNodeId() + SKIPPED_NODE_ID_COUNT, Limits.MAX_NODE_ID + 1);
+        List<Integer> nextIndexes = target.nextIndexes().stream()
+                .map(index -> index + Placement.MAX_NODES_PER_SITE)
+                .toList();
+        return map.withProperties(map.getProperties().withNextIds(nextNodeId, nextIndexes));
     }
 }

@@ -6,6 +6,7 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.topology.AddressAllocator;
 import io.causalkv.topology.TopologyReader;
 import io.causalkv.topology.change.ChangePlanner;
+import io.causalkv.topology.change.Target;
 import io.causalkv.topology.placement.Placement;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +20,19 @@ class ResetsTest {
 
         assertThat(second.getProperties().isAbandoned(first.getEpoch())).isTrue();
         assertThat(second.getProperties().isAbandoned(first.getEpoch() + 1000)).isTrue();
+    }
+
+    @Test
+    void reusesNoIdOrIndexOfAnAbandonedGrowth() {
+        Target abandoned = new ChangePlanner(map, Target.createInitial(map))
+                .growSites(84, AddressAllocator.NONE)
+                .createTarget();
+
+        Target recovered = ChangePlanner.recoverTarget(Resets.createFirstMap(map, Resets.selectGeneration(0, 0)));
+
+        assertThat(abandoned.placement().getNodes())
+                .allMatch(node -> node.id() < recovered.nextNodeId()
+                        && node.index() < recovered.nextIndexes().get(node.siteId()));
     }
 
     @Test

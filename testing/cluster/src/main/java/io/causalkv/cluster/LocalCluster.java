@@ -142,11 +142,13 @@ public final class LocalCluster implements Closeable {
         });
     }
 
-    /** Waits until every node that no fault stops reports that it is available. */
+    /** Waits until every node that no fault stops, and no change has removed, reports that it is available. */
     public void waitUntilReady(Duration timeout) throws IOException {
         ClusterState state = directory.readState();
         List<Integer> nodeIds = createInjector(state).selectRunnable(new TreeSet<>(state.listNodeIds()));
-        new ReadinessProbe(directory, state).waitUntilReady(nodeIds, timeout);
+        var probe = new ReadinessProbe(directory, state);
+        probe.waitUntilReady(nodeIds, timeout);
+        recordMap(probe.getNewestMap());
     }
 
     /** Returns unused ports for a node that is to be added, apart from those of stopped nodes and {@code reserved}. */

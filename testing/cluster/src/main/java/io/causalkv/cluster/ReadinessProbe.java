@@ -2,6 +2,7 @@ package io.causalkv.cluster;
 
 import io.causalkv.client.transport.Endpoint;
 import io.causalkv.cluster.ClusterState.LocalNode;
+import io.causalkv.core.map.ClusterMap;
 import io.causalkv.protocol.ShardCondition;
 import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.security.ClientCredentials;
@@ -19,21 +20,24 @@ final class ReadinessProbe {
 
     private final ClusterDirectory directory;
     private final ClusterState state;
-    private final int clusterId;
     private final ClientCredentials credentials;
+    /** The directory's map is outdated after a change that no command has followed to its end. */
+    private ClusterMap newestMap;
+
+    private int pollCount;
     private long lossFreeAtNanos = System.nanoTime();
 
     ReadinessProbe(ClusterDirectory directory, ClusterState state) throws IOException {
         this.directory = directory;
         this.state = state;
-        clusterId = directory.readMap().getClusterId();
+        newestMap = directory.readMap();
         credentials = directory.readCredentials();
     }
 
     /** Throws as soon as a node exits, or after {@code timeout}, with the end of that node's log. */
     void waitUntilReady(Collection<Integer> nodeIds, Duration timeout) throws IOException {
-        List<LocalNode> pending =
-                new ArrayList<>(nodeIds.stream().map(state::getNode).toList());
+        List<LocalNode> allNodes = nodeIds.stream().map(state::getNode).toList();
+        List<LocalNode> pending = new ArrayList<>(allNodes);
         Polling.Condition allReady = () -> {
             for (LocalNode local : pending) {
                 if (!state.isRunning(local.node().id())) {
@@ -44,6 +48,10 @@ final class ReadinessProbe {
                 pending.removeFirst();
             }
             if (!pending.isEmpty()) {
+                refreshMap(allNodes.get(pollCount++ % allNodes.size()));
+                pending.removeIf(local -> newestMap.findNode(local.node().id()) == null);
+            }
+            if (!pending.isEmpty()) {
                 checkNoShardStaysLost(pending.getFirst());
             }
             return pending.isEmpty();
@@ -51,6 +59,20 @@ final class ReadinessProbe {
         if (!Polling.waitUntil(allReady, timeout)) {
             throw directory.createNodeFailure(
                     pending.getFirst(), String.format(Locale.ROOT, "is not ready after %d s", timeout.toSeconds()));
+        }
+    }
+
+    ClusterMap getNewestMap() {
+        return newestMap;
+    }
+
+    private void refreshMap(LocalNode local) {
+        try (AdminClient client = connectToNode(local)) {
+            if (client.fetchState().epoch() > newestMap.getEpoch()) {
+                newestMap = client.fetchMap();
+            }
+        } catch (IOException notListening) {
+            // The next poll asks another node.
         }
     }
 
@@ -86,6 +108,6 @@ final class ReadinessProbe {
 
     private AdminClient connectToNode(LocalNode local) throws IOException {
         return AdminClient.connect(
-                credentials.openConnection(Endpoint.ofNode(clusterId, local.node()), REQUEST_TIMEOUT));
+                credentials.openConnection(Endpoint.ofNode(newestMap.getClusterId(), local.node()), REQUEST_TIMEOUT));
     }
 }

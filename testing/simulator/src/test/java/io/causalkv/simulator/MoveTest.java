@@ -77,6 +77,32 @@ class MoveTest {
         cluster.openSession(originId).putValue(KEY);
     }
 
+    /** The other hosts cannot tell this from a new cluster in which that host has never started. */
+    @Test
+    void replacesTheOnlyHostThatIsNotNewAndReportsItsShardAsLost() {
+        List<SimulatedNode> nodes = List.copyOf(cluster.getCluster().getNodes());
+        nodes.forEach(SimulatedNode::cutPower);
+        // A frontier that is still in flight would prove to the new hosts that their shards have existed.
+        cluster.runFor(5 * SECOND);
+        for (SimulatedNode node : nodes) {
+            if (node.getId() != departingId) {
+                node.rebuildHost();
+                node.startNode();
+            }
+        }
+        cluster.runFor(10 * SECOND);
+
+        changer.submitChange(planner -> planner.replaceNode(departingId, SimulatedClient.ADDRESSES)
+                .markDead(departingId)
+                .setForced(true));
+        waitForRole(departingId, Role.DEAD);
+        cluster.runFor(10 * SECOND);
+
+        int shardId = cluster.getCluster().getShard(KEY).id();
+        assertThat(cluster.getNode(originId).getProtocol().listShardConditions())
+                .anyMatch(condition -> condition.shardId() == shardId && condition.lost() && !condition.readable());
+    }
+
     @Test
     void keepsTheCopyOfANodeThatWasTakenForDead() {
         Version version = cluster.openSession(departingId).putValue(KEY);

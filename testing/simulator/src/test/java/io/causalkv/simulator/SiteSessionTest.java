@@ -262,11 +262,11 @@ class SiteSessionTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void refusesAStrandedDependencyAfterTheWholeSiteHasLostPower(int nodeCount) {
+    void refusesAStrandedDependencyAfterTheWholeSiteHasCrashed(int nodeCount) {
         startSite(nodeCount);
         readListingWithStrandedDependency();
 
-        cluster.injectFault(NodeAction.POWER_LOSS, SECOND, siteNodeIds);
+        cluster.injectFault(NodeAction.KILL, SECOND, siteNodeIds);
         cluster.runFor(5 * SECOND);
 
         assertThat(getValue(FIRST_NODE, MESSAGE)).isEmpty();
@@ -276,7 +276,7 @@ class SiteSessionTest {
     @Test
     void refusesAStrandedDependencyAfterARollbackThatNoPeerExposes() {
         startSite(1);
-        cluster.getNode(FIRST_NODE).takeBackup();
+        cluster.getNode(FIRST_NODE).takeVolumeBackup();
         readListingWithStrandedDependency();
 
         cluster.getNode(FIRST_NODE).killNode();
@@ -286,6 +286,77 @@ class SiteSessionTest {
 
         assertThat(getValue(FIRST_NODE, MESSAGE)).isEmpty();
         assertThat(getVersion(FIRST_NODE, LISTING)).isPresent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesAfterAnImageOfTheWholeMachineEvenAfterAnotherCrash(boolean isRebooted) {
+        startSite(1);
+        cluster.runFor(2 * SECOND);
+        SimulatedNode node = cluster.getNode(FIRST_NODE);
+        node.takeBackup();
+        readListingWithStrandedDependency();
+
+        node.killNode();
+        if (isRebooted) {
+            node.restoreBackup();
+        } else {
+            node.restoreBackupWithoutReboot();
+        }
+        node.startNode();
+        cluster.runFor(5 * SECOND);
+        assertThat(getValue(FIRST_NODE, MESSAGE)).isEmpty();
+        cluster.injectFault(NodeAction.KILL, SECOND, FIRST_NODE);
+
+        assertMessageIsRefusedUntilTheHeal();
+    }
+
+    @Test
+    void trustsARecordAgainThatWasRecoveredAfterAPowerLoss() {
+        startSite(1);
+        assertThat(putValue(FIRST_NODE, LISTING)).isPresent();
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND, FIRST_NODE);
+        cluster.runFor(6 * SECOND);
+        cluster.injectFault(NodeAction.POWER_LOSS, 60 * SECOND, 0, 2);
+        cluster.runFor(3 * SECOND);
+
+        cluster.injectFault(NodeAction.KILL, SECOND, FIRST_NODE);
+        cluster.runFor(5 * SECOND);
+
+        assertThat(getValue(FIRST_NODE, LISTING)).isPresent();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,DISK_FULL", "1,DISK_STALL", "2,DISK_FULL"})
+    void servesWithFewDotsWhileTheLogsOfTheSiteAreStalled(int nodeCount, NodeAction action) {
+        startSite(nodeCount);
+        assertThat(putValue(FIRST_NODE, MESSAGE)).isPresent();
+        cluster.injectFault(action, 60 * SECOND, siteNodeIds);
+        cluster.runFor(3 * SECOND);
+
+        Version foreign = cluster.openSession(3).putValue(LISTING);
+        cluster.runFor(SECOND);
+        assertThat(getVersion(FIRST_NODE, LISTING)).contains(foreign);
+        for (int index = 0; index < 100; index++) {
+            Version written = putValue(FIRST_NODE, MESSAGE).orElseThrow();
+            assertThat(getVersion(FIRST_NODE + nodeCount - 1, MESSAGE)).contains(written);
+        }
+        assertThat(maxRequestDotCount).isBetween(1, 32);
+    }
+
+    @Test
+    void refusesAStrandedDependencyThatWasSharedDuringAStallOfTheLog() {
+        startSite(1);
+        cluster.runFor(2 * SECOND);
+        cluster.injectFault(NodeAction.DISK_FULL, 12 * SECOND, FIRST_NODE);
+        cluster.runFor(3 * SECOND);
+        readListingWithStrandedDependency();
+
+        cluster.injectFault(NodeAction.KILL, 4 * SECOND, FIRST_NODE);
+
+        cluster.runFor(8 * SECOND);
+        assertThat(getValue(FIRST_NODE, MESSAGE)).isEmpty();
+        assertThat(getValue(FIRST_NODE, LISTING)).isPresent();
     }
 
     @Test

@@ -72,9 +72,9 @@ public final class FrontierTracker {
         return view.aggregators();
     }
 
-    /** Returns the timestamp of the highest frontier that this process has heard of, whether or not the log has it. */
-    public long getHeardTimestamp() {
-        return frontier.getTimestamp();
+    /** Returns the highest frontier that this process has heard of, whether or not the log has it. */
+    public Context getHeardFrontier() {
+        return frontier;
     }
 
     public boolean isConnected() {

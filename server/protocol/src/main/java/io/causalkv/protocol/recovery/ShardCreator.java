@@ -1,7 +1,6 @@
 package io.causalkv.protocol.recovery;
 
 import io.causalkv.core.map.LocatorRanges;
-import io.causalkv.core.map.Member;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.MissingRows;
 import io.causalkv.protocol.message.ReplicaPhase;
@@ -49,12 +48,12 @@ public final class ShardCreator {
         }
     }
 
-    /** Returns whether {@code statuses}, which include the replica's own, show an existing shard with no copy. */
+    /** Returns whether {@code statuses}, which include the replica's own, show an existing shard with no copy. A DEAD member may have had one. */
     static boolean isCreationRefused(Replica replica, Map<Integer, ReplicaStatus> statuses) {
         return statuses.size() > replica.listPeers().size()
                 && statuses.values().stream().noneMatch(ReplicaStatus::initialized)
                 && replica.getShard().members().stream()
-                        .filter(Member::isServing)
+                        .filter(member -> member.isServing() || !member.isParticipant())
                         .map(member -> statuses.get(member.nodeId()))
                         .anyMatch(status -> status == null || status.phase() != ReplicaPhase.NEW);
     }

@@ -124,7 +124,7 @@ final class LeaseHolder {
 
     /** Begins a tick, before its proposals. */
     void compactPast() {
-        setPast(environment.compactor().compactContext(past, 0));
+        setPast(environment.frontier().compactContext(past));
     }
 
     /** Ends a tick, after its proposals. */

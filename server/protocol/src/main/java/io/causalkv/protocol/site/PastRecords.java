@@ -5,19 +5,43 @@ import io.causalkv.protocol.host.SitePastMirror;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.recovery.DiskVerifier;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * The pasts that this node has saved as a registrar. Each is in the log and in the {@link SitePastMirror}, so that either
- * may be an old image. One copy alone proves nothing, because it may be that image.
+ * may be an old image. One copy alone proves nothing, because it may be that image. Nor do two copies from before a reboot,
+ * which may be an image of the whole machine.
  */
 final class PastRecords {
+    /** At a lower level, each upgraded node would count as rebooted. */
+    private static final int IMAGE_FEATURE_LEVEL = 3;
+
+    /** A call of {@link #savePast} that has not ended. */
+    private static final class Save {
+        private final int siteId;
+        private final Runnable onDurable;
+        private boolean logged;
+        private boolean mirrored;
+
+        Save(int siteId, Runnable onDurable) {
+            this.siteId = siteId;
+            this.onDurable = onDurable;
+        }
+    }
+
     private final LocalNode node;
     private final DiskVerifier verifier;
     /** The newest past that was handed to {@code mirror}, which may not be durable yet. */
     private final Map<Integer, Context> submittedPastsBySiteId = new HashMap<>();
+
+    private final List<Save> pendingSaves = new ArrayList<>();
+    /** The newest record of each site that was saved while the log was stalled. */
+    private final Map<Integer, LogRecord.SitePastAdvanced> deferredRecordsBySiteId = new TreeMap<>();
 
     private SitePastMirror mirror = SitePastMirror.NONE;
 
@@ -34,13 +58,14 @@ final class PastRecords {
         return node.state().findSitePast(siteId) != null;
     }
 
-    boolean hasBothCopies(int siteId) {
-        return isLogged(siteId) && mirror.findPast(siteId) != null;
+    /** Returns whether both copies exist, and cannot both be from an image. */
+    boolean hasCurrentCopies(int siteId) {
+        return isLogged(siteId) && mirror.findPast(siteId) != null && !mayBeFromImage(siteId);
     }
 
     /** Returns whether {@link #getPast} covers everything that this node has ever confirmed. */
     boolean isIntact(int siteId) {
-        return verifier.isVerified() && hasBothCopies(siteId);
+        return verifier.isVerified() && hasCurrentCopies(siteId);
     }
 
     Context getPast(int siteId) {
@@ -54,17 +79,36 @@ final class PastRecords {
         return logged == null ? 0 : logged.termEpoch();
     }
 
-    /** Logs {@code past} and, in parallel, mirrors it. */
+    /** Logs {@code past} and, in parallel, mirrors it. While the log is stalled, the mirror alone makes it durable. */
     void savePast(Registrars registrars, Context past, Runnable onDurable) {
-        int[] pendingCount = {2};
-        Runnable onCopySaved = () -> {
-            if (--pendingCount[0] == 0) {
-                onDurable.run();
-            }
-        };
-        node.commits().stageRecord(new LogRecord.SitePastAdvanced(registrars.siteId(), registrars.termEpoch(), past));
-        node.commits().runAfterCommit(onCopySaved);
-        mirrorPast(registrars, past, onCopySaved);
+        var save = new Save(registrars.siteId(), onDurable);
+        var record = new LogRecord.SitePastAdvanced(save.siteId, registrars.termEpoch(), past);
+        pendingSaves.add(save);
+        if (canBypassLog(save.siteId)) {
+            // A record for each round would accumulate in memory for as long as the stall lasts.
+            deferredRecordsBySiteId.put(save.siteId, record);
+            save.logged = true;
+        } else {
+            deferredRecordsBySiteId.remove(save.siteId);
+            node.commits().stageRecord(record);
+            node.commits().runAfterCommit(() -> {
+                save.logged = true;
+                finishSave(save);
+            });
+        }
+        mirrorPast(registrars, past, () -> {
+            save.mirrored = true;
+            finishSave(save);
+        });
+    }
+
+    void handleTick() {
+        if (SiteFrontier.isLogStalled(node)) {
+            List.copyOf(pendingSaves).forEach(this::finishSave);
+        } else {
+            deferredRecordsBySiteId.values().forEach(node.commits()::stageRecord);
+            deferredRecordsBySiteId.clear();
+        }
     }
 
     /**
@@ -81,6 +125,27 @@ final class PastRecords {
             mirrorPast(registrars, submitted, () -> {});
         }
         return false;
+    }
+
+    private void finishSave(Save save) {
+        if (save.mirrored && (save.logged || canBypassLog(save.siteId)) && pendingSaves.remove(save)) {
+            save.onDurable.run();
+        }
+    }
+
+    private boolean canBypassLog(int siteId) {
+        return SiteFrontier.isLogStalled(node) && isLogged(siteId);
+    }
+
+    /** A recovery adds a frontier to the past that is above every position from before the start. */
+    boolean mayBeFromImage(int siteId) {
+        LogRecord.SitePastAdvanced logged = node.state().findSitePast(siteId);
+        long unverifiedMicros = node.disk().getUnverifiedTimeMicros();
+        return unverifiedMicros > 0
+                && logged != null
+                && logged.past().getTimestamp()
+                        < unverifiedMicros + node.config().maxClockAheadMicros()
+                && node.getMap().getProperties().featureLevel() >= IMAGE_FEATURE_LEVEL;
     }
 
     private void mirrorPast(Registrars registrars, Context past, Runnable onSaved) {

@@ -9,7 +9,6 @@ import io.causalkv.protocol.message.SiteSessionMessage;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.request.Refusal;
 import io.causalkv.protocol.site.SiteSession.Listener;
-import io.causalkv.protocol.state.DotCoverage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +39,6 @@ final class SiteCommands {
 
     private final SiteEnvironment environment;
     private final LocalNode node;
-    private final DotCoverage coverage;
     private final Queue<LeaseWaiter> leaseWaiters = new ArrayDeque<>();
     private final Queue<Result> uncoveredResults = new ArrayDeque<>();
     private final Queue<Proposal> proposals = new ArrayDeque<>();
@@ -54,9 +52,8 @@ final class SiteCommands {
 
     private long usedAtMicros;
 
-    SiteCommands(SiteEnvironment environment, DotCoverage coverage, Registrars registrars) {
+    SiteCommands(SiteEnvironment environment, Registrars registrars) {
         this.environment = environment;
-        this.coverage = coverage;
         this.registrars = registrars;
         node = environment.node();
     }
@@ -147,14 +144,14 @@ final class SiteCommands {
             return;
         }
         current.compactPast();
-        pendingDots.removeIf(dot -> !isPending(dot));
+        pendingDots.removeIf(dot -> !environment.frontier().isPending(dot));
         retryUncoveredResults();
         current.sendPeriodicReports();
         finishCommands();
     }
 
     private void retryUncoveredResults() {
-        long frontierTimestamp = node.state().getFrontier().getTimestamp();
+        long frontierTimestamp = environment.frontier().getLimits().getTimestamp();
         for (int remainingCount = uncoveredResults.size(); remainingCount > 0; remainingCount--) {
             Result result = uncoveredResults.remove();
             if (node.getMonotonicMicros() >= result.deadlineMicros) {
@@ -173,9 +170,10 @@ final class SiteCommands {
 
     private void proposeOrQueue(Result result) {
         LeaseHolder current = useHolder();
-        Context frontier = node.state().getFrontier();
+        Context frontier = environment.frontier().getLimits();
         List<Dot> addedDots = result.context.getDots().stream()
-                .filter(dot -> isPending(dot) && !current.getPast().listsDot(dot))
+                .filter(dot -> environment.frontier().isPending(dot)
+                        && !current.getPast().listsDot(dot))
                 .toList();
         if (addedDots.size() > countFreeDots() || result.versionFloor > frontier.getTimestamp()) {
             uncoveredResults.add(result);
@@ -186,12 +184,8 @@ final class SiteCommands {
         boolean grows = !current.getPast().uniteWith(result.context).equals(current.getPast())
                 || result.versionFloor > current.getPast().getMaxPosition();
         long sequence = current.proposePast(
-                grows ? node.state().addGapDots(result.context).uniteWith(frontier) : Context.EMPTY);
+                grows ? environment.frontier().addGapDots(result.context).uniteWith(frontier) : Context.EMPTY);
         proposals.add(new Proposal(result, sequence, current.getPast()));
-    }
-
-    private boolean isPending(Dot dot) {
-        return coverage.findCoveringPosition(dot, node.state().getFrontier()) == DotCoverage.PENDING;
     }
 
     /** Returns 0 under a heavy load, where a few dots would enlarge every request and spare few commands the wait. */
@@ -239,10 +233,14 @@ final class SiteCommands {
                             + " them and run 'topology confirm-stopped'; a session with a token does not need that",
                     false);
         }
+        NodeSet silentIds = environment.frontier().findSilentNodeIds();
+        String outage =
+                silentIds.isEmpty() ? "" : " (after a reboot or a lost disk, until the nodes " + silentIds + " return)";
         return new Refusal(
                 ErrorCode.ISOLATED,
                 "the site's session needs a majority of the nodes " + registrars.nodeIds() + ", which are unreachable"
-                        + " from node " + node.id() + " or recovering; a session with a token does not need them",
+                        + " from node " + node.id() + " or recovering" + outage
+                        + "; a session with a token does not need them",
                 false);
     }
 

@@ -2,12 +2,10 @@ package io.causalkv.protocol.site;
 
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
-import io.causalkv.protocol.frontier.FrontierTracker;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.SiteSessionMessage;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.MapExchange;
-import io.causalkv.protocol.outage.ContextCompactor;
 import java.util.Queue;
 import java.util.stream.Stream;
 
@@ -19,9 +17,8 @@ import java.util.stream.Stream;
  */
 record SiteEnvironment(
         LocalNode node,
-        ContextCompactor compactor,
+        SiteFrontier frontier,
         MapExchange maps,
-        FrontierTracker tracker,
         PastRecords records,
         Queue<PeerMessage.SiteSession> localMessages,
         Runnable localDelivery) {
@@ -46,8 +43,8 @@ record SiteEnvironment(
 
     /** Returns a compacted context that covers both arguments; {@code past} itself if it already does. */
     Context unitePasts(Context past, Context added) {
-        Context united = node.state().addGapDots(past).uniteWith(node.state().addGapDots(added));
-        return united.equals(past) ? past : compactor.compactContext(united, 0);
+        Context united = frontier.addGapDots(past).uniteWith(frontier.addGapDots(added));
+        return united.equals(past) ? past : frontier.compactContext(united);
     }
 
     /**
@@ -63,11 +60,10 @@ record SiteEnvironment(
                         past.getDots().stream().filter(dot -> !previous.listsDot(dot) || current.listsDot(dot)),
                         current.getDots().stream().filter(dot -> !previous.listsDot(dot)))
                 .toArray(Dot[]::new);
-        Context changed = node.state()
-                .addGapDots(past.removeDots())
-                .uniteWith(node.state().addGapDots(current.removeDots()))
+        Context changed = frontier.addGapDots(past.removeDots())
+                .uniteWith(frontier.addGapDots(current.removeDots()))
                 .addDots(dots);
-        return changed.equals(past) ? past : compactor.compactContext(changed, 0);
+        return changed.equals(past) ? past : frontier.compactContext(changed);
     }
 
     void sendMessage(int nodeId, Registrars registrars, SiteSessionMessage body) {

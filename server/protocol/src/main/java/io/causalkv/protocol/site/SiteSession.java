@@ -40,7 +40,6 @@ public final class SiteSession {
     private final LocalNode node;
     private final SiteEnvironment environment;
     private final PastRecords records;
-    private final DotCoverage coverage;
     private final Map<Integer, Term> termsBySiteId = new TreeMap<>();
     private final Map<Integer, Registrar> registrarsBySiteId = new TreeMap<>();
     /** Null while the map does not have this node. */
@@ -56,10 +55,14 @@ public final class SiteSession {
             MapExchange maps,
             FrontierTracker tracker) {
         this.node = node;
-        this.coverage = coverage;
         records = new PastRecords(node, verifier);
         environment = new SiteEnvironment(
-                node, compactor, maps, tracker, records, new ArrayDeque<>(), this::deliverLocalMessages);
+                node,
+                new SiteFrontier(node, tracker, compactor, coverage),
+                maps,
+                records,
+                new ArrayDeque<>(),
+                this::deliverLocalMessages);
     }
 
     /** Call before the node starts. */
@@ -98,12 +101,21 @@ public final class SiteSession {
         }
     }
 
+    /** Returns whether this node's record of the site is from before a reboot, and a cap or a gap keeps the frontier from replacing it. */
+    public boolean isRecordUnverifiable(int siteId) {
+        return records.mayBeFromImage(siteId)
+                && (node.state().getFrontier().getCapCount() > 0
+                        || node.state().getGaps().listOriginGaps().stream()
+                                .anyMatch(gaps -> !gaps.openRanges().isEmpty()));
+    }
+
     public void handleMessage(int senderId, PeerMessage.SiteSession message) {
         dispatchMessage(senderId, message);
         deliverLocalMessages();
     }
 
     public void handleTick() {
+        records.handleTick();
         termsBySiteId.values().forEach(this::recoverMissingRecord);
         registrarsBySiteId.values().forEach(Registrar::handleTick);
         if (commands != null) {
@@ -135,7 +147,7 @@ public final class SiteSession {
             }
             if (self != null && self.siteId() == site.id()) {
                 if (commands == null) {
-                    commands = new SiteCommands(environment, coverage, registrars);
+                    commands = new SiteCommands(environment, registrars);
                 } else {
                     commands.setRegistrars(registrars);
                 }
@@ -151,7 +163,7 @@ public final class SiteSession {
         termsBySiteId.put(registrars.siteId(), new Term(registrars, node.getMonotonicMicros()));
     }
 
-    /** A registrar without a record of the term recovers before any command, since a later outage could prevent it. */
+    /** A registrar without a current record of the term recovers before any command, since a later outage could prevent it. */
     private void recoverMissingRecord(Term term) {
         if (!term.registrars.nodeIds().contains(node.id())) {
             return;
@@ -161,7 +173,7 @@ public final class SiteSession {
         if (registrar != null && registrar.hasSavedPast() && !records.isLogged(siteId)) {
             // The disk has turned out to be an old image, after the registrar recovered from it.
             adoptTerm(term.registrars);
-        } else if (!records.hasBothCopies(siteId) || records.getTermEpoch(siteId) != term.registrars.termEpoch()) {
+        } else if (!records.hasCurrentCopies(siteId) || records.getTermEpoch(siteId) != term.registrars.termEpoch()) {
             getRegistrar(term);
         }
     }

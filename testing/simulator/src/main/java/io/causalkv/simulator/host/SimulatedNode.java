@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** A machine that runs one node. Stops and pauses nest, so faults may overlap. */
 public final class SimulatedNode {
     /** What an image of the whole machine has besides the data volume. */
-    private record HostImage(@Nullable HostRecord record, BatchCounter counter) {}
+    private record HostImage(@Nullable HostRecord record, BatchCounter counter, Map<Integer, Context> mirroredPasts) {}
 
     private final SimulatedCluster cluster;
     private final Environment environment;
@@ -312,7 +312,7 @@ public final class SimulatedNode {
     /** Takes an image of the whole machine, whose restoration the node cannot tell from a reboot. */
     public void takeBackup() {
         backup = disk.copyDisk();
-        hostImage = new HostImage(hostRecord, batchCounter);
+        hostImage = new HostImage(hostRecord, batchCounter, Map.copyOf(mirroredPasts));
     }
 
     /** As {@link #takeBackup}, but of the data volume alone. */
@@ -348,6 +348,8 @@ public final class SimulatedNode {
         if (hostImage != null) {
             hostRecord = hostImage.record();
             batchCounter = hostImage.counter();
+            mirroredPasts.clear();
+            mirroredPasts.putAll(hostImage.mirroredPasts());
         }
         rollbackTimeMicros = cluster.getClusterTimeMicros();
     }

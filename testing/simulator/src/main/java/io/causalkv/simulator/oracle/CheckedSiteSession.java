@@ -5,6 +5,7 @@ import io.causalkv.client.model.Failure;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.request.Refusal;
 import io.causalkv.protocol.site.Registrars;
@@ -77,6 +78,7 @@ public final class CheckedSiteSession {
         private final long startMicros = environment.getNowMicros();
         private final String name;
         private final @Nullable ProtocolNode process;
+        private final NodeSet initiallyUnverifiableIds;
         private Phase phase = Phase.LEASING;
 
         Command(
@@ -92,6 +94,7 @@ public final class CheckedSiteSession {
             this.onAnswer = onAnswer;
             name = "site-command" + commandCount++ + "/" + node;
             process = node.isRunning() ? node.getProtocol() : null;
+            initiallyUnverifiableIds = findUnverifiableIds();
         }
 
         @Override
@@ -181,12 +184,24 @@ public final class CheckedSiteSession {
             }
         }
 
+        /** Returns the nodes that have rebooted during an outage. They cannot rule out an image of their machine. */
+        private NodeSet findUnverifiableIds() {
+            int siteId = node.getEndpoint().siteId();
+            return NodeSet.of(cluster.getNodes().stream()
+                    .filter(other -> other.isRunning()
+                            && other.getProtocol().getSiteSession().isRecordUnverifiable(siteId))
+                    .mapToInt(SimulatedNode::getId)
+                    .toArray());
+        }
+
         private boolean mustBeAnswered() {
             Registrars registrars =
                     Registrars.selectFor(cluster.getMap(), node.getEndpoint().siteId());
+            NodeSet unverifiableIds = initiallyUnverifiableIds.uniteWith(findUnverifiableIds());
             long healthyCount = registrars.nodeIds().stream()
                     .mapToObj(cluster::getNode)
                     .filter(faults::isHealthy)
+                    .filter(registrar -> !unverifiableIds.contains(registrar.getId()))
                     .count();
             return startMicros - faults.getLastChangeMicros() >= LivenessChecker.TRANSITION_MICROS
                     && faults.isHealthy(node)

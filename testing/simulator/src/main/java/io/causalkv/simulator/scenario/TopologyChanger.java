@@ -8,6 +8,7 @@ import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Site;
 import io.causalkv.protocol.NodeDiagnostics;
+import io.causalkv.protocol.message.ReplicaPhase;
 import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.simulator.host.SimulatedClient;
@@ -226,7 +227,7 @@ public final class TopologyChanger {
         ReplicaStatus status = replica.status();
         return new NodeProgress.ReplicaProgress(
                 status.isWholeCopy(),
-                status.collecting(),
+                status.collecting() && status.phase() != ReplicaPhase.NEW,
                 status.getMaxReceived(),
                 replica.awaitsCheckpoint(),
                 status.hasGap(),

@@ -1,0 +1,64 @@
+package io.causalkv.protocol.site;
+
+import io.causalkv.core.context.Context;
+import io.causalkv.core.context.Dot;
+import io.causalkv.core.context.NodeSet;
+import io.causalkv.protocol.frontier.FrontierTracker;
+import io.causalkv.protocol.message.UnverifiedLimits;
+import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.outage.ContextCompactor;
+import io.causalkv.protocol.state.DotCoverage;
+
+/**
+ * The frontier against which a site's past is compacted. It is the logged one, unless the log is stalled. Other nodes then
+ * serve the commands' operations, and this one uses the frontier and the gaps that it has heard of.
+ */
+record SiteFrontier(LocalNode node, FrontierTracker tracker, ContextCompactor compactor, DotCoverage coverage) {
+    /** Returns whether a log batch has been in flight for half a failure timeout, as on a full or stalled disk. */
+    static boolean isLogStalled(LocalNode node) {
+        return node.commits().getBatchAgeMicros() > node.getTimeoutMicros() / 2;
+    }
+
+    Context getLimits() {
+        Context logged = node.state().getFrontier();
+        return isLogStalled(node) ? logged.uniteWith(tracker.getHeardFrontier()) : logged;
+    }
+
+    /** Returns the members of shards that do not bound the frontier, or none if this node is isolated. */
+    NodeSet findSilentNodeIds() {
+        return tracker.isConnected()
+                ? node.getMap().findParticipantIds().subtract(tracker.getReportingNodes())
+                : NodeSet.EMPTY;
+    }
+
+    /** See {@link UnverifiedLimits#addGapDots}. */
+    Context addGapDots(Context context) {
+        return isLogStalled(node)
+                ? node.gaps().getTable().getUnverifiedLimits().addGapDots(context)
+                : node.state().addGapDots(context);
+    }
+
+    /** Returns whether {@code dot} is neither covered nor known to be unreachable. */
+    boolean isPending(Dot dot) {
+        return !(isLogStalled(node) && isCoveredUnlogged(getLimits(), dot))
+                && coverage.findCoveringPosition(dot, node.state().getFrontier()) == DotCoverage.PENDING;
+    }
+
+    Context compactContext(Context context) {
+        return compactor.compactContext(isLogStalled(node) ? replaceCoveredDots(addGapDots(context)) : context, 0);
+    }
+
+    private Context replaceCoveredDots(Context context) {
+        Context limits = getLimits();
+        long position = context.getDots().stream()
+                .filter(dot -> isCoveredUnlogged(limits, dot))
+                .mapToLong(Dot::position)
+                .reduce(context.getCapCount() == 0 ? 0 : context.getTimestamp(), Math::max);
+        Context covering = node.gaps().getTable().getUnverifiedLimits().truncateFrontier(limits, position);
+        return context.removeDotsIf(dot -> isCoveredUnlogged(limits, dot)).uniteWith(addGapDots(covering));
+    }
+
+    private boolean isCoveredUnlogged(Context limits, Dot dot) {
+        return limits.coversByLimit(dot) && !node.gaps().getTable().containsDot(dot);
+    }
+}
