@@ -14,6 +14,11 @@
 
 ## An image of the whole machine
 
-Open. The nodes have the same disks as after a power loss in which one disk failed, which must need no operator. Recommended: a member that is `EMPTY` at its first answer verifies nothing, so under the
-[condition of the closed stream](w2_old_disk_merged_token.md#an-image-of-the-whole-machine) the restarted replica counts as a second lost copy. To spare the operator, it could instead open a gap that only `accept-loss` closes, which refuses
-just the sessions that depend on the lost period, but holds back purges and topology changes meanwhile.
+Without a reboot it is [detected](w2_old_disk_merged_token.md#what-the-evidence-detects), and the loss is reported (`MachineImageTest.reportsALossIfOneHolderIsWipedAndTheOtherIsRestoredWithoutAReboot`).
+
+With a reboot it is open. Both copies of the write are gone, and the nodes have the same state and inputs as after a power loss in which one disk failed. Only the writer's token differs. No code was tried for either option:
+
+| option | cost |
+| --- | --- |
+| count the rebooted replica as a second lost copy | Exact. But whenever a peer reboots while a disk is replaced, or a dead node is removed after a power loss, the shard refuses all reads until `accept-loss` |
+| keep the skipped positions in the gap table for good, and refuse the tokens that name them | Refuses nobody else, but misses merged tokens. Open ranges now hold back purges, topology changes, the cache and the site's session, so it needs a new kind of range |

@@ -9,5 +9,7 @@
 
 ## An image of the whole machine
 
-Open. Waiting for the other streams after every restart closes it, but a node that cannot catch up then keeps its stream closed. A trial failed `RestartAvailabilityTest.frontierStaysWithinOwnStreamOfPassedReplica` and
-`CompoundFaultTest.showsHandedOffWriteAtOriginThatCatchesUpFromPeersThatHaveClosedItsGap` for that reason. Recommended: wait only under the [condition of the closed stream](w2_old_disk_merged_token.md#an-image-of-the-whole-machine).
+- **Fix:** a restore without a reboot is [detected](w2_old_disk_merged_token.md#what-the-evidence-detects). After a reboot, a stream resumes only once every member has decided the other streams up to where their origins
+  were when they answered (`RebootBarrier`). After a power loss all members would wait for each other's undecided writes, so each first commits its own in a gap that ends one position after them. No requirement takes that position.
+- **Cost:** after a reboot, a node coordinates no write until all members of its shards have caught up that far. Not measured.
+- **Tests:** `MachineImageTest.refusesTargetOfLostRequirementWhoseFrontierNoRunningNodeKnows`, `resumesAllStreamsAfterAPowerLossWithUndecidedWritesAtEveryMember`.

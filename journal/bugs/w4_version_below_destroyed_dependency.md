@@ -12,5 +12,3 @@
 
 - The second write still has the lower version, and no design can prevent that. Let the lost hosts have been ahead by 1 h in one execution and by any larger amount in another. The survivors have the same
   state and inputs in both, and choose the same version. `accept-loss` removes the first write from every causal past, and the fix keeps it from returning.
-- A shard records only its latest acceptance. If the loss is accepted a second time after cluster time has passed the volume's positions, the volume is admitted. Closing this needs the time of the first
-  acceptance under each time origin, in `ShardLoss`.

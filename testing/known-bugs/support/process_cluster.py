@@ -89,6 +89,7 @@ def list_independent_sites(count):
 
 class ProcessCluster:
     image_parts = ("data",)
+    reboots_at_restore = False
 
     def __init__(self, root, topology_text, base_port, nodes_per_site=1):
         self.root = Path(root)
@@ -201,6 +202,14 @@ class ProcessCluster:
         for part in parts or self.image_parts:
             self.delete_directory(name, part)
             self.get_path(name, f"{part}.{label}").rename(self.get_path(name, part))
+        if "started" in (parts or self.image_parts) and self.reboots_at_restore:
+            self.clear_memory(name)
+
+    def clear_memory(self, name):
+        """Deletes the stopped node's copy of its batch counter in shared memory, as a reboot does."""
+        for counter_file in self.get_path(name, "started").glob(f"*-node-{self.get_node(name)['id']}-batches"):
+            for copy in Path("/dev/shm").glob(f"causalkv-*/{counter_file.name}-*"):
+                copy.unlink()
 
     def delete_directory(self, name, part="data"):
         shutil.rmtree(self.get_path(name, part), ignore_errors=True)
@@ -331,6 +340,7 @@ def run_reproduction(detect_violation, topology_text, nodes_per_site=1, **option
     parser.add_argument("--base-port", type=int, default=10000)
     parser.add_argument("--control", action="store_true", help="leave the trigger out")
     parser.add_argument("--machine-image", action="store_true", help="an image has the 'started' directory too")
+    parser.add_argument("--reboot", action="store_true", help="the machine reboots when its image is restored")
     parser.add_argument("--output-directory", help="receives the nodes' logs")
     for name, default in option_defaults.items():
         parser.add_argument("--" + name.replace("_", "-"), type=type(default), default=default)
@@ -339,6 +349,7 @@ def run_reproduction(detect_violation, topology_text, nodes_per_site=1, **option
         with open_cluster(topology_text, arguments.base_port, nodes_per_site, arguments.output_directory) as cluster:
             if arguments.machine_image:
                 cluster.image_parts = ("data", "started")
+            cluster.reboots_at_restore = arguments.reboot
             is_violated = detect_violation(cluster, arguments)
     except Exception:
         traceback.print_exc()

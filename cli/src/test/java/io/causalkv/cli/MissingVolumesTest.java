@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.causalkv.cluster.NodePorts;
 import io.causalkv.monitoring.MonitoringService;
+import io.causalkv.protocol.message.ShardLoss;
 import io.causalkv.server.NodeServer;
 import io.causalkv.server.config.NodeConfig;
 import io.causalkv.server.config.NodeConfigFile;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -129,6 +131,35 @@ class MissingVolumesTest {
         remountVolumes("site1-0", "site2-0");
         waitUntilHealthy();
         assertThat(runCommand("get", "carts/alice").output()).contains("book");
+    }
+
+    @Test
+    void acceptsNoLossThatAppearsWhileTheCommandWaits() throws Exception {
+        startNodes();
+        waitUntilHealthy();
+        stopNodes();
+        Files.move(directory.resolve("data"), directory.resolve("volumes"));
+        startNodes(SITES.subList(0, 2));
+        waitUntilLost();
+
+        // The shard cannot become readable without its third replica.
+        CompletableFuture<CommandResult> result = CompletableFuture.supplyAsync(
+                () -> runCommand("accept-loss", "--all"),
+                command -> Thread.ofVirtual().start(command));
+        waitUntil(() -> getLoss(nodes.getFirst()).acceptedThrough() > 0);
+        startNodes(SITES.subList(2, 3));
+
+        assertThat(result.get().errors()).contains("site3/0 has started");
+        assertThat(result.get().exitStatus()).isEqualTo(1);
+        waitUntilLost();
+        assertThat(runCommand("accept-loss", "--all").exitStatus()).isZero();
+        waitUntilHealthy();
+    }
+
+    private static ShardLoss getLoss(NodeServer node) {
+        return node.queryProtocol(protocol ->
+                        protocol.getDiagnostics().replicas().getFirst().status().loss())
+                .join();
     }
 
     private void remountVolumes(String... names) throws IOException {

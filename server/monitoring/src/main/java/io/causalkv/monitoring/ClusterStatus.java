@@ -71,7 +71,10 @@ public record ClusterStatus(
             Map<NodeState, Integer> nodeCounts,
             @Nullable Load load) {}
 
-    /** A node that is not serving, or that is catching up. */
+    /** A node that is not serving, or that is catching up. {@code awaitedNodes} names those for which it waits after a reboot. */
     public record ProblemNode(
-            String name, NodeState state, @Nullable CatchUp catchUp) {}
+            String name,
+            NodeState state,
+            @Nullable CatchUp catchUp,
+            @Nullable List<String> awaitedNodes) {}
 }

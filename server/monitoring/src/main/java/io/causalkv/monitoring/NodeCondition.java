@@ -35,7 +35,13 @@ record NodeCondition(NodeDiagnostics diagnostics) {
         long rowCount = diagnostics.replicas().stream()
                 .mapToLong(ReplicaDiagnostics::transferredRowCount)
                 .sum();
-        return behindCount == 0 ? null : new CatchUp(shardCount - behindCount, shardCount, rowCount);
+        return behindCount == 0
+                ? null
+                : new CatchUp(
+                        shardCount - behindCount,
+                        shardCount,
+                        rowCount,
+                        diagnostics.collectAwaitedIds().stream().boxed().toList());
     }
 
     int countReplicasBehind() {
@@ -76,6 +82,7 @@ record NodeCondition(NodeDiagnostics diagnostics) {
     private boolean isBehind(ReplicaDiagnostics replica) {
         return !replica.status().isWholeCopy()
                 || replica.status().collecting()
+                || !replica.awaitedIds().isEmpty()
                 || replica.transferSourceId() >= 0
                 || replica.status().streams().stream().anyMatch(stream -> isBehind(stream, diagnostics.frontier()));
     }

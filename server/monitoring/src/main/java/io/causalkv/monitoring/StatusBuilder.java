@@ -9,6 +9,7 @@ import io.causalkv.monitoring.ClusterStatus.Health;
 import io.causalkv.monitoring.ClusterStatus.ProblemNode;
 import io.causalkv.monitoring.ClusterStatus.ProblemShard;
 import io.causalkv.monitoring.ClusterStatus.SiteStatus;
+import io.causalkv.monitoring.NodeSummary.CatchUp;
 import io.causalkv.monitoring.NodeSummary.Control;
 import io.causalkv.monitoring.NodeSummary.Load;
 import io.causalkv.protocol.NodeDiagnostics;
@@ -175,10 +176,17 @@ final class StatusBuilder {
 
     private ProblemNode describeNode(Node node) {
         NodeSummary summary = summaries.get(node.id());
+        CatchUp catchUp = summary == null ? null : summary.catchUp();
         return new ProblemNode(
                 PlacementReport.formatNode(map, node.id()),
                 getState(node.id()),
-                summary == null ? null : summary.catchUp());
+                catchUp,
+                catchUp == null || catchUp.awaitedNodeIds().isEmpty()
+                        ? null
+                        : catchUp.awaitedNodeIds().stream()
+                                .map(id ->
+                                        map.findNode(id) == null ? "node " + id : PlacementReport.formatNode(map, id))
+                                .toList());
     }
 
     /** The frontier of a node that is not serving may be frozen, so its lag counts only if no node is serving. */

@@ -638,6 +638,7 @@ public final class ProtocolNode {
                 catchUp.getSourceId(shardId),
                 catchUp.getRowCount(shardId),
                 replica.getMissingParts(),
-                repair.getLostRanges(shardId).getRangeCount());
+                repair.getLostRanges(shardId).getRangeCount(),
+                replica.getAwaitedIds());
     }
 }

@@ -8,6 +8,8 @@ import io.causalkv.simulator.scenario.ScenarioGenerator;
 import io.causalkv.simulator.scenario.ScenarioKind;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class SeedTest {
     private static final int SEED_COUNT = 300;
@@ -74,13 +76,19 @@ class SeedTest {
         assertThat(report.coverage()).containsKeys("disk.rolled_back", "event.gap_opened");
     }
 
-    @Test
-    void runsSeveralNodesPerSiteOfTheReferenceDeployment() {
+    @ParameterizedTest
+    @EnumSource(
+            mode = EnumSource.Mode.EXCLUDE,
+            names = {"LARGE_CLUSTER", "AGED_CLUSTER"})
+    void findsNoViolationInEachScenario(ScenarioKind kind) {
+        assertThat(runSeeds(kind, 2).violations()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LARGE_CLUSTER", "AGED_CLUSTER"})
+    void runsSeveralNodesPerSiteOfTheReferenceDeployment(ScenarioKind kind) {
         SeedResult result = Simulation.runScenario(
-                0,
-                ScenarioGenerator.drawLargeScenario(0, ScenarioKind.LARGE_CLUSTER, 36),
-                Trace.NONE,
-                MessageFilter.NONE);
+                0, ScenarioGenerator.drawLargeScenario(0, kind, 36), Trace.NONE, MessageFilter.NONE);
 
         assertThat(result.error()).isNull();
     }

@@ -198,26 +198,7 @@ class ShardLossTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void neverOverwritesAWriteSinceTheAcceptanceWithAVolumeWhoseClockWasAhead(boolean restartsFirst) {
-        writer.putValue(MESSAGE);
-        cluster.getCluster().getNodes().forEach(SimulatedNode::killNode);
-        stepWallClocks(3600 * SECOND);
-        cluster.runFor(SECOND);
-        List.of(0, 1, 3, 4).forEach(nodeId -> cluster.getNode(nodeId).startNode());
-        cluster.runFor(8 * SECOND);
-        Version lost = cluster.openSession(0).putValue(MESSAGE);
-        List.of(3, 4).forEach(nodeId -> cluster.getNode(nodeId).killNode());
-        List.of(0, 1).forEach(nodeId -> cluster.getNode(nodeId).killNode());
-        stepWallClocks(-3600 * SECOND);
-        cluster.runFor(SECOND);
-        for (int nodeId : List.of(0, 1)) {
-            cluster.getNode(nodeId).unmountVolume();
-            cluster.getNode(nodeId).replaceHost();
-        }
-        List.of(0, 1, 2, 5).forEach(nodeId -> cluster.getNode(nodeId).startNode());
-        cluster.runFor(15 * SECOND);
-        declareLoss(2, true);
-        Version expected = cluster.openSession(2).putValue(MESSAGE);
-        assertThat(lost.isNewerThan(expected)).isTrue();
+        Version expected = overwriteAfterLossOfVolumesWhoseClocksWereAhead(3600 * SECOND);
         SimulatedNode returning = cluster.getNode(0);
         returning.killNode();
         returning.remountVolume();
@@ -608,6 +589,56 @@ class ShardLossTest {
             cluster.getNode(2).startNode();
         }
         cluster.runFor(15 * SECOND);
+    }
+
+    @Test
+    void neverOverwritesAWriteWithAVolumeWhoseClockWasAheadOfOnlyTheFirstAcceptance() {
+        Version expected = overwriteAfterLossOfVolumesWhoseClocksWereAhead(60 * SECOND);
+        cluster.runFor(70 * SECOND);
+        for (int nodeId : List.of(0, 1)) {
+            cluster.getNode(nodeId).killNode();
+            cluster.getNode(nodeId).wipeDisk();
+        }
+        List.of(0, 1).forEach(nodeId -> cluster.getNode(nodeId).startNode());
+        cluster.runFor(5 * SECOND);
+        declareLoss(2, true);
+        SimulatedNode returning = cluster.getNode(0);
+        returning.killNode();
+        returning.remountVolume();
+        returning.startNode();
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> cluster.runFor(15 * SECOND))
+                .withMessageContaining("would overwrite those written since");
+
+        returning.killNode();
+        cluster.runFor(15 * SECOND);
+        assertThat(cluster.getNode(2).findRow(MESSAGE)).extracting(Row::version).isEqualTo(expected);
+    }
+
+    /** Returns the version that replaces, after an acceptance, a higher one on the unmounted volumes of nodes 0 and 1. */
+    private Version overwriteAfterLossOfVolumesWhoseClocksWereAhead(long aheadMicros) {
+        writer.putValue(MESSAGE);
+        cluster.getCluster().getNodes().forEach(SimulatedNode::killNode);
+        stepWallClocks(aheadMicros);
+        cluster.runFor(SECOND);
+        List.of(0, 1, 3, 4).forEach(nodeId -> cluster.getNode(nodeId).startNode());
+        cluster.runFor(8 * SECOND);
+        Version lost = cluster.openSession(0).putValue(MESSAGE);
+        List.of(3, 4).forEach(nodeId -> cluster.getNode(nodeId).killNode());
+        List.of(0, 1).forEach(nodeId -> cluster.getNode(nodeId).killNode());
+        stepWallClocks(-aheadMicros);
+        cluster.runFor(SECOND);
+        for (int nodeId : List.of(0, 1)) {
+            cluster.getNode(nodeId).unmountVolume();
+            cluster.getNode(nodeId).replaceHost();
+        }
+        List.of(0, 1, 2, 5).forEach(nodeId -> cluster.getNode(nodeId).startNode());
+        cluster.runFor(15 * SECOND);
+        declareLoss(2, true);
+        Version expected = cluster.openSession(2).putValue(MESSAGE);
+        assertThat(lost.isNewerThan(expected)).isTrue();
+        return expected;
     }
 
     private void declareLoss(int nodeId, boolean accepted) {

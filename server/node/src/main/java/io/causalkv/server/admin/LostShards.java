@@ -2,7 +2,6 @@ package io.causalkv.server.admin;
 
 import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.core.map.ClusterMap;
-import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
 import io.causalkv.protocol.ShardCondition;
 import io.causalkv.server.admin.LossCommand.Declaration;
@@ -10,11 +9,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Gatherers;
 
 /**
  * Finds the shards that may have lost acknowledged writes, and ends their refusals. Nodes that do not answer learn the
@@ -23,13 +20,17 @@ import java.util.stream.Gatherers;
  * @param connector opens connections with the admin right on all keyspaces
  */
 public record LostShards(ClusterMap map, Function<Node, NodeConnection> connector) {
-    private static final int MAX_CONCURRENT_NODES = 64;
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
     /** Returns the shards that any reachable node reports as lost, in ascending order. */
     public List<Integer> listShardIds() throws IOException {
-        return sendDeclaration(map.getNodes(), new Declaration(false, List.of())).stream()
+        return LossMembers.callNodes(map.getNodes(), node -> {
+                    try (AdminClient admin = AdminClient.connect(connector.apply(node))) {
+                        return admin.fetchShardConditions();
+                    }
+                })
+                .stream()
                 .filter(ShardCondition::lost)
                 .map(ShardCondition::shardId)
                 .distinct()
@@ -56,15 +57,19 @@ public record LostShards(ClusterMap map, Function<Node, NodeConnection> connecto
 
     private void declareUntil(Declaration declaration, Predicate<List<ShardCondition>> isDone, String problem)
             throws IOException {
-        List<Node> members = declaration.shardIds().stream()
-                .flatMap(shardId -> map.getShards().get(shardId).members().stream())
-                .filter(Member::isParticipant)
-                .map(member -> map.getNode(member.nodeId()))
-                .distinct()
-                .toList();
+        try (var members = new LossMembers(map, connector, declaration.shardIds())) {
+            repeatDeclaration(members, declaration, isDone, problem);
+        }
+    }
+
+    /** Replicas notice a loss at different times, so one declaration may not suffice. */
+    private static void repeatDeclaration(
+            LossMembers members, Declaration declaration, Predicate<List<ShardCondition>> isDone, String problem)
+            throws IOException {
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         while (true) {
-            List<ShardCondition> conditions = sendDeclaration(members, declaration);
+            members.checkLossUnchanged();
+            List<ShardCondition> conditions = members.sendDeclaration(declaration);
             List<Integer> pendingIds = declaration.shardIds().stream()
                     .filter(shardId -> !isDone.test(conditions.stream()
                             .filter(condition -> condition.shardId() == shardId)
@@ -80,25 +85,5 @@ public record LostShards(ClusterMap map, Function<Node, NodeConnection> connecto
             }
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
         }
-    }
-
-    /** Returns the conditions at the nodes that answer, and throws if none of them does. */
-    private List<ShardCondition> sendDeclaration(List<Node> nodes, Declaration declaration) throws IOException {
-        var failures = new ConcurrentLinkedQueue<IOException>();
-        List<ShardCondition> conditions = nodes.stream()
-                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_NODES, node -> {
-                    try (AdminClient admin = AdminClient.connect(connector.apply(node))) {
-                        return admin.declareLoss(declaration);
-                    } catch (IOException e) {
-                        failures.add(e);
-                        return List.<ShardCondition>of();
-                    }
-                }))
-                .flatMap(List::stream)
-                .toList();
-        if (!nodes.isEmpty() && failures.size() == nodes.size()) {
-            throw failures.remove();
-        }
-        return conditions;
     }
 }

@@ -1,7 +1,9 @@
 package io.causalkv.protocol.message;
 
 import static io.causalkv.core.wire.Fields.createMalformed;
+import static io.causalkv.core.wire.Fields.readList;
 import static io.causalkv.core.wire.Fields.readVarLong;
+import static io.causalkv.core.wire.Fields.writeList;
 import static io.causalkv.core.wire.Fields.writeVarLong;
 
 import io.causalkv.core.wire.ContextCodec;
@@ -25,6 +27,8 @@ final class ReplicaStateFields {
     private static final int INITIALIZED_BIT = 1;
     private static final int LOSS_BIT = 2;
     private static final int MISSING_ROWS_BIT = 4;
+    /** Set in the number of the remount phase if {@link ShardLoss#acceptances} follow. */
+    private static final int ACCEPTANCES_BIT = 0x80;
 
     /** Fields that share a byte. With no loss and all rows, that byte is the boolean {@code initialized} of format 1. */
     record CopyState(boolean initialized, ShardLoss loss, boolean hasAllRows) {}
@@ -36,11 +40,10 @@ final class ReplicaStateFields {
     }
 
     static ReplicaPhase readPhase(ByteBuf input) {
-        return readElement(input, PHASES);
+        return getElement(input.readUnsignedByte(), PHASES);
     }
 
-    private static <T> T readElement(ByteBuf input, List<T> phases) {
-        int number = input.readUnsignedByte();
+    private static <T> T getElement(int number, List<T> phases) {
         if (number >= phases.size()) {
             throw createMalformed("unknown replica phase " + number);
         }
@@ -53,18 +56,29 @@ final class ReplicaStateFields {
         writeVarLong(output, loss.acceptedThrough());
         writeVarLong(output, loss.offeredAtMicros());
         writeVarLong(output, loss.suspectedThrough());
-        output.writeByte(REMOUNT_PHASES.indexOf(loss.remount().phase()));
+        output.writeByte(REMOUNT_PHASES.indexOf(loss.remount().phase())
+                | (loss.acceptances().isEmpty() ? 0 : ACCEPTANCES_BIT));
         ContextCodec.writeNodeSet(output, loss.remount().lackedOriginIds());
+        if (!loss.acceptances().isEmpty()) {
+            writeList(output, loss.acceptances(), ByteBuf::writeLong);
+        }
     }
 
     static ShardLoss readLoss(ByteBuf input) {
+        long fromPosition = readVarLong(input);
+        long recordedThrough = readVarLong(input);
+        long acceptedThrough = readVarLong(input);
+        long offeredAtMicros = readVarLong(input);
+        long suspectedThrough = readVarLong(input);
+        int bits = input.readUnsignedByte();
         return new ShardLoss(
-                readVarLong(input),
-                readVarLong(input),
-                readVarLong(input),
-                readVarLong(input),
-                readVarLong(input),
-                new Remount(readElement(input, REMOUNT_PHASES), ContextCodec.readNodeSet(input)));
+                fromPosition,
+                recordedThrough,
+                acceptedThrough,
+                offeredAtMicros,
+                suspectedThrough,
+                new Remount(getElement(bits & ~ACCEPTANCES_BIT, REMOUNT_PHASES), ContextCodec.readNodeSet(input)),
+                (bits & ACCEPTANCES_BIT) == 0 ? List.of() : readList(input, ByteBuf::readLong));
     }
 
     static void writeCopyState(ByteBuf output, boolean initialized, ShardLoss loss, boolean hasAllRows) {

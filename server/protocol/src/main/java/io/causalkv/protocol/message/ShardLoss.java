@@ -1,6 +1,8 @@
 package io.causalkv.protocol.message;
 
 import io.causalkv.core.Version;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param suspectedThrough a bound on the writes of two members that this replica has seen without their data, or 0. Their
  *     disks may still return, so it can fall, and does not spread to peers
  * @param remount does not spread either
+ * @param acceptances the latest values of {@code acceptedThrough}, in ascending order. Empty below {@link #ACCEPTANCES_FEATURE_LEVEL}
  */
 public record ShardLoss(
         long fromPosition,
@@ -21,8 +24,23 @@ public record ShardLoss(
         long acceptedThrough,
         long offeredAtMicros,
         long suspectedThrough,
-        Remount remount) {
-    public static final ShardLoss NONE = new ShardLoss(0, 0, 0, 0, 0, Remount.NONE);
+        Remount remount,
+        List<Long> acceptances) {
+    public static final ShardLoss NONE = new ShardLoss(0, 0, 0, 0, 0, Remount.NONE, List.of());
+    public static final int ACCEPTANCES_FEATURE_LEVEL = 3;
+
+    static final int MAX_ACCEPTANCE_COUNT = 64;
+
+    /** Returns a lower bound on the first acceptance above {@code position}, which must be below {@link #acceptedThrough}. */
+    public long findAcceptanceAfter(long position) {
+        if (acceptances.size() == MAX_ACCEPTANCE_COUNT && acceptances.getFirst() > position) {
+            return position;
+        }
+        return acceptances.stream()
+                .filter(accepted -> accepted > position)
+                .findFirst()
+                .orElse(acceptedThrough);
+    }
 
     /** Returns whether a loss is recorded or suspected, and not accepted. */
     public boolean isOpen() {
@@ -47,7 +65,8 @@ public record ShardLoss(
     public boolean includes(ShardLoss other) {
         return recordedThrough >= other.recordedThrough
                 && acceptedThrough >= other.acceptedThrough
-                && offeredAtMicros >= other.offeredAtMicros;
+                && offeredAtMicros >= other.offeredAtMicros
+                && uniteAcceptances(other.acceptances).equals(acceptances);
     }
 
     /** Adds what another replica has recorded, accepted and offered. */
@@ -58,7 +77,8 @@ public record ShardLoss(
                 Math.max(acceptedThrough, other.acceptedThrough),
                 Math.max(offeredAtMicros, other.offeredAtMicros),
                 suspectedThrough,
-                getRemountAfter(other.recordedThrough));
+                getRemountAfter(other.recordedThrough),
+                uniteAcceptances(other.acceptances));
     }
 
     /** Adds the positions in {@code (startPosition, endPosition]} to the recorded loss. */
@@ -69,25 +89,56 @@ public record ShardLoss(
                 acceptedThrough,
                 offeredAtMicros,
                 suspectedThrough,
-                getRemountAfter(endPosition));
+                getRemountAfter(endPosition),
+                acceptances);
     }
 
-    public ShardLoss acceptRecordedRange() {
+    public ShardLoss acceptRecordedRange(int featureLevel) {
+        List<Long> added = featureLevel < ACCEPTANCES_FEATURE_LEVEL
+                ? List.of()
+                : Stream.of(acceptedThrough, recordedThrough)
+                        .filter(position -> position > 0)
+                        .toList();
         return new ShardLoss(
-                fromPosition, recordedThrough, recordedThrough, offeredAtMicros, suspectedThrough, remount);
+                fromPosition,
+                recordedThrough,
+                recordedThrough,
+                offeredAtMicros,
+                suspectedThrough,
+                remount,
+                uniteAcceptances(added));
     }
 
     public ShardLoss withOfferedAt(long timeMicros) {
-        return new ShardLoss(fromPosition, recordedThrough, acceptedThrough, timeMicros, suspectedThrough, remount);
+        return new ShardLoss(
+                fromPosition, recordedThrough, acceptedThrough, timeMicros, suspectedThrough, remount, acceptances);
     }
 
     public ShardLoss withSuspectedThrough(long position) {
-        return new ShardLoss(fromPosition, recordedThrough, acceptedThrough, offeredAtMicros, position, remount);
+        return new ShardLoss(
+                fromPosition, recordedThrough, acceptedThrough, offeredAtMicros, position, remount, acceptances);
     }
 
     public ShardLoss withRemount(Remount changed) {
         return new ShardLoss(
-                fromPosition, recordedThrough, acceptedThrough, offeredAtMicros, suspectedThrough, changed);
+                fromPosition,
+                recordedThrough,
+                acceptedThrough,
+                offeredAtMicros,
+                suspectedThrough,
+                changed,
+                acceptances);
+    }
+
+    private List<Long> uniteAcceptances(List<Long> added) {
+        if (added.isEmpty() || added.equals(acceptances)) {
+            return acceptances;
+        }
+        List<Long> united = Stream.concat(acceptances.stream(), added.stream())
+                .distinct()
+                .sorted()
+                .toList();
+        return united.subList(Math.max(0, united.size() - MAX_ACCEPTANCE_COUNT), united.size());
     }
 
     /** Returns {@link #remount} as it is once the replica knows of a loss that is recorded up to {@code position}. */

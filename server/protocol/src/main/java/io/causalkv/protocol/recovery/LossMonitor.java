@@ -111,7 +111,11 @@ public final class LossMonitor {
         ShardLoss loss = extendLoss(
                 replica,
                 Math.max(node.clock().getTimeMicros(), getCurrentLoss(replica).getEndPosition()));
-        stageLoss(replica, accepted ? loss.acceptRecordedRange() : loss);
+        stageLoss(
+                replica,
+                accepted
+                        ? loss.acceptRecordedRange(node.getMap().getProperties().featureLevel())
+                        : loss);
     }
 
     /** Records that writes which the replica lacks may be lost, up to {@code endPosition}. */

@@ -24,7 +24,7 @@ import java.util.Map;
  */
 record RemountRecovery(LocalNode node, Replica replica, Map<Integer, ReplicaStatus> statuses) {
     /**
-     * Stops a node whose disk returns after the acceptance in {@code peerLoss}, with positions above it. Cluster time has then
+     * Stops a node whose disk returns after acceptances in {@code peerLoss}, with positions above the first. Cluster time has then
      * been used twice, and the disk's versions would win over those that were written since. No peer has copied them yet,
      * because it needs the echo of the status that carries {@code peerLoss}.
      *
@@ -39,10 +39,11 @@ record RemountRecovery(LocalNode node, Replica replica, Map<Integer, ReplicaStat
             return;
         }
         long position = own.getReceived();
-        if (position > peerLoss.acceptedThrough() && position != Watermarks.SEALED) {
+        long acceptance = peerLoss.findAcceptanceAfter(replica.getLoss().acceptedThrough());
+        if (position > acceptance && position != Watermarks.SEALED) {
             throw new ConflictingDiskException(
                     "the loss of shard " + replica.getShard().id() + " was accepted at cluster time "
-                            + Instant.EPOCH.plus(peerLoss.acceptedThrough(), ChronoUnit.MICROS)
+                            + Instant.EPOCH.plus(acceptance, ChronoUnit.MICROS)
                             + ", but this data directory was in use until "
                             + Instant.EPOCH.plus(position, ChronoUnit.MICROS)
                             + " by clocks that were ahead, so its values would overwrite those written since; start the node with the directory"

@@ -44,8 +44,8 @@ class CodecTest {
             List.of(
                     new Row(KEY, new Version(600, 8), new byte[] {3}, 650, List.of(DOT)),
                     new Row(KEY, new Version(601, 9), null, 651, List.of())));
-    private static final ShardLoss LOSS =
-            new ShardLoss(100, 300, 200, 350, 400, new Remount(Remount.Phase.OFFERED, NodeSet.of(2, 70)));
+    private static final ShardLoss LOSS = new ShardLoss(
+            100, 300, 200, 350, 400, new Remount(Remount.Phase.OFFERED, NodeSet.of(2, 70)), List.of(150L, 200L));
     private static final TransferEnd END = new TransferEnd(List.of(FROM, TO), true, 300, LOSS);
     private static final MissingRows MISSING =
             new MissingRows(LocatorRanges.between(64, 900), List.of(new SettledBound(1, 2)));

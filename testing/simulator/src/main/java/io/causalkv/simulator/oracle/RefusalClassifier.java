@@ -4,6 +4,7 @@ import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.message.Entry;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
@@ -50,20 +51,32 @@ record RefusalClassifier(SimulatedCluster cluster, WriteLedger ledger, FaultHist
         return cluster.getReplicas(key).stream().filter(faults::isHealthy).toList();
     }
 
-    /** Returns whether the healthy replicas that no topology change has replaced span two groups. */
+    /** Returns whether the healthy replicas that no topology change has replaced span two groups, and one may coordinate. */
     boolean isWritable(Key key) {
         return isWritableAt(key, Long.MAX_VALUE);
     }
 
     /** As {@link #isWritable}, but without the members whose activation takes effect after {@code position}. */
     boolean isWritableAt(Key key, long position) {
-        return cluster.spansTwoGroups(
-                cluster.getShard(key).members().stream()
-                        .filter(member -> member.isActive() && member.startPosition() <= position)
-                        .map(member -> cluster.getNode(member.nodeId()))
-                        .filter(faults::isHealthy)
-                        .toList(),
-                cluster.getMap().getEpoch());
+        List<SimulatedNode> survivors = cluster.getShard(key).members().stream()
+                .filter(member -> member.isActive() && member.startPosition() <= position)
+                .map(member -> cluster.getNode(member.nodeId()))
+                .filter(faults::isHealthy)
+                .toList();
+        return cluster.spansTwoGroups(survivors, cluster.getMap().getEpoch())
+                && !survivors.stream().allMatch(this::awaitsFailedMember);
+    }
+
+    /** Returns whether {@code node} has rebooted, and has not resumed its stream in a shard that has a failed member. */
+    private boolean awaitsFailedMember(SimulatedNode node) {
+        if (!node.isRunning()) {
+            return false;
+        }
+        List<Shard> shards = node.getProtocol().getMap().getShards();
+        return node.getProtocol().getDiagnostics().replicas().stream()
+                .filter(replica -> !replica.awaitedIds().isEmpty())
+                .flatMap(replica -> shards.get(replica.status().shardId()).members().stream())
+                .anyMatch(member -> member.isParticipant() && !faults.isHealthy(cluster.getNode(member.nodeId())));
     }
 
     private boolean dependsOnWriteInPartition(Context token, Key key) {
