@@ -213,7 +213,7 @@ newer disk, and a row that a newer unsettled write had superseded.
 
 ### Not fixed
 
-At 3fa9016, 17 of 600,000 seeds failed, and at ca5c0a6 [46](../docs/verification.md#the-simulators-result). The counts are not comparable:
+At 3fa9016, 17 of 600,000 seeds failed, and at ca5c0a6 46. The counts are not comparable:
 the first run judged availability and visibility during faults only in the outage scenarios.
 
 - **An old disk that nothing reachable exposes** still gives wrong answers in [three cases](restart-gaps.md#what-remains).
