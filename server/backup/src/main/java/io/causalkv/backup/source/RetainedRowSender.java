@@ -1,6 +1,8 @@
 package io.causalkv.backup.source;
 
+import io.causalkv.client.model.CausalKvException;
 import io.causalkv.client.transport.NodeConnection;
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
@@ -16,7 +18,12 @@ import io.causalkv.server.NodeContext;
 import io.causalkv.server.admin.AdminClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -25,6 +32,17 @@ final class RetainedRowSender {
     private static final int BATCH_BYTES = 128 << 10;
     private static final int MAX_ATTEMPT_COUNT = 60;
     private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+    private static final Set<ErrorCode> ROW_ERRORS = EnumSet.of(
+            ErrorCode.INVALID_REQUEST,
+            ErrorCode.UNKNOWN_HOME,
+            ErrorCode.UNKNOWN_KEYSPACE,
+            ErrorCode.KEY_TOO_LARGE,
+            ErrorCode.VALUE_TOO_LARGE,
+            ErrorCode.TOKEN_INVALID,
+            ErrorCode.TOKEN_FROM_FUTURE,
+            ErrorCode.TOO_MANY_DEPENDENCIES,
+            ErrorCode.CONTEXT_EXCEEDS_CAP,
+            ErrorCode.VERSION_AHEAD);
 
     private final NodeContext node;
     private final LossExtent extent;
@@ -42,21 +60,32 @@ final class RetainedRowSender {
                 .toList();
     }
 
-    /** Returns the number of rows that it has written. */
+    /** Returns the number of rows that it has written. If a row is refused, it writes all others before it throws. */
     long sendRows() throws IOException, InterruptedException {
         RowCursor cursor =
                 AdminClient.awaitResult(node.queryProtocol(protocol -> protocol.openRowCursor(extent.shardId())));
         try {
             long rowCount = 0;
+            long refusedCount = 0;
+            IOException lastRefusal = null;
             for (List<Row> rows = readRows(cursor); !rows.isEmpty(); rows = readRows(cursor)) {
                 // Below the horizon every member has the row or a newer one, or has purged the delete that followed it.
                 List<Row> recentRows = rows.stream()
                         .filter(row -> row.version().timestamp() > extent.purgeHorizon())
                         .toList();
                 if (!recentRows.isEmpty()) {
-                    sendBatch(recentRows);
+                    for (IOException refusal : sendBatch(recentRows, members.size(), this::attemptWrites)) {
+                        lastRefusal = refusal;
+                        refusedCount++;
+                    }
                 }
                 rowCount += recentRows.size();
+            }
+            if (lastRefusal != null) {
+                throw new IOException(
+                        refusedCount + " of " + rowCount + " rows were refused, and the others written: "
+                                + lastRefusal.getMessage(),
+                        lastRefusal);
             }
             return rowCount;
         } finally {
@@ -70,21 +99,50 @@ final class RetainedRowSender {
         return AdminClient.awaitResult(rows);
     }
 
-    /** Moves on to the next member after each failure. */
-    private void sendBatch(List<Row> rows) throws IOException, InterruptedException {
-        for (int attemptCount = 1; ; attemptCount++) {
-            try (NodeConnection member = connector.apply(members.get(failureCount % members.size()))) {
-                AdminClient.awaitResult(CompletableFuture.allOf(
-                        rows.stream().map(row -> sendRow(member, row)).toArray(CompletableFuture<?>[]::new)));
-                return;
-            } catch (IOException exception) {
-                if (attemptCount == MAX_ATTEMPT_COUNT) {
-                    throw exception;
+    /** Returns the failures of {@code rows}. Each attempt goes to the next member if the last had any. */
+    private Map<Row, IOException> attemptWrites(List<Row> rows) {
+        var failures = new LinkedHashMap<Row, IOException>();
+        try (NodeConnection member = connector.apply(members.get(failureCount % members.size()))) {
+            List<CompletableFuture<Reply.Done>> replies =
+                    rows.stream().map(row -> sendRow(member, row)).toList();
+            for (int index = 0; index < rows.size(); index++) {
+                try {
+                    AdminClient.awaitResult(replies.get(index));
+                } catch (IOException exception) {
+                    failures.put(rows.get(index), exception);
                 }
-                failureCount++;
-                Thread.sleep(RETRY_DELAY);
             }
         }
+        failureCount += failures.isEmpty() ? 0 : 1;
+        return failures;
+    }
+
+    /**
+     * Repeats {@code attempt} for the rows that have failed, and returns the refusals that are caused by their rows.
+     *
+     * @throws IOException if another failure persists, which would affect the later batches too
+     */
+    static List<IOException> sendBatch(
+            List<Row> rows, int memberCount, Function<List<Row>, Map<Row, IOException>> attempt)
+            throws IOException, InterruptedException {
+        Map<Row, IOException> failures = attempt.apply(rows);
+        for (int attemptCount = 1; !failures.isEmpty(); attemptCount++) {
+            Optional<IOException> generalFailure = failures.values().stream()
+                    .filter(failure -> !isCausedByRow(failure))
+                    .findFirst();
+            if (generalFailure.isEmpty() && attemptCount >= memberCount) {
+                break;
+            } else if (generalFailure.isPresent() && attemptCount >= MAX_ATTEMPT_COUNT) {
+                throw generalFailure.get();
+            }
+            Thread.sleep(RETRY_DELAY);
+            failures = attempt.apply(List.copyOf(failures.keySet()));
+        }
+        return List.copyOf(failures.values());
+    }
+
+    private static boolean isCausedByRow(IOException failure) {
+        return failure.getCause() instanceof CausalKvException refusal && ROW_ERRORS.contains(refusal.getCode());
     }
 
     private static CompletableFuture<Reply.Done> sendRow(NodeConnection member, Row row) {
