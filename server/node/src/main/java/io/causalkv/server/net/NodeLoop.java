@@ -47,6 +47,7 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
     private long wakeUpNanos = IDLE_NANOS;
     private long iterationStartNanos = -1;
     private long pollIntervalNanos;
+    private long taskDeadlineNanos = Long.MAX_VALUE;
 
     public NodeLoop(String threadName, IoHandlerFactory handlerFactory) {
         super(null, new DefaultThreadFactory(threadName), handlerFactory);
@@ -168,6 +169,12 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
         ioHandler().prepareToDestroy();
     }
 
+    /** Netty checks its budget only after every 64 tasks. Each guarded task refreshes the time, so this checks after each. */
+    @Override
+    protected @Nullable Runnable pollTask() {
+        return nowNanos > taskDeadlineNanos ? null : super.pollTask();
+    }
+
     /** A method of its own, because the JVM interprets the endless loop of {@link #run} for minutes. */
     private void runIteration(WaitContext waitContext) {
         iterationStartNanos = -1;
@@ -178,7 +185,10 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
 
         runGuarded(collectCompletions);
         // Tasks get as much time as the sockets took, or a loop that is short of CPU time would starve them.
-        runAllTasks(Math.max(TASK_BUDGET_NANOS, iterationStartNanos < 0 ? 0 : nowNanos - iterationStartNanos));
+        long budgetNanos = Math.max(TASK_BUDGET_NANOS, iterationStartNanos < 0 ? 0 : nowNanos - iterationStartNanos);
+        taskDeadlineNanos = nowNanos + budgetNanos;
+        runAllTasks(budgetNanos);
+        taskDeadlineNanos = Long.MAX_VALUE;
         runStage();
         sleepUntilNextPoll();
     }
@@ -203,12 +213,14 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
     /** Runs an iteration without the sockets and the timers, whose work should accumulate until the next poll. */
     private void runQueuedTasks() {
 
+        taskDeadlineNanos = nowNanos + TASK_BUDGET_NANOS;
         for (int count = pendingTasks(); count > 0; count--) {
             Runnable task = pollTask();
             if (task != null) {
                 safeExecute(task);
             }
         }
+        taskDeadlineNanos = Long.MAX_VALUE;
         runStage();
     }
 

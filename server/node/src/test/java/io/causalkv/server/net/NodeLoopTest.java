@@ -3,9 +3,11 @@ package io.causalkv.server.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.local.LocalIoHandler;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class NodeLoopTest {
@@ -29,6 +31,33 @@ class NodeLoopTest {
         });
 
         assertThat(stageRunsAfterTask.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
+        loop.stopLoop();
+    }
+
+    @Test
+    void runsTheStageBetweenSlowTasks() throws Exception {
+        var loop = new NodeLoop("loop", LocalIoHandler.newFactory());
+        var taskCount = new AtomicInteger();
+        var countAtFirstStage = new CompletableFuture<Integer>();
+        loop.execute(() -> {
+            loop.setStage(startNanos -> {
+                if (taskCount.get() > 0) {
+                    countAtFirstStage.complete(taskCount.get());
+                }
+                return startNanos + HOUR_NANOS;
+            });
+            for (int index = 0; index < 20; index++) {
+                loop.createGuardedExecutor().execute(() -> {
+                    long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(10);
+                    while (System.nanoTime() < endNanos) {
+                        Thread.onSpinWait();
+                    }
+                    taskCount.incrementAndGet();
+                });
+            }
+        });
+
+        assertThat(countAtFirstStage.get(1, TimeUnit.MINUTES)).isLessThanOrEqualTo(2);
         loop.stopLoop();
     }
 }

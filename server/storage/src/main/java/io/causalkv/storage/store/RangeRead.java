@@ -3,7 +3,6 @@ package io.causalkv.storage.store;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.protocol.host.VersionStore.RowPage;
-import io.causalkv.protocol.message.Row;
 import io.causalkv.storage.engine.Engine;
 import java.io.IOException;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.function.Consumer;
 
 /** The read of one page of a scan. */
 final class RangeRead implements ReadScheduler.Read {
+    private static final int ROW_OVERHEAD_BYTES = 200;
     private static final RowPage EMPTY_PAGE = new RowPage(List.of(), null);
 
     private final Engine engine;
@@ -51,9 +51,16 @@ final class RangeRead implements ReadScheduler.Read {
         return executed;
     }
 
+    /** Returns the heap of {@code page}. A bound on it also bounds the event loop's time for pages of small rows. */
+    static long countBytes(RowPage page) {
+        return page.rows().stream()
+                .mapToLong(row -> ROW_OVERHEAD_BYTES + row.getByteCount())
+                .sum();
+    }
+
     @Override
     public long getByteCount() {
-        return page.rows().stream().mapToLong(Row::getByteCount).sum();
+        return countBytes(page);
     }
 
     @Override
