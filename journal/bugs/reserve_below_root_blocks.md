@@ -1,17 +1,10 @@
-# On default ext4, the reserve does not start an unprivileged node on a volume that root has filled
+# An unprivileged node did not start on an ext4 volume that root had filled
 
 - **Found by:** an independent tester (a model), on node processes.
-- **Status:** open. No fix has been tried yet.
-- **Trigger:** the node runs as an unprivileged user, as the systemd unit and the Dockerfile do. Its volume has the default of `mkfs.ext4`: 5% of the
-  blocks are reserved for root. A process of root (a log, a backup copy) fills the volume. The node is restarted. The earlier script used `mkfs.ext4
-  -m0` and a node of root.
-- **Expected:** it starts and serves reads, as it did before the restart. **Got:** six of six starts exit 1 with `MANIFEST-0000NN: No space left on
-  device`. Each of the first four releases 20 MiB to no effect, so `Restart=always` would use up the reserve in about 15 s. No data is lost.
-- **Runs:** 3 of 3, on a volume of 4 GiB. Control (the filler stops when `f_bavail` is 0): 0 of 1. **c407f588:** has no reserve, and does not start on
-  any full volume (storage/full_disk_restart).
-- **Cause:** `SpaceReserve.releaseForStart` (SpaceReserve.java:46-51) takes `getUsableSpace() == 0` for a deficit of zero. The released blocks first
-  refill root's share (205 MiB here, 50 GB of 1 TB), so the user can still allocate nothing. On volumes above 1.6 GiB that share exceeds the whole
-  reserve.
-- **Fix to try:** releasing blocks cannot cover this. Serve from a read-only store until space returns, or require `mkfs.ext4 -m0` (`tune2fs -m0`) or
-  XFS in docs/deployment.md and state the limit. Stop truncating if a release does not raise the usable space.
-- **Test:** `testing/known-bugs/run reserve_below_root_blocks`, which is expected to fail.
+- **How it showed:** six of six starts exited with `MANIFEST-0000NN: No space left on device`.
+- **Cause:** the blocks that the reserve released first refilled root's share of 5%, so the node's user could still allocate nothing.
+- **Fix:** if RocksDB cannot be opened for writes for lack of space, it is opened read-only. The first write waits for 4 MiB of free space, and reopens it.
+- **Also fixed,** from reading: the reserve was released before the identity check, refilled before the store had opened, and never
+  reallocated if a copy had made it sparse.
+- **Cost:** none while there is space. Each such start still releases a quarter of the reserve, which is refilled later.
+- **Test:** `FullVolumeStartTest`, `SpaceReserveTest.allocatesTheBlocksOfASparseCopy`. The order of the refill has no test.

@@ -58,20 +58,29 @@ final class DataDirectory implements AutoCloseable {
         return root.resolve("reserve");
     }
 
+    /** Throws if the directory has data that may not belong to this node. Changes nothing. */
+    void checkOwner(long clusterId, int nodeId) throws IOException {
+        String expected = formatIdentity(clusterId, nodeId);
+        if (hasIdentityFile()) {
+            checkIdentity(expected);
+        } else if ((Files.exists(getLogPath()) || Files.exists(getStorePath()))
+                // The pending identity file marks a creation that was interrupted, and so holds no data.
+                && !Files.exists(Disk.getTemporaryPath(getIdentityPath()))) {
+            throw createIdentityFailure(expected);
+        }
+    }
+
     /** Creates the contents if there are none, and otherwise checks that they belong to this node. */
     void prepareContents(long clusterId, int nodeId, StorageConfig config, Disk disk) throws IOException {
-        String expected = "format_version=%s\ncluster_id=%s\nnode_id=%s\n".formatted(FORMAT_VERSION, clusterId, nodeId);
+        checkOwner(clusterId, nodeId);
+        String expected = formatIdentity(clusterId, nodeId);
         Path pendingIdentity = Disk.getTemporaryPath(getIdentityPath());
-        if (Files.exists(getIdentityPath()) || Files.exists(getIdentityCopyPath())) {
-            checkIdentity(expected);
+        if (hasIdentityFile()) {
+            restoreIdentityFiles();
             return;
         }
         for (Path path : List.of(getLogPath(), getStorePath())) {
             if (Files.exists(path)) {
-                // The pending identity file marks a creation that was interrupted, and so holds no data.
-                if (!Files.exists(pendingIdentity)) {
-                    throw createIdentityFailure(expected);
-                }
                 Disk.deleteRecursively(path);
             }
         }
@@ -86,7 +95,7 @@ final class DataDirectory implements AutoCloseable {
         Engine.createEngine(getStorePath(), config, disk);
         Disk.syncDirectory(root);
         Disk.renameFile(pendingIdentity, getIdentityPath());
-        checkIdentity(expected);
+        restoreIdentityFiles();
     }
 
     void deleteTemporaryFiles() throws IOException {
@@ -114,11 +123,18 @@ final class DataDirectory implements AutoCloseable {
         return root.resolve("identity.copy");
     }
 
-    /** Checks the first intact one of the identity file and its copy, and restores the other. */
+    private static String formatIdentity(long clusterId, int nodeId) {
+        return "format_version=%s\ncluster_id=%s\nnode_id=%s\n".formatted(FORMAT_VERSION, clusterId, nodeId);
+    }
+
+    private boolean hasIdentityFile() {
+        return Files.exists(getIdentityPath()) || Files.exists(getIdentityCopyPath());
+    }
+
+    /** Checks the first intact one of the identity file and its copy. */
     private void checkIdentity(String expected) throws IOException {
         String original = readIdentity(getIdentityPath());
-        String copy = readIdentity(getIdentityCopyPath());
-        String actual = original != null ? original : copy;
+        String actual = original != null ? original : readIdentity(getIdentityCopyPath());
         if (actual == null) {
             throw createIdentityFailure(expected);
         }
@@ -129,6 +145,12 @@ final class DataDirectory implements AutoCloseable {
                             actual.strip().replace('\n', ' '),
                             expected.strip().replace('\n', ' ')));
         }
+    }
+
+    /** Restores the damaged one of the identity file and its copy from the other. */
+    private void restoreIdentityFiles() throws IOException {
+        String original = readIdentity(getIdentityPath());
+        String copy = readIdentity(getIdentityCopyPath());
         if (original == null) {
             // A copy would pass through the temporary file that marks the directory as empty.
             Disk.renameFile(getIdentityCopyPath(), getIdentityPath());

@@ -22,9 +22,12 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's log and store. docs/storage.md describes the files and the handling of faults. */
 public final class NodeStorage implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeStorage.class);
     private static final Duration MONITOR_INTERVAL = Duration.ofMillis(500);
 
     private final DataDirectory directory;
@@ -54,6 +57,9 @@ public final class NodeStorage implements AutoCloseable {
                 runtime.getMetrics());
         this.store = new CachedStore(engine, config, runtime);
         this.log = new SegmentedLog(directory.getLogPath(), config, runtime, engine::getSequence);
+        store.setClearListener(log::requestErasure);
+        runtime.getDisk().measureFreeSpace();
+        reserve.refillReserve();
         runtime.schedulePeriodicTask("disk-monitor", MONITOR_INTERVAL, () -> {
             runtime.getDisk().measureFreeSpace();
             reserve.refillReserve();
@@ -98,9 +104,11 @@ public final class NodeStorage implements AutoCloseable {
             var fault = new AtomicReference<>(DiskFault.NONE);
             var disk = new Disk(directory, config.minFreeDiskBytes(), () -> faultFilter.apply(fault.get()));
             var reserve = new SpaceReserve(dataDirectory.getReservePath(), config.segmentBytes(), disk);
+            dataDirectory.checkOwner(clusterId, nodeId);
             reserve.releaseForStart();
+            // An earlier attempt may have lacked the space that the reserve has now released.
+            Engine.loadLibrary();
             dataDirectory.prepareContents(clusterId, nodeId, config, disk);
-            reserve.refillReserve();
             return new NodeStorage(
                     dataDirectory, config, new StorageRuntime(disk, loop, failureHandler), reserve, fault);
         } catch (IOException | RuntimeException e) {
@@ -126,7 +134,11 @@ public final class NodeStorage implements AutoCloseable {
 
     /** Does the part of {@link #open} that needs no directory, so that a caller can run it early on another thread. */
     public static void loadEngineLibrary() {
-        Engine.loadLibrary();
+        try {
+            Engine.loadLibrary();
+        } catch (IOException e) {
+            LOGGER.debug("event=library_not_preloaded", e); // The opening tries again, and reports a failure.
+        }
     }
 
     public SegmentedLog getLog() {

@@ -19,6 +19,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -78,26 +81,52 @@ final class LogRecoveryTest {
         }
     }
 
+    /** Each write looks up the injected fault first, so the filter sees the threads that a frozen volume would block. */
+    @Test
+    void submitsNoWriteOnTheLoop() throws IOException {
+        Set<Thread> writingThreads = ConcurrentHashMap.newKeySet();
+        try (var node = new TestNode(directory, TestNode.TINY_CONFIG, fault -> {
+            writingThreads.add(Thread.currentThread());
+            return fault;
+        })) {
+            SegmentedLog log = node.storage.getLog();
+            log.setPolled(true);
+            writingThreads.clear();
+            var durableCount = new AtomicInteger();
+
+            log.appendBatch(
+                    List.of(new LogRecord.FrontierAdvanced(Context.EMPTY, Context.EMPTY)),
+                    durableCount::incrementAndGet);
+            node.waitUntil(() -> {
+                log.collectBatch();
+                return durableCount.get() == 1;
+            });
+
+            assertThat(writingThreads).isNotEmpty().doesNotContain(Thread.currentThread());
+        }
+    }
+
     @Test
     void replaysBatchesThatTheLoopAndTheThreadWroteInTurn() throws IOException {
         var expected = new ArrayList<LogRecord>();
-        int submittedCount = 0;
+        var submittedCount = new AtomicInteger();
         try (var node = new TestNode(directory)) {
             SegmentedLog log = node.storage.getLog();
             log.setPolled(true);
             for (int number = 1; number <= 40; number++) {
                 var record = new LogRecord.FrontierAdvanced(Context.of(0, number), Context.EMPTY);
                 log.appendBatch(List.of(record), () -> expected.add(record));
-                submittedCount += log.hasSubmittedBatch() ? 1 : 0;
                 node.waitUntil(() -> {
+                    boolean wasSubmitted = log.hasSubmittedBatch();
                     log.collectBatch();
+                    submittedCount.addAndGet(wasSubmitted && !log.hasSubmittedBatch() ? 1 : 0);
                     return expected.contains(record);
                 });
             }
         }
 
         // The last frame of each segment needs the thread.
-        assertThat(submittedCount).isBetween(1, 35);
+        assertThat(submittedCount.get()).isBetween(1, 35);
         try (var node = new TestNode(directory)) {
             assertThat(node.replayedRecords).isEqualTo(expected);
         }

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage to the store's files: each row is either intact or in a reported range, and the store stays in use. */
@@ -273,6 +275,65 @@ final class StoreDamageTest {
             assertThat(reportedRanges).isEqualTo(hasCopy ? LocatorRanges.EMPTY : LocatorRanges.FULL);
             assertIntactOutsideReportedRanges(node);
         }
+    }
+
+    /** The rebuild has copied and deleted all old tables, and then the node has crashed. */
+    @ParameterizedTest
+    @ValueSource(strings = {"missing manifest", "truncated manifest", "footer"})
+    void keepsEveryRowIfAnInterruptedRebuildIsDamaged(String damage) throws IOException {
+        writeTables(3);
+        Files.createDirectory(directory.resolve("store.old"));
+        Files.delete(directory.resolve("store/manifest.copy"));
+        Path manifest = listFiles("MANIFEST-").getLast();
+        Path table = listFiles(".sst").getFirst();
+        switch (damage) {
+            case "missing manifest" -> Files.delete(manifest);
+            case "truncated manifest" -> FileDamage.truncateFile(manifest, Files.size(manifest) - 10);
+            default -> FileDamage.flipBit(table, Files.size(table) - 1);
+        }
+
+        try (TestNode node = openNode()) {
+            assertThat(readTimestamps(node)).isEqualTo(expectedTimestamps);
+            assertThat(reportedRanges).isEqualTo(LocatorRanges.FULL);
+        }
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("listSeeds")
+    void reportsEveryRowThatRepeatedDamageOfOneTableLoses(int seed) throws IOException {
+        var random = new Random(seed);
+        writeTables(1);
+        if (random.nextBoolean()) {
+            try (TestNode node = openNode()) {
+                compactTables(node);
+            }
+        }
+        Path table = Collections.max(
+                listFiles(".sst"),
+                Comparator.comparingLong(file -> file.toFile().length()));
+        for (int round = 0; round < 3 && Files.exists(table); round++) {
+            for (int count = random.nextInt(2); count < 2; count++) {
+                byte[] contents = Files.readAllBytes(table);
+                int offset =
+                        contents.length - 1 - random.nextInt(Math.min(contents.length, 64 << (2 * random.nextInt(7))));
+                if (random.nextBoolean()) {
+                    FileDamage.flipBit(table, offset);
+                } else {
+                    Arrays.fill(contents, offset & -512, Math.min(contents.length, (offset & -512) + 512), (byte) 0);
+                    Files.write(table, contents);
+                }
+            }
+            try (TestNode node = openNode()) {
+                assertIntactOutsideReportedRanges(node);
+                listReportedKeys().forEach(key -> writeRow(node, key, expectedTimestamps.get(key)));
+                confirmation.run();
+                node.flushStore();
+            }
+        }
+    }
+
+    static IntStream listSeeds() {
+        return IntStream.range(0, Integer.getInteger("seedCount", 12));
     }
 
     @Test

@@ -9,7 +9,6 @@ import io.causalkv.storage.io.Disk;
 import io.causalkv.storage.io.WritePacer;
 import io.causalkv.storage.table.BatchReader;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,8 +46,15 @@ final class Database implements AutoCloseable {
 
     private static final long MAX_COUNTED_REFRESH_NANOS = 200_000_000;
 
-    static {
-        loadNativeLibrary();
+    private static boolean libraryLoaded;
+
+    /** A write to a database that was opened with {@link Mode#INSPECT}. It has changed nothing. */
+    static final class ReadOnlyException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        ReadOnlyException() {
+            super("the store is read-only, because its volume had no space when it was opened");
+        }
     }
 
     /** An operation on a RocksDB object. */
@@ -90,6 +96,8 @@ final class Database implements AutoCloseable {
 
     private final Path incomingFile;
     private final Disk disk;
+    private final boolean readOnly;
+    private final RangeCompactor compactor;
     private final DatabaseOptions options;
     private final RocksDB database;
     private final BatchReader batchReader;
@@ -99,11 +107,13 @@ final class Database implements AutoCloseable {
     private long nextRefreshNanos = System.nanoTime();
 
     Database(Path directory, StorageConfig config, Disk disk, Mode mode) throws IOException {
+        loadLibrary();
         if (mode != Mode.CREATE && !Files.exists(directory.resolve("CURRENT"))) {
             throw new CorruptStorageException(directory.resolve("CURRENT") + " is missing");
         }
         this.incomingFile = Disk.getTemporaryPath(directory.resolve("incoming"));
         this.disk = disk;
+        this.readOnly = mode == Mode.INSPECT;
         this.options = new DatabaseOptions(config, mode == Mode.CREATE);
         try {
             this.database = mode == Mode.INSPECT
@@ -115,6 +125,7 @@ final class Database implements AutoCloseable {
             options.close();
             throw translateError(e);
         }
+        this.compactor = new RangeCompactor(database);
         this.batchReader = new BatchReader(
                 database::getLiveFilesMetaData, config.indexCacheBytes() / 2, DescriptorLimit.getMaxOpenTables());
     }
@@ -247,13 +258,14 @@ final class Database implements AutoCloseable {
                 result.set(source.applyTo(new TableWriter(writer)));
                 writer.finish();
                 target.ingestExternalFile(List.of(incomingFile.toString()), ingestion);
+                compactor.handleIngestion();
             }
             return target;
         });
         return Objects.requireNonNull(result.get());
     }
 
-    /** Deletes the keys of {@code intervals} durably. */
+    /** Deletes the keys of {@code intervals} durably, and later removes their bytes from the tables. */
     void deleteIntervals(List<KeyInterval> intervals) throws IOException {
         performWrite(target -> {
             try (WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
@@ -265,6 +277,7 @@ final class Database implements AutoCloseable {
             }
             return target;
         });
+        compactor.submitIntervals(intervals);
     }
 
     List<LiveFileMetaData> listTables() {
@@ -307,6 +320,7 @@ final class Database implements AutoCloseable {
     public void close() {
         iterators.forEach(this::closeIterator);
         snapshots.forEach(this::releaseSnapshot);
+        compactor.close();
         batchReader.close();
         database.close();
         options.close();
@@ -322,7 +336,14 @@ final class Database implements AutoCloseable {
         }
     }
 
+    void checkWritable() throws ReadOnlyException {
+        if (readOnly) {
+            throw new ReadOnlyException();
+        }
+    }
+
     private void performWrite(Operation<RocksDB, ?> write) throws IOException {
+        checkWritable();
         disk.performWrite(() -> {
             try {
                 write.applyTo(database);
@@ -365,7 +386,10 @@ final class Database implements AutoCloseable {
     }
 
     /** RocksDB's own loader deletes its copy of the library at a normal exit only, so a killed node would leak it. */
-    private static void loadNativeLibrary() {
+    static synchronized void loadLibrary() throws IOException {
+        if (libraryLoaded) {
+            return;
+        }
         try {
             Path directory = Files.createTempDirectory("causalkv-rocksdb");
             try {
@@ -375,10 +399,8 @@ final class Database implements AutoCloseable {
                 Disk.deleteRecursively(directory);
             }
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot extract the RocksDB library to java.io.tmpdir", e);
+            throw new IOException("cannot extract the RocksDB library to java.io.tmpdir: " + e.getMessage(), e);
         }
+        libraryLoaded = true;
     }
-
-    /** Runs the static initializer, unless it has run. */
-    static void ensureInitialized() {}
 }

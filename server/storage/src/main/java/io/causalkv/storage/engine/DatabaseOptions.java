@@ -21,7 +21,7 @@ final class DatabaseOptions implements AutoCloseable {
     /** The other levels then add a fifth to the last, so live data of 75% of a disk takes 90%. */
     private static final int LEVEL_SIZE_RATIO = 6;
 
-    private static final long MAX_TABLE_BYTES = 256L << 20;
+    static final long MAX_TABLE_BYTES = 256L << 20;
 
     private final Cache blockCache;
     private final BloomFilter filter = new BloomFilter(10);

@@ -149,6 +149,11 @@ public final class Engine implements AutoCloseable {
         database.runWrite(current -> current.ingestTable(table -> writeTable(table, rows, trimPosition, listener)));
     }
 
+    /** Waits for space if the store was opened on a full volume. Its reopening would end the snapshots of cursors. */
+    public void waitUntilWritable() throws IOException {
+        database.runAction(Database::checkWritable);
+    }
+
     public void clearRows(LocatorSet locators) throws IOException {
         database.runWrite(current -> {
             var intervals = new ArrayList<Database.KeyInterval>();
@@ -253,8 +258,8 @@ public final class Engine implements AutoCloseable {
         });
     }
 
-    /** Loads the native library, unless it is loaded. Thread-safe. */
-    public static void loadLibrary() {
-        Database.ensureInitialized();
+    /** Loads the native library, unless it is loaded. A call may succeed after a failed one. Thread-safe. */
+    public static void loadLibrary() throws IOException {
+        Database.loadLibrary();
     }
 }

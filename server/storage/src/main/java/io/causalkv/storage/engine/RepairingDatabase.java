@@ -20,10 +20,13 @@ import org.slf4j.LoggerFactory;
 /**
  * A {@link Database} whose operations do not fail on a damaged table. The first to meet one salvages it, reopens the
  * database, reports what was lost, and starts again. Others continue during the salvage, and wait only for the
- * reopening. Thread-safe.
+ * reopening. On a full volume it is opened read-only, and the first write waits for space and reopens it. Thread-safe.
  */
 final class RepairingDatabase implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RepairingDatabase.class);
+
+    /** The free space at which a read-only database is opened for writes. */
+    private static final long REOPEN_BYTES = 4L << 20;
 
     /** An operation that can start again after it has failed. */
     interface Access<R extends @Nullable Object> {
@@ -35,6 +38,7 @@ final class RepairingDatabase implements AutoCloseable {
         void applyTo(Database database) throws IOException;
     }
 
+    private final Disk disk;
     private final DamageJournal journal;
     private final ManifestCopy manifestCopy;
     private final StoreRecovery recovery;
@@ -51,6 +55,7 @@ final class RepairingDatabase implements AutoCloseable {
 
     RepairingDatabase(Path directory, long minSequence, StorageConfig config, Disk disk, Metrics metrics)
             throws IOException {
+        this.disk = disk;
         journal = new DamageJournal(directory.resolveSibling(directory.getFileName() + ".losses"));
         manifestCopy = new ManifestCopy(directory);
         recovery = new StoreRecovery(directory, config, disk, metrics, journal, manifestCopy);
@@ -79,7 +84,7 @@ final class RepairingDatabase implements AutoCloseable {
     <R extends @Nullable Object> R computeResult(Access<R> access) throws IOException {
         while (true) {
             Database used;
-            CorruptStorageException damage;
+            CorruptStorageException damage = null;
             lock.readLock().lock();
             try {
                 used = database;
@@ -90,11 +95,18 @@ final class RepairingDatabase implements AutoCloseable {
                     return access.applyTo(used);
                 } catch (CorruptStorageException e) {
                     damage = e;
+                } catch (Database.ReadOnlyException e) {
+                    LOGGER.debug("event=store_write_deferred", e);
                 }
             } finally {
                 lock.readLock().unlock();
             }
-            repairDatabase(used, damage);
+            if (damage != null) {
+                repairDatabase(used, damage);
+            } else {
+                disk.waitForSpace(REOPEN_BYTES);
+                reopenDatabase(used, () -> {});
+            }
         }
     }
 
@@ -142,10 +154,17 @@ final class RepairingDatabase implements AutoCloseable {
 
     @SuppressWarnings("ReferenceEquality")
     private synchronized void repairDatabase(Database used, CorruptStorageException damage) throws IOException {
+        if (database == used) {
+            reopenDatabase(used, recovery.prepareSalvage(used, damage));
+        }
+    }
+
+    /** Runs {@code replacement} while the database is closed, unless {@code used} has been replaced already. */
+    @SuppressWarnings("ReferenceEquality")
+    private synchronized void reopenDatabase(Database used, IoTask replacement) throws IOException {
         if (database != used) {
             return;
         }
-        IoTask replacement = recovery.prepareSalvage(used, damage);
         lock.writeLock().lock();
         try {
             close();

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.UUID;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
@@ -17,7 +18,7 @@ import org.rocksdb.SstFileReaderIterator;
 /**
  * Builds a new store from the table files of one that has no usable manifest. Rows are ordered by their versions, so
  * the order of the tables does not matter. Each table is deleted once its rows are durable in the new store, so the
- * rebuild needs the space of one table, and resumes after a crash.
+ * rebuild needs the space of one table, and loses nothing in a crash.
  */
 final class StoreRebuild {
     private final Path directory;
@@ -40,11 +41,13 @@ final class StoreRebuild {
         resumeRebuild();
     }
 
-    /** Does nothing unless a rebuild has begun. */
+    boolean isInterrupted() {
+        return Files.exists(oldDirectory);
+    }
+
     void resumeRebuild() throws IOException {
-        if (!Files.exists(oldDirectory)) {
-            return;
-        }
+        reclaimPartialStore();
+        Disk.createDirectories(directory);
         try (var database = new Database(directory, config, disk, Database.Mode.CREATE);
                 var options = new DatabaseOptions(config, false)) {
             for (Path table : StoreRecovery.listTableFiles(oldDirectory)) {
@@ -65,6 +68,19 @@ final class StoreRebuild {
         }
         Disk.deleteRecursively(oldDirectory);
         Disk.syncDirectory(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
+    }
+
+    /**
+     * Makes the tables of an interrupted rebuild sources again. They are the only copies of their rows, and RocksDB would
+     * delete or refuse them if their manifest were damaged too.
+     */
+    private void reclaimPartialStore() throws IOException {
+        if (Files.exists(directory)) {
+            for (Path table : StoreRecovery.listTableFiles(directory)) {
+                Disk.renameFile(table, oldDirectory.resolve(UUID.randomUUID() + ".sst"));
+            }
+            Disk.deleteRecursively(directory);
+        }
     }
 
     private static void copyRows(Path table, DatabaseOptions options, Database target) throws IOException {

@@ -75,7 +75,10 @@ final class StoreRecovery {
     Database openDatabase(long minSequence) throws IOException {
         var rebuild = new StoreRebuild(directory, remainsDirectory, config, disk);
         invalidateOutOfBoundsFooters();
-        rebuild.resumeRebuild();
+        if (rebuild.isInterrupted()) {
+            journal.addLoss(LocatorRanges.FULL, true);
+            rebuild.resumeRebuild();
+        }
         try {
             return openWithCurrentManifest(minSequence);
         } catch (CorruptStorageException e) {
@@ -125,7 +128,7 @@ final class StoreRecovery {
                     checkTableSizes(inspected.listTables());
                     long sequence = EngineMetadata.readMetadata(inspected).sequence();
                     if (sequence >= minSequence || journal.isMetadataLost()) {
-                        return new Database(directory, config, disk, Database.Mode.WRITE);
+                        return openForWritesIfPossible();
                     }
                     break;
                 } catch (CorruptStorageException e) {
@@ -136,6 +139,20 @@ final class StoreRecovery {
         }
         throw new CorruptStorageException(
                 "the store has fewer than the " + minSequence + " writes that the checkpoint depends on");
+    }
+
+    /** An open for writes creates a manifest. Without the space for that, the store can still serve reads. */
+    private Database openForWritesIfPossible() throws IOException {
+        try {
+            disk.checkInjectedSpace();
+            return new Database(directory, config, disk, Database.Mode.WRITE);
+        } catch (IOException e) {
+            if (!Disk.isOutOfSpace(e)) {
+                throw e;
+            }
+            LOGGER.warn("event=store_opened_read_only cause=\"{}\"", e.getMessage());
+            return new Database(directory, config, disk, Database.Mode.INSPECT);
+        }
     }
 
     /** A listed table that is missing, beside one that is not listed, is the trace of a compaction that the manifest has lost. */

@@ -176,6 +176,13 @@ public final class Disk {
         return faults.get() != DiskFault.NONE;
     }
 
+    /** Fails as a write does while {@link DiskFault#FULL} is injected. */
+    public void checkInjectedSpace() throws IOException {
+        if (faults.get() == DiskFault.FULL) {
+            throw new IOException(NO_SPACE_MESSAGE + " (injected)");
+        }
+    }
+
     public void measureFreeSpace() throws IOException {
         freeBytes = faults.get() == DiskFault.FULL ? 0 : volume.getUsableSpace();
     }
@@ -213,10 +220,22 @@ public final class Disk {
                     LOGGER.warn("A write waits for free space on {}: {}", volume, e.getMessage());
                 }
                 freeBytes = 0;
-                for (int index = 0; index < POLLS_PER_RETRY; index++) {
-                    pauseThread();
-                }
+                pauseBeforeRetry();
             }
+        }
+    }
+
+    /** Waits for at least the interval between two attempts of a write, and until {@code byteCount} bytes are free. */
+    public void waitForSpace(long byteCount) throws IOException {
+        do {
+            pauseBeforeRetry();
+            measureFreeSpace();
+        } while (freeBytes < byteCount);
+    }
+
+    private void pauseBeforeRetry() throws IOException {
+        for (int index = 0; index < POLLS_PER_RETRY; index++) {
+            pauseThread();
         }
     }
 
@@ -249,7 +268,7 @@ public final class Disk {
     }
 
     /** Neither the JDK nor RocksDB exposes errno, but both include its description. */
-    private static boolean isOutOfSpace(IOException error) {
+    public static boolean isOutOfSpace(IOException error) {
         String message = String.valueOf(error.getMessage());
         return message.contains(NO_SPACE_MESSAGE) || message.contains(QUOTA_MESSAGE);
     }

@@ -31,6 +31,7 @@ public final class SpaceReserve {
     private final Path file;
     private final Disk disk;
     private final long bytesPerStart;
+    private boolean allocated;
     private boolean allocationFailed;
 
     /** A start may have to create one log segment of {@code segmentBytes}. */
@@ -59,13 +60,15 @@ public final class SpaceReserve {
     /** Restores the full size, if that leaves the space for a start above {@code minFreeDiskBytes}. A failure is only logged. */
     public void refillReserve() {
         long fullBytes = START_COUNT * bytesPerStart;
-        long missingBytes = fullBytes - file.toFile().length();
+        // A copy of the directory may have made the file sparse, so its length counts only after an allocation.
+        long missingBytes = fullBytes - (allocated ? file.toFile().length() : 0);
         if (missingBytes <= 0 || disk.getSpareBytes() < missingBytes + bytesPerStart) {
             return;
         }
         try {
             Files.write(file, new byte[0], StandardOpenOption.CREATE, StandardOpenOption.APPEND);
             allocateBlocks(fullBytes);
+            allocated = true;
             allocationFailed = false;
         } catch (IOException e) {
             if (!allocationFailed) {

@@ -9,12 +9,11 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one frame at a time without waiting for it, so that the event loop can log a small batch itself. Waking the
- * log's thread, which then sleeps for the write and again for the device's flush, costs several times as much.
+ * Writes one frame at a time without waiting for it, so that the event loop can collect the result when it polls. The
+ * log's thread would otherwise sleep for the write and again for the device's flush, and then wake the loop.
  */
 final class AsyncFrameWriter implements AutoCloseable {
     /** The state of the last submitted write. */
@@ -25,16 +24,8 @@ final class AsyncFrameWriter implements AutoCloseable {
         OUT_OF_SPACE
     }
 
-    /** Encoding a larger batch would delay the loop by more than the hand-off costs. */
+    /** For a larger batch, the wake-ups of a synchronous write are a small part of the cost. */
     private static final int MAX_BATCH_BYTES = 128 << 10;
-
-    /** A submission blocks while the file system or the device is congested. The loop then leaves them alone. */
-    private static final long MAX_SUBMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-
-    /** The pause after a slow submission, as a multiple of its duration. It bounds the loop's share of such waits. */
-    private static final int PAUSE_RATIO = 50;
-
-    private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private static final int ENOSPC = 28;
     private static final int EDQUOT = 122;
@@ -42,7 +33,6 @@ final class AsyncFrameWriter implements AutoCloseable {
     private final AioContext context;
     private int descriptor = AioContext.NO_FILE;
     private int frameBytes;
-    private long resumeNanos = System.nanoTime();
 
     private AsyncFrameWriter(AioContext context) {
         this.context = context;
@@ -71,20 +61,14 @@ final class AsyncFrameWriter implements AutoCloseable {
                 return false;
             }
         }
-        return byteCount <= MAX_BATCH_BYTES && descriptor != AioContext.NO_FILE && System.nanoTime() - resumeNanos >= 0;
+        return byteCount <= MAX_BATCH_BYTES && descriptor != AioContext.NO_FILE;
     }
 
-    /** Starts to write {@code frame}, which must not change until the write ends. Returns false if nothing started. */
+    /** Starts to write {@code frame}, which must not change until the write ends. Returns false if nothing started. May block. */
     boolean trySubmitFrame(ByteBuffer frame, long offset) {
         frameBytes = frame.remaining();
         context.setWrite(0, descriptor, offset, MemorySegment.ofBuffer(frame).address(), frameBytes);
-        long startNanos = System.nanoTime();
-        boolean submitted = context.submitRequests(1);
-        long submitNanos = System.nanoTime() - startNanos;
-        if (submitNanos > MAX_SUBMIT_NANOS) {
-            resumeNanos = startNanos + submitNanos + Math.min(PAUSE_RATIO * submitNanos, MAX_PAUSE_NANOS);
-        }
-        return submitted;
+        return context.submitRequests(1);
     }
 
     Outcome pollOutcome() throws IOException {

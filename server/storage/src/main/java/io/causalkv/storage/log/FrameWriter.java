@@ -66,6 +66,8 @@ final class FrameWriter {
                 .putLong(Frame.SALT_OFFSET, salt)
                 .putLong(Frame.NUMBER_OFFSET, frameNumber)
                 .putInt(Frame.CHECKSUM_OFFSET, Frame.computeChecksum(buffer, 0, payloadLength));
+        // The padding would otherwise repeat values of an earlier, larger frame.
+        output.setZero(output.writerIndex(), getFrameSize() - output.writerIndex());
         return buffer.slice(0, getFrameSize());
     }
 

@@ -3,6 +3,7 @@ package io.causalkv.storage.log;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.storage.StorageConfig;
 import io.causalkv.storage.io.Disk;
+import io.causalkv.storage.io.IoTask;
 import io.causalkv.storage.io.StorageRuntime;
 import io.causalkv.storage.io.WritePacer;
 import java.io.IOException;
@@ -22,6 +23,7 @@ final class LogAppender implements AutoCloseable {
     private final Disk disk;
     private final StorageRuntime.Worker segmentWorker;
     private final FrameWriter writer;
+    private final SegmentEraser eraser;
     private final @Nullable AsyncFrameWriter asyncWriter = AsyncFrameWriter.tryCreateWriter();
     private LogPosition position;
     private FileChannel channel;
@@ -38,6 +40,7 @@ final class LogAppender implements AutoCloseable {
         this.disk = runtime.getDisk();
         this.segmentWorker = runtime.createWorker("log-segment", 1);
         this.writer = new FrameWriter(arena);
+        this.eraser = new SegmentEraser(segments, disk, end);
         this.position = end;
         openSegment();
     }
@@ -58,6 +61,7 @@ final class LogAppender implements AutoCloseable {
             writer.encodeRecords(remaining);
             byteCount += writer.getFrameSize();
             LogPosition next = computeFrameEnd();
+            eraser.reserveThrough(next);
             boolean endsSegment = next.segmentIndex() != position.segmentIndex();
             // A segment's last frame is written only once its successor exists, so replay can detect a missing file.
             while (endsSegment && !segments.hasSegment(next.segmentIndex())) {
@@ -80,8 +84,10 @@ final class LogAppender implements AutoCloseable {
         }
         Iterator<LogRecord> remaining = records.iterator();
         writer.encodeRecords(remaining);
+        LogPosition next = computeFrameEnd();
+        eraser.reserveThrough(next);
         return !remaining.hasNext()
-                && computeFrameEnd().segmentIndex() == position.segmentIndex()
+                && next.segmentIndex() == position.segmentIndex()
                 && asyncWriter.trySubmitFrame(writer.finishFrame(salt, position.frameNumber()), position.offset());
     }
 
@@ -103,6 +109,14 @@ final class LogAppender implements AutoCloseable {
         // Appends continue during a checkpoint, so a cycle needs more than checkpointBytes.
         long maxCount = 2 * (config.checkpointBytes() / config.segmentBytes() + 1);
         segmentWorker.submitTask(() -> segments.recycleSegments(firstIndex, maxCount, disk));
+    }
+
+    /** Destroys all bytes of the records before {@code checkpoint}, and then runs {@code onErased}. Thread-safe. */
+    void eraseSegments(LogPosition checkpoint, IoTask onErased) {
+        segmentWorker.submitTask(() -> {
+            eraser.eraseStaleBytes(checkpoint);
+            onErased.run();
+        });
     }
 
     @Override

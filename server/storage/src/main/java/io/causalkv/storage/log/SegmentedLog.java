@@ -4,6 +4,7 @@ import io.causalkv.protocol.host.DurableLog;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.storage.StorageConfig;
 import io.causalkv.storage.StorageMetric;
+import io.causalkv.storage.io.Disk;
 import io.causalkv.storage.io.Metrics;
 import io.causalkv.storage.io.StorageRuntime;
 import io.causalkv.storage.io.WriteListener;
@@ -40,10 +41,14 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
     private @Nullable LogAppender appender;
     private boolean polled;
 
-    /** The batch that the event loop has submitted itself, and must collect. */
+    /** The batch that the event loop must collect, unless the log's thread has to write it synchronously. */
     private @Nullable Batch submittedBatch;
 
+    /** Whether the kernel has accepted the write of {@link #submittedBatch}. */
+    private volatile boolean writeStarted;
+
     private boolean checkpointInFlight;
+    private boolean erasureDue;
 
     private long checkpointNanos = System.nanoTime();
     /** Shortens the checkpoint interval, so that nodes which share a disk or a shard do not flush together. */
@@ -88,6 +93,7 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
         LogRecovery.ReplayedLog replayed =
                 new LogRecovery(directory, config, metrics, BlockReader.DEVICE).replayLog(consumer);
         appender = new LogAppender(replayed.segments(), replayed.salt(), replayed.end(), config, runtime, arena);
+        erasureDue |= Files.exists(getErasureMarker());
     }
 
     @Override
@@ -95,21 +101,27 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
         LogAppender target = getIdleAppender();
         batchStartNanos = System.nanoTime();
         var batch = new Batch(records, onDurable);
-        runtime.runTask(() -> {
-            if (polled && target.tryStartAppend(records)) {
-                submittedBatch = batch;
+        if (!polled) {
+            appendOnThread(target, batch);
+            return;
+        }
+        submittedBatch = batch;
+        // Even an asynchronous submission blocks while the file system is frozen or congested.
+        appendWorker.submitTask(() -> {
+            if (target.tryStartAppend(records)) {
+                writeStarted = true;
             } else {
-                appendOnThread(target, batch);
+                finishBatch(batch, target.appendRecords(records));
             }
         });
     }
 
-    /** Declares whether the event loop calls {@link #collectBatch} promptly, so that batches need no other thread. */
+    /** Declares whether the event loop calls {@link #collectBatch} promptly, so that no thread waits for a batch. */
     public void setPolled(boolean value) {
         polled = value;
     }
 
-    /** Returns whether a batch completes only through {@link #collectBatch}. */
+    /** Returns whether a batch may complete only through {@link #collectBatch}. */
     public boolean hasSubmittedBatch() {
         return submittedBatch != null;
     }
@@ -117,14 +129,18 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
     /** Posts the callback of the submitted batch, if there is one and it is durable. */
     public void collectBatch() {
         Batch batch = submittedBatch;
-        if (batch == null) {
+        if (batch == null || !writeStarted) {
             return;
         }
         LogAppender target = Objects.requireNonNull(appender);
         submittedBatch = null;
+        writeStarted = false;
         runtime.runTask(() -> {
             switch (target.pollAppend()) {
-                case PENDING -> submittedBatch = batch;
+                case PENDING -> {
+                    submittedBatch = batch;
+                    writeStarted = true;
+                }
                 case DURABLE -> finishBatch(batch, target.getFrameSize());
                 case OUT_OF_SPACE -> appendOnThread(target, batch);
             }
@@ -136,9 +152,15 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
         return getIdleAppender().getPosition().frameNumber();
     }
 
+    /** Makes a checkpoint due, after which no segment has any byte of the records that have been logged so far. */
+    public void requestErasure() {
+        erasureDue = true;
+    }
+
     @Override
     public boolean needsCheckpoint() {
-        return metrics.getValue(StorageMetric.LOG_REPLAY_BYTES) >= config.checkpointBytes() * checkpointJitter
+        return erasureDue
+                || metrics.getValue(StorageMetric.LOG_REPLAY_BYTES) >= config.checkpointBytes() * checkpointJitter
                 || System.nanoTime() - checkpointNanos
                         >= config.checkpointInterval().toNanos() * checkpointJitter;
     }
@@ -153,7 +175,9 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
         checkpointJitter = ThreadLocalRandom.current().nextDouble(0.75, 1);
         checkpointNanos = System.nanoTime();
         metrics.setValue(StorageMetric.LOG_REPLAY_BYTES, 0);
-        return new PendingCheckpoint(target, target.getPosition());
+        var checkpoint = new PendingCheckpoint(target, target.getPosition(), erasureDue);
+        erasureDue = false;
+        return checkpoint;
     }
 
     /** Returns the age of the batch in flight, or 0. Thread-safe. */
@@ -180,12 +204,18 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
         long durationNanos = System.nanoTime() - batchStartNanos;
         runtime.postCallback(() -> {
             batchStartNanos = IDLE;
+            submittedBatch = null;
             metrics.addValue(StorageMetric.LOG_BATCHES, 1);
             metrics.addValue(StorageMetric.LOG_WRITTEN_BYTES, byteCount);
             metrics.addValue(StorageMetric.LOG_REPLAY_BYTES, byteCount);
             metrics.addValue(StorageMetric.LOG_WRITE_MICROS, durationNanos / 1000);
             batch.onDurable.run();
         });
+    }
+
+    /** Returns the file that makes a start repeat an interrupted erasure. */
+    private Path getErasureMarker() {
+        return directory.resolve("erasure.pending");
     }
 
     private LogAppender getIdleAppender() {
@@ -199,9 +229,11 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
     private final class PendingCheckpoint implements Checkpoint {
         private final LogAppender target;
         private final LogPosition position;
+        private final boolean erases;
         private volatile boolean expedited;
 
-        PendingCheckpoint(LogAppender target, LogPosition position) {
+        PendingCheckpoint(LogAppender target, LogPosition position, boolean erases) {
+            this.erases = erases;
             this.target = target;
             this.position = position;
         }
@@ -209,13 +241,26 @@ public final class SegmentedLog implements DurableLog, AutoCloseable {
         @Override
         public void commit(List<LogRecord> snapshot, Runnable onDurable) {
             checkpointWorker.submitTask(() -> {
-                writeCheckpoint(snapshot);
-                target.releaseSegments(position.segmentIndex());
-                runtime.postCallback(() -> {
-                    checkpointInFlight = false;
-                    metrics.addValue(StorageMetric.CHECKPOINTS, 1);
-                    onDurable.run();
-                });
+                if (erases) {
+                    runtime.getDisk().performWrite(() -> Disk.replaceFile(getErasureMarker(), new byte[0]));
+                    writeCheckpoint(snapshot);
+                    target.eraseSegments(position, () -> {
+                        Files.delete(getErasureMarker());
+                        finishCheckpoint(onDurable);
+                    });
+                } else {
+                    writeCheckpoint(snapshot);
+                    target.releaseSegments(position.segmentIndex());
+                    finishCheckpoint(onDurable);
+                }
+            });
+        }
+
+        private void finishCheckpoint(Runnable onDurable) {
+            runtime.postCallback(() -> {
+                checkpointInFlight = false;
+                metrics.addValue(StorageMetric.CHECKPOINTS, 1);
+                onDurable.run();
             });
         }
 

@@ -34,6 +34,9 @@ final class Segments {
     /** These are moved to {@link Disk#REMAINS_DIRECTORY} instead of reused. */
     private final Set<Long> damagedIndexes = ConcurrentHashMap.newKeySet();
 
+    /** The segments below this are deleted instead of reused. */
+    private long firstReusableIndex;
+
     Segments(Path directory, long salt, BlockReader blockReader) {
         this.blockReader = blockReader;
         this.directory = directory;
@@ -126,7 +129,9 @@ final class Segments {
         for (var segment : sizeByIndex.headMap(firstIndex, false).entrySet()) {
             Path file = getPath(segment.getKey());
             preserveIfDamaged(segment.getKey());
-            if (!damagedIndexes.remove(segment.getKey()) && nextIndex - firstIndex < maxCount) {
+            if (!damagedIndexes.remove(segment.getKey())
+                    && segment.getKey() >= firstReusableIndex
+                    && nextIndex - firstIndex < maxCount) {
                 Path target = getPath(nextIndex);
                 disk.performWrite(() -> Files.move(file, target));
                 renamed.put(nextIndex++, segment.getValue());
@@ -139,6 +144,29 @@ final class Segments {
             Disk.syncDirectory(directory);
             sizeByIndex.putAll(renamed);
         }
+    }
+
+    long getLastIndex() {
+        return sizeByIndex.lastKey();
+    }
+
+    boolean isDamaged(long index) {
+        return damagedIndexes.contains(index);
+    }
+
+    /** Deletes the last segment, which must hold no frame of the log. */
+    void deleteLastSegment() throws IOException {
+        long index = getLastIndex();
+        preserveIfDamaged(index);
+        Files.delete(getPath(index));
+        sizeByIndex.remove(index);
+        damagedIndexes.remove(index);
+    }
+
+    /** Excludes all existing segments from reuse, and makes the deletion of the others durable. */
+    void retireSegments() throws IOException {
+        firstReusableIndex = getLastIndex() + 1;
+        Disk.syncDirectory(directory);
     }
 
     private void preserveIfDamaged(long index) throws IOException {

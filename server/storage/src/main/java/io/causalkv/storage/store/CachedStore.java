@@ -51,6 +51,7 @@ public final class CachedStore implements VersionStore, AutoCloseable {
     private @Nullable PurgePolicy purgePolicy;
     private @Nullable Consumer<Row> changeObserver;
     private long maxTrimPosition = Long.MAX_VALUE;
+    private Runnable clearListener = () -> {};
     private boolean flushInFlight;
     private long postedPageBytes;
 
@@ -103,7 +104,7 @@ public final class CachedStore implements VersionStore, AutoCloseable {
         if (page == null) {
             reads.submitRead(new RangeRead(engine, buffer, range, limit, callback));
         } else {
-            long pageBytes = page.rows().stream().mapToLong(Row::getByteCount).sum();
+            long pageBytes = RangeRead.countBytes(page);
             postedPageBytes += pageBytes;
             runtime.postCallback(() -> {
                 postedPageBytes -= pageBytes;
@@ -145,7 +146,7 @@ public final class CachedStore implements VersionStore, AutoCloseable {
      * intervenes. Its flush is paced, so the first read may take seconds. It does not use {@code locators} before that.
      */
     public RowCursor openSnapshotCursor(LocatorSet locators) {
-        writeGeneration(buffer.freezeRows(), () -> {}, () -> {});
+        writeGeneration(buffer.freezeRows(), engine::waitUntilWritable, () -> {});
         return submitCursor(locators, -1, List.of(), true);
     }
 
@@ -179,6 +180,12 @@ public final class CachedStore implements VersionStore, AutoCloseable {
     @Override
     public void clearRows(LocatorSet locators) {
         evictRows(locators, () -> engine.clearRows(locators));
+        clearListener.run();
+    }
+
+    /** Runs {@code listener} within each call of {@link #clearRows}. */
+    public void setClearListener(Runnable listener) {
+        clearListener = listener;
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.storage.DiskFault;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,5 +19,18 @@ class SpaceReserveTest {
 
         new SpaceReserve(file, 1 << 20, new Disk(directory, 0, () -> DiskFault.NONE)).refillReserve();
         assertThat(file).isNotEmptyFile();
+    }
+
+    @Test
+    void allocatesTheBlocksOfASparseCopy(@TempDir Path directory) throws Exception {
+        Path file = directory.resolve("reserve");
+        try (var sparse = new RandomAccessFile(file.toFile(), "rw")) {
+            sparse.setLength(20 << 20);
+        }
+
+        new SpaceReserve(file, 1 << 20, new Disk(directory, 0, () -> DiskFault.NONE)).refillReserve();
+
+        Process stat = new ProcessBuilder("stat", "--format=%b", file.toString()).start();
+        assertThat(Long.parseLong(stat.inputReader().readLine())).isGreaterThanOrEqualTo((20 << 20) / 512);
     }
 }
