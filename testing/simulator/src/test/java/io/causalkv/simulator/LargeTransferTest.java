@@ -127,11 +127,11 @@ final class LargeTransferTest {
     void boundsTheEntriesThatAllCatchUpsOfAReceiverHold() {
         var map = ScriptedCluster.createMap(
                 List.of(List.of(0, 1, 2), List.of(3, 4, 2), List.of(6, 7, 2), List.of(9, 10, 2)), 2);
-        // With a failure timeout of 12 s, no write settles without node 2, which requests catch-ups after 3 s.
+        // With a failure timeout of 16 s, no write settles without node 2, which requests catch-ups after 4 s.
         cluster = ScriptedCluster.startCluster(
                 map,
                 new ProtocolConfig(
-                        40_000, 12 * SECOND, 120 * SECOND, SECOND, 100_000, 4 * MIB, 16_384, 8, 32, MIB / 4, 16));
+                        40_000, 16 * SECOND, 120 * SECOND, SECOND, 100_000, 4 * MIB, 16_384, 8, 32, MIB / 4, 16));
         var filter = new UnfinishedCatchUps();
         cluster.getCluster().setFilter(filter);
         var versions = new ArrayList<Version>();
