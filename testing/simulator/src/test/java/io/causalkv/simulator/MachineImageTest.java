@@ -82,6 +82,26 @@ class MachineImageTest {
         assertRefused(uniteWithCurrentFrontier(), 0, 2);
     }
 
+    /** The image has a fence of node 1, which returned in the lost period and coordinated the write. */
+    @Test
+    void refusesMergedTokenOfAWriteThatTheImageHasAcknowledged() {
+        writer.putValue(KEY);
+        cluster.runFor(SECOND);
+        cluster.injectFault(NodeAction.KILL, 7 * SECOND, 1);
+        cluster.runFor(6 * SECOND);
+        cluster.getNode(0).takeBackup();
+        cluster.injectFault(NodeAction.KILL, 12 * SECOND, 2, 3, 4);
+        stopStreams(0, 12 * SECOND);
+        cluster.runFor(7 * SECOND);
+        writer.moveToSite(1);
+        writeSettledValue();
+        cluster.injectFault(NodeAction.KILL, OUTAGE_MICROS, 1, 5);
+        cluster.injectFault(NodeAction.OLD_DISK, 2 * SECOND, 0);
+        cluster.runFor(12 * SECOND);
+
+        assertRefused(uniteWithCurrentFrontier(), 0, 2);
+    }
+
     @Test
     void refusesTargetOfLostRequirementWhoseFrontierNoRunningNodeKnows() {
         writer.putValue(KEY);

@@ -56,6 +56,7 @@ public final class SimulatedNode {
     /** Null if {@link #backup} is of the data volume alone. */
     private @Nullable HostImage hostImage;
 
+    private boolean rebootsAtRestore;
     private @Nullable Disk unmountedVolume;
     private @Nullable NodeProcess process;
     private int stopCount = 1;
@@ -313,6 +314,7 @@ public final class SimulatedNode {
     public void takeBackup() {
         backup = disk.copyDisk();
         hostImage = new HostImage(hostRecord, batchCounter, Map.copyOf(mirroredPasts));
+        rebootsAtRestore = true;
     }
 
     /** As {@link #takeBackup}, but of the data volume alone. */
@@ -325,19 +327,25 @@ public final class SimulatedNode {
     public void takeRandomBackup() {
         if (environment.random().drawChance(0.7)) {
             takeBackup();
+            rebootsAtRestore = environment.random().drawChance(0.75);
         } else {
             takeVolumeBackup();
         }
+    }
+
+    /** Returns whether the node's machine has rebooted, or has been restored from an image, since its first start. */
+    public boolean hasRebooted() {
+        return batchCounter.unverifiedTimeMicros() > 0;
     }
 
     public boolean hasBackup() {
         return backup != null;
     }
 
-    /** Replaces the disk of the stopped node with its backup. An image of the whole machine is restored with a reboot. */
+    /** Replaces the disk of the stopped node with its backup. An image from {@link #takeBackup} is restored with a reboot. */
     public void restoreBackup() {
         restoreBackupWithoutReboot();
-        if (hostImage != null) {
+        if (hostImage != null && rebootsAtRestore) {
             clearMemory();
         }
     }

@@ -69,7 +69,7 @@ record RefusalClassifier(SimulatedCluster cluster, WriteLedger ledger, FaultHist
 
     /** Returns whether {@code node} has rebooted, and has not resumed its stream in a shard that has a failed member. */
     private boolean awaitsFailedMember(SimulatedNode node) {
-        if (!node.isRunning()) {
+        if (!node.isRunning() || !node.hasRebooted()) {
             return false;
         }
         List<Shard> shards = node.getProtocol().getMap().getShards();
