@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -41,11 +42,27 @@ public record RegistrarTerm(int siteId, int firstEpoch, List<Integer> nodeIds, N
 
     /** Returns the former registrars of {@code siteId} that were removed as dead, and may still serve its session. */
     public static NodeSet findUnconfirmedNodeIds(ClusterMap map, int siteId) {
-        return NodeSet.of(map.getProperties().registrarTerms().stream()
-                .filter(term -> term.siteId == siteId)
-                .flatMapToInt(term -> term.uninformedIds.stream())
-                .filter(id -> map.findNode(id) == null)
-                .toArray());
+        List<RegistrarTerm> terms = listTerms(map, siteId);
+        // A node of an older release forwards the map without uninformedIds, which alone have kept such a term in it.
+        IntStream strippedIds =
+                terms.get(0).hasLeftMap(map) ? terms.get(0).nodeIds.stream().mapToInt(id -> id) : IntStream.empty();
+        return NodeSet.of(
+                IntStream.concat(strippedIds, terms.stream().flatMapToInt(term -> term.uninformedIds.stream()))
+                        .filter(id -> map.findNode(id) == null)
+                        .toArray());
+    }
+
+    /** Returns {@code map} in which the removed nodes {@code stoppedIds} are not uninformed, without the terms that this ends. */
+    public static ClusterMap recordStops(ClusterMap map, NodeSet stoppedIds) {
+        List<RegistrarTerm> recorded = new ArrayList<>();
+        for (Site site : map.getSites()) {
+            List<RegistrarTerm> terms = new ArrayList<>(map.getProperties().registrarTerms());
+            terms.removeIf(term -> term.siteId != site.id());
+            terms.replaceAll(term -> term.removeInformedIds(stoppedIds::contains));
+            removeDepartedTerms(terms, map);
+            recorded.addAll(terms);
+        }
+        return map.withProperties(map.getProperties().withRegistrarTerms(recorded));
     }
 
     /**
@@ -53,6 +70,7 @@ public record RegistrarTerm(int siteId, int firstEpoch, List<Integer> nodeIds, N
      *
      * @param candidates the nodes of {@code next} that may be registrars
      * @param hasStarted false for the id of a candidate that may never have run
+     * @param expectsStarts whether more candidates are likely to start within seconds
      * @param reportedEpochs maps a node id to the epoch of a map that the node has, or to 0
      */
     public static ClusterMap recordTerms(
@@ -60,12 +78,13 @@ public record RegistrarTerm(int siteId, int firstEpoch, List<Integer> nodeIds, N
             ClusterMap next,
             List<Node> candidates,
             IntPredicate hasStarted,
+            boolean expectsStarts,
             IntUnaryOperator reportedEpochs) {
         List<RegistrarTerm> recorded = new ArrayList<>();
         for (Site site : next.getSites()) {
             List<RegistrarTerm> terms = new ArrayList<>(listTerms(current, site.id()));
             RegistrarTerm last = terms.get(terms.size() - 1);
-            List<Integer> nodeIds = last.selectSuccessorIds(next.getSites(), candidates, hasStarted);
+            List<Integer> nodeIds = last.selectSuccessorIds(next.getSites(), candidates, hasStarted, expectsStarts);
             if (!nodeIds.equals(last.nodeIds)) {
                 NodeSet memberIds =
                         NodeSet.of(last.nodeIds.stream().mapToInt(id -> id).toArray());
@@ -76,9 +95,7 @@ public record RegistrarTerm(int siteId, int firstEpoch, List<Integer> nodeIds, N
                 int endEpoch = terms.get(index + 1).firstEpoch;
                 terms.set(index, terms.get(index).removeInformedIds(id -> reportedEpochs.applyAsInt(id) >= endEpoch));
             }
-            while (terms.size() > 1 && terms.get(0).hasLeftMap(next)) {
-                terms.remove(0);
-            }
+            removeDepartedTerms(terms, next);
             // listTerms derives an unrecorded term of epoch 0 from all nodes of the map.
             if (terms.get(terms.size() - 1).firstEpoch > 0
                     || !nodeIds.equals(selectNodeIds(next.getSites(), next.getNodes(), site.id()))) {
@@ -93,28 +110,41 @@ public record RegistrarTerm(int siteId, int firstEpoch, List<Integer> nodeIds, N
     }
 
     /** Returns this term without the uninformed members that satisfy {@code isInformed}, or with none if a minority is left. */
-    public RegistrarTerm removeInformedIds(IntPredicate isInformed) {
+    private RegistrarTerm removeInformedIds(IntPredicate isInformed) {
         int[] remainingIds = uninformedIds.stream().filter(isInformed.negate()).toArray();
         return withUninformedIds(2 * remainingIds.length > nodeIds.size() ? NodeSet.of(remainingIds) : NodeSet.EMPTY);
     }
 
     /**
-     * Each new term delays the site's commands, so this one continues until all of the preferred nodes have started,
-     * unless it has lost a member. Its successor then has only started nodes, if the site has any.
+     * Each new term delays the site's commands. While a preferred node has not started, this one therefore ends only if it
+     * has lost a member, or if the starts have paused and its successor has more started members. That successor has no
+     * others, unless the site has no started node.
      */
-    private List<Integer> selectSuccessorIds(List<Site> sites, List<Node> candidates, IntPredicate hasStarted) {
+    private List<Integer> selectSuccessorIds(
+            List<Site> sites, List<Node> candidates, IntPredicate hasStarted, boolean expectsStarts) {
         List<Integer> preferredIds = selectNodeIds(sites, candidates, siteId);
         if (preferredIds.stream().allMatch(hasStarted::test)) {
             return preferredIds;
-        }
-        if (!nodeIds.isEmpty() && candidates.stream().map(Node::id).toList().containsAll(nodeIds)) {
-            return nodeIds;
         }
         List<Integer> startedIds = selectNodeIds(
                 sites,
                 candidates.stream().filter(node -> hasStarted.test(node.id())).toList(),
                 siteId);
+        boolean isComplete =
+                !nodeIds.isEmpty() && candidates.stream().map(Node::id).toList().containsAll(nodeIds);
+        if (isComplete
+                && (expectsStarts
+                        || startedIds.size()
+                                <= nodeIds.stream().filter(hasStarted::test).count())) {
+            return nodeIds;
+        }
         return startedIds.isEmpty() ? preferredIds : startedIds;
+    }
+
+    private static void removeDepartedTerms(List<RegistrarTerm> terms, ClusterMap map) {
+        while (terms.size() > 1 && terms.get(0).hasLeftMap(map)) {
+            terms.remove(0);
+        }
     }
 
     /** Returns whether the term grants no lease, and too few members remain in {@code map} to supply the session's past. */

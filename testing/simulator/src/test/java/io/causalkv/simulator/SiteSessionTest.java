@@ -327,7 +327,7 @@ class SiteSessionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1,DISK_FULL", "1,DISK_STALL", "2,DISK_FULL"})
+    @CsvSource({"1,DISK_FULL", "1,DISK_STALL", "2,DISK_STALL"})
     void servesWithFewDotsWhileTheLogsOfTheSiteAreStalled(int nodeCount, NodeAction action) {
         startSite(nodeCount);
         assertThat(putValue(FIRST_NODE, MESSAGE)).isPresent();
@@ -348,7 +348,7 @@ class SiteSessionTest {
     void refusesAStrandedDependencyThatWasSharedDuringAStallOfTheLog() {
         startSite(1);
         cluster.runFor(2 * SECOND);
-        cluster.injectFault(NodeAction.DISK_FULL, 12 * SECOND, FIRST_NODE);
+        cluster.injectFault(NodeAction.DISK_STALL, 12 * SECOND, FIRST_NODE);
         cluster.runFor(3 * SECOND);
         readListingWithStrandedDependency();
 
@@ -422,7 +422,7 @@ class SiteSessionTest {
 
     /** With {@code partnerIds}, the side of the removed node has a quorum of failure groups and a frontier. */
     @ParameterizedTest
-    @CsvSource({"false,''", "true,''", "false,3 4"})
+    @CsvSource({"false,''", "true,''", "false,0 3"})
     void refusesAtTheSuccessorOfARemovedNodeUntilItsStopIsConfirmed(boolean isPaused, String partnerIds) {
         startSite(1);
         Version original = putValue(FIRST_NODE, MESSAGE).orElseThrow();
@@ -445,8 +445,7 @@ class SiteSessionTest {
 
         cluster.getNode(FIRST_NODE).killNode();
         installMap(RegistrarChanges.confirmStopped(cluster.getCluster().getMap(), NodeSet.of(FIRST_NODE)));
-        // The successor has no record of the past, so it also waits for any cap of the other side.
-        cluster.runFor((sideIds.length > 1 ? 70 : 1) * SECOND);
+        cluster.runFor(SECOND);
         assertThat(putValue(SECOND_NODE, MESSAGE)).isPresent();
     }
 
@@ -616,6 +615,7 @@ class SiteSessionTest {
                 grown.createSuccessor(grown.getShards()),
                 grown.getNodes(),
                 _ -> true,
+                false,
                 _ -> 0);
         installMap(successor);
     }
@@ -638,7 +638,7 @@ class SiteSessionTest {
 
     private void installMap(ClusterMap map) {
         cluster.getCluster().commitMap(map);
-        cluster.getNode(0).runAction(protocol -> protocol.installMap(map));
+        cluster.getNode(1).runAction(protocol -> protocol.installMap(map));
     }
 
     private void startSite(int nodeCount) {

@@ -15,12 +15,19 @@ import java.util.Set;
 /**
  * Computes the next map on the way to a target: first the {@link Layout}, then one {@link ShardTransition} per shard.
  *
- * <p>Its only state is a {@link Handover} for each shard with a departing member. A new instance may take over at any
- * time, and merely repeats those proofs. The target may change between calls. Not thread-safe.
+ * <p>Its only state is a {@link Handover} for each shard with a departing member, and the time of the latest start of a node. A new
+ * instance may take over at any time, and merely repeats those proofs and waits. The target may change between calls. Not thread-safe.
  */
 public final class ChangeStepper {
+    /** After this time without the start of a node, the started ones become registrars without the rest. It exceeds a recovery. */
+    private static final long START_PAUSE_MICROS = 5_000_000;
+
     private final Map<Shard, Handover> handovers = new HashMap<>();
     private int targetVersion;
+    /** The nodes that have reported to this instance, the last of them first at {@code lastStartMicros}. */
+    private NodeSet startedIds = NodeSet.EMPTY;
+
+    private long lastStartMicros;
 
     /**
      * Returns the next step.
@@ -32,9 +39,22 @@ public final class ChangeStepper {
      */
     public Step computeStep(
             ClusterMap current, Target target, Map<Integer, NodeProgress> reports, NodeSet voterIds, long nowMicros) {
-        var registrars = new RegistrarChanges(current, target, reports);
+        NodeSet reportingIds =
+                NodeSet.of(reports.keySet().stream().mapToInt(id -> id).toArray());
+        if (!startedIds.containsAll(reportingIds)) {
+            startedIds = startedIds.uniteWith(reportingIds);
+            lastStartMicros = nowMicros;
+        }
+        boolean expectsStarts = nowMicros - lastStartMicros < START_PAUSE_MICROS;
+        var registrars = new RegistrarChanges(current, target, reports, expectsStarts);
         Step step = computePlacementStep(registrars, voterIds, nowMicros);
-        if (!(step instanceof Step.Complete)) {
+        // A change that waits for a node to start may install no further map.
+        boolean awaitsStart = step instanceof Step.Wait(List<Step.Reason> reasons)
+                && !expectsStarts
+                && reasons.stream()
+                        .anyMatch(reason -> reason.condition() == Step.Condition.REPORT
+                                && target.placement().findNode(reason.nodeId()) != null);
+        if (!(step instanceof Step.Complete || awaitsStart)) {
             return step;
         }
         ClusterMap next = registrars.recordTerms(current.createSuccessor(current.getShards()));

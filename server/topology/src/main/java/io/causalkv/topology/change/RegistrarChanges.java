@@ -12,8 +12,11 @@ import java.util.stream.IntStream;
  * Keeps the registrars of the site sessions in step with the nodes. Their successors take a node that has left the map
  * for stopped, so a running node leaves only after it has learned that it is no registrar. A node that is removed as dead
  * may only be cut off, and is taken for stopped only once it is not among the {@link RegistrarTerm#uninformedIds}.
+ *
+ * @param expectsStarts see {@link RegistrarTerm#recordTerms}
  */
-public record RegistrarChanges(ClusterMap current, Target target, Map<Integer, NodeProgress> reports) {
+public record RegistrarChanges(
+        ClusterMap current, Target target, Map<Integer, NodeProgress> reports, boolean expectsStarts) {
     /** Returns the removed nodes that may still serve the session of some site. */
     public static NodeSet findUnconfirmedNodeIds(ClusterMap map) {
         return NodeSet.of(
@@ -22,11 +25,7 @@ public record RegistrarChanges(ClusterMap current, Target target, Map<Integer, N
 
     /** Returns the successor of {@code current} in which the removed nodes {@code stoppedIds} count as stopped. */
     public static ClusterMap confirmStopped(ClusterMap current, NodeSet stoppedIds) {
-        List<RegistrarTerm> terms = current.getProperties().registrarTerms().stream()
-                .map(term -> term.removeInformedIds(stoppedIds::contains))
-                .toList();
-        return current.createSuccessor(current.getShards())
-                .withProperties(current.getProperties().withRegistrarTerms(terms));
+        return RegistrarTerm.recordStops(current.createSuccessor(current.getShards()), stoppedIds);
     }
 
     /** Returns the nodes whose reports may show that they have started, or that they know of the end of a term. */
@@ -48,6 +47,7 @@ public record RegistrarChanges(ClusterMap current, Target target, Map<Integer, N
                 next,
                 candidates,
                 nodeId -> memberIds.contains(nodeId) || reports.containsKey(nodeId),
+                expectsStarts,
                 this::getReportedEpoch);
     }
 

@@ -165,8 +165,15 @@ class ChangeStepperTest {
         assertThat(RegistrarTerm.findUnconfirmedNodeIds(decoded, 0)).isEqualTo(NodeSet.of(0));
         assertThat(RegistrarTerm.findUnconfirmedNodeIds(decoded, 1)).isEqualTo(NodeSet.EMPTY);
         assertThat(listTermNodeIds(0)).containsExactly(List.of(0), List.of(3));
+        ClusterMap forwardedByOlderRelease = decoded.withProperties(decoded.getProperties()
+                .withRegistrarTerms(decoded.getProperties().registrarTerms().stream()
+                        .map(term -> term.withUninformedIds(NodeSet.EMPTY))
+                        .toList()));
+        assertThat(RegistrarTerm.findUnconfirmedNodeIds(forwardedByOlderRelease, 0))
+                .isEqualTo(NodeSet.of(0));
 
         cluster.map = RegistrarChanges.confirmStopped(cluster.map, NodeSet.of(0));
+        assertThat(RegistrarTerm.findUnconfirmedNodeIds(cluster.map, 0)).isEqualTo(NodeSet.EMPTY);
         cluster.runToCompletion();
         assertThat(listTermNodeIds(0)).containsExactly(List.of(3));
     }
@@ -196,6 +203,27 @@ class ChangeStepperTest {
         cluster.downNodeIds.clear();
         cluster.runToCompletion();
         assertThat(listTermNodeIds(0).getLast()).hasSize(3).contains(0, 3);
+    }
+
+    @Test
+    void makesTheStartedNodesRegistrarsWhileAnotherDoesNotStart() {
+        cluster.downNodeIds.add(5);
+        cluster.target = cluster.createPlanner()
+                .addNode("a", NONE)
+                .addNode("a", NONE)
+                .addNode("a", NONE)
+                .createTarget();
+        for (int stepCount = 0; stepCount < 4; stepCount++) {
+            cluster.runStep();
+        }
+        assertThat(listTermNodeIds(0)).containsExactly(List.of(0));
+
+        for (int stepCount = 0; stepCount < 40; stepCount++) {
+            cluster.runStep();
+        }
+
+        assertThat(listTermNodeIds(0)).containsExactly(List.of(0), List.of(0, 1, 2, 3, 4));
+        assertThat(cluster.runStep()).isInstanceOf(Step.Wait.class);
     }
 
     @Test
