@@ -8,6 +8,8 @@ import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.simulator.host.MessageFilter;
@@ -15,6 +17,7 @@ import io.causalkv.simulator.scenario.Fault.Direction;
 import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.Scope;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +37,61 @@ class OldResubmissionTest {
 
         assertThat(cluster.openSession(1).getValue(KEY).version()).isEqualTo(write.version());
         assertThat(cluster.openSession(2).getValue(KEY).version()).isEqualTo(write.version());
+    }
+
+    /** Node 1 fails during its resubmission, which is too old to be exempt, and precedes the original in stream order. */
+    @Test
+    void resubmitsTheOriginalBesideAnUndecidedLateResubmission() {
+        var cluster = ScriptedCluster.startCluster(
+                ScriptedCluster.createMap(List.of(List.of(1, 2, 3, 0), List.of(3, 4, 5))), ProtocolConfig.DEFAULT);
+        cluster.injectFault(NodeAction.KILL, 40 * SECOND, 2);
+        cluster.injectFault(NodeAction.PAUSE, 48 * SECOND, 3);
+        Request.Write write = cluster.createPut(KEY);
+        cluster.injectFault(LinkAction.dropMessages(Scope.ofNodes(2, 3), Direction.OUTBOUND), 100 * SECOND, 0);
+        assertThat(cluster.sendRequest(0, write)).isInstanceOf(Reply.Done.class);
+        cluster.injectFault(NodeAction.KILL, 100 * SECOND, 0);
+        cluster.getCluster().setFilter(new MessageFilter() {
+            @Override
+            public @Nullable PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
+                return senderId == 2
+                                && message instanceof PeerMessage.Append append
+                                && !append.entries().isEmpty()
+                        ? null
+                        : message;
+            }
+        });
+        cluster.runUntil(
+                () -> cluster.getNode(2).isRunning()
+                        && cluster.getNode(2).getProtocol().listUnsettled().stream()
+                                .anyMatch(held -> held.origin() == 1),
+                45 * SECOND);
+        cluster.injectFault(NodeAction.KILL, 100 * SECOND, 1);
+        cluster.runFor(3 * SECOND);
+        cluster.getCluster().setFilter(MessageFilter.NONE);
+        assertThat(cluster.getNode(2).getProtocol().listUnsettled()).hasSize(2).noneMatch(HeldEntry::committed);
+
+        cluster.runFor(10 * SECOND);
+
+        assertThat(cluster.openSession(2).getValue(KEY).version()).isEqualTo(write.version());
+        assertThat(cluster.openSession(3).getValue(KEY).version()).isEqualTo(write.version());
+    }
+
+    @Test
+    void resubmitsEachOfTwoKeysThatShareAVersion() {
+        var cluster = ScriptedCluster.startCluster();
+        var version = new Version(cluster.getCluster().getTrueTimeMicros(), 0);
+        List<Key> keys = ScriptedCluster.getKeys(0).subList(0, 2);
+        Request.Write first = cluster.createWrite(keys.getFirst(), false, version);
+        cluster.getNode(0).runAction(protocol -> protocol.handleRequest(first, _ -> {}));
+        assertThat(cluster.sendRequest(0, cluster.createWrite(keys.getLast(), false, version)))
+                .isInstanceOf(Reply.Done.class);
+        cluster.injectFault(NodeAction.KILL, 100 * SECOND, 0);
+
+        cluster.runFor(3 * SECOND);
+
+        assertThat(keys)
+                .allMatch(key ->
+                        version.equals(cluster.openSession(1).getValue(key).version()));
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.causalkv.protocol.outage;
 
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.Reply;
@@ -17,8 +18,10 @@ import io.causalkv.protocol.state.Replica;
 import io.causalkv.protocol.state.UnsettledWrite;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Writes the undecided entries of a capped origin again, as ordinary retries with the same version, because the origin
@@ -31,13 +34,20 @@ public final class Resubmitter {
     /** From this level, every replica has a {@link ResubmissionBarrier}. */
     private static final int BARRIER_FEATURE_LEVEL = 3;
 
-    private record UndecidedWrite(Replica replica, int origin, Entry.Write entry) {}
+    /** A restore of lost shards can give several keys one version. */
+    private record WriteId(Key key, Version version) {}
+
+    private record UndecidedWrite(Replica replica, int origin, Entry.Write entry) {
+        WriteId getId() {
+            return new WriteId(entry.key(), entry.version());
+        }
+    }
 
     private final LocalNode node;
     private final PeerMonitor peers;
     private final FrontierTracker tracker;
     private final WriteService writes;
-    private Map<Version, Long> retryAtMicros = new HashMap<>();
+    private Map<WriteId, Long> retryAtMicros = new HashMap<>();
 
     public Resubmitter(LocalNode node, PeerMonitor peers, FrontierTracker tracker, WriteService writes) {
         this.node = node;
@@ -47,28 +57,34 @@ public final class Resubmitter {
     }
 
     public void resubmitWrites() {
-        Map<Version, Long> previous = retryAtMicros;
+        Map<WriteId, Long> previous = retryAtMicros;
         retryAtMicros = new HashMap<>();
-        var dueEntries = new ArrayList<UndecidedWrite>();
-        for (UndecidedWrite write : listUndecidedWrites()) {
-            Entry.Write entry = write.entry;
-            long dueMicros = previous.getOrDefault(entry.version(), 0L);
-            boolean isDue = dueMicros <= node.getMonotonicMicros() && dueEntries.size() < MAX_ATTEMPTS_PER_PASS;
-            long nextMicros = isDue ? node.getMonotonicMicros() + 2 * node.getTimeoutMicros() : dueMicros;
-            if (retryAtMicros.putIfAbsent(entry.version(), nextMicros) == null && isDue) {
-                dueEntries.add(write);
-            }
-        }
-        for (UndecidedWrite write : dueEntries) {
-            Entry.Write entry = write.entry;
-            writes.handleResubmission(entry, isPurgeBlocked(write), reply -> {
-                if (!(reply instanceof Reply.Failure failure)) {
-                    retryAtMicros.replace(entry.version(), FINISHED);
-                } else if (failure.code() != ErrorCode.VERSION_EXPIRED) {
-                    retryAtMicros.replace(entry.version(), node.getMonotonicMicros() + node.getTimeoutMicros() / 4);
-                }
-            });
-        }
+        var dueAttempts = new ArrayList<List<UndecidedWrite>>();
+        listUndecidedWrites().stream()
+                .collect(Collectors.groupingBy(UndecidedWrite::getId, LinkedHashMap::new, Collectors.toList()))
+                .forEach((id, attempts) -> {
+                    long dueMicros = previous.getOrDefault(id, 0L);
+                    boolean isDue =
+                            dueMicros <= node.getMonotonicMicros() && dueAttempts.size() < MAX_ATTEMPTS_PER_PASS;
+                    retryAtMicros.put(id, isDue ? node.getMonotonicMicros() + 2 * node.getTimeoutMicros() : dueMicros);
+                    if (isDue) {
+                        dueAttempts.add(attempts);
+                    }
+                });
+        dueAttempts.forEach(this::resubmitWrite);
+    }
+
+    /** Any one of the undecided {@code attempts} of a write can hold the purge horizons for it. */
+    private void resubmitWrite(List<UndecidedWrite> attempts) {
+        WriteId id = attempts.getFirst().getId();
+        writes.handleResubmission(
+                attempts.getFirst().entry, attempts.stream().anyMatch(this::isPurgeBlocked), reply -> {
+                    if (!(reply instanceof Reply.Failure failure)) {
+                        retryAtMicros.replace(id, FINISHED);
+                    } else if (failure.code() != ErrorCode.VERSION_EXPIRED) {
+                        retryAtMicros.replace(id, node.getMonotonicMicros() + node.getTimeoutMicros() / 4);
+                    }
+                });
     }
 
     /**

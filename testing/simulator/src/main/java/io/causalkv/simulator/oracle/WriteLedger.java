@@ -26,12 +26,14 @@ import org.jspecify.annotations.Nullable;
  * acknowledges it, and that no disk holds it if it was rejected.
  */
 public final class WriteLedger implements ClusterObserver {
+    private record WriteId(Key key, @Nullable Version version) {}
+
     private final Counters counters;
     private final List<Key> keys;
     private final Map<Key, Integer> indexesByKey = new HashMap<>();
     private final List<WriteRecord> writes = new ArrayList<>();
     private final List<List<WriteRecord>> writesByKeyIndex = new ArrayList<>();
-    private final Map<Version, WriteRecord> writesByVersion = new HashMap<>();
+    private final Map<WriteId, WriteRecord> writesById = new HashMap<>();
     private final Set<WriteRecord.EntryId> abortedEntryIds = new HashSet<>();
     private final Map<Key, WriteRecord> pendingDeletesByKey = new HashMap<>();
 
@@ -93,7 +95,7 @@ public final class WriteLedger implements ClusterObserver {
 
     @Override
     public void handleWriteSent(Request.Write request) {
-        WriteRecord write = writesByVersion.get(request.version());
+        WriteRecord write = writesById.get(new WriteId(request.key(), request.version()));
         if (write != null) {
             return;
         }
@@ -104,9 +106,9 @@ public final class WriteLedger implements ClusterObserver {
         if (write.isLogged()) {
             throw new Violation(Violation.Kind.VERSION_ORDER, write + " is logged, but is retried with a new version");
         }
-        writesByVersion.remove(write.version);
+        writesById.remove(new WriteId(request.key(), write.version));
         write.version = request.version();
-        writesByVersion.put(request.version(), write);
+        writesById.put(new WriteId(request.key(), request.version()), write);
         WriteRecord newestDependency = write.dependencies.findNewestOverall();
         if (!write.isNewerThan(newestDependency)) {
             throw new Violation(
@@ -161,8 +163,8 @@ public final class WriteLedger implements ClusterObserver {
 
     /** Returns the write that has all three fields. */
     WriteRecord getWrite(Key key, Version version, byte @Nullable [] value) {
-        WriteRecord write = writesByVersion.get(version);
-        if (write == null || !write.getKey().equals(key) || !Arrays.equals(write.getValue(), value)) {
+        WriteRecord write = writesById.get(new WriteId(key, version));
+        if (write == null || !Arrays.equals(write.getValue(), value)) {
             throw new Violation(
                     Violation.Kind.CORRUPT_DATA,
                     "no client wrote key=%s with %s and value=%s".formatted(key, version, Arrays.toString(value)));
