@@ -232,3 +232,23 @@ Of 51,000 seeds of `REPEATED_DAMAGE`, on a build near 63cd4c1, three failed. **4
 capped member had acknowledged, that member died, and the origin rolled back. The build lacked the refusal of limits inside a gap. The seed passes at
 ca5c0a6, where its execution may simply differ. In 47011929 and 47101192 the site's session is refused with `ISOLATED` after the recovery, which is not diagnosed.
 Since its visibility is judged too, `HIDDEN_ROLLBACK` fails 7 of 400 seeds from 54,200,000 with a hidden write.
+
+### The 45 hidden writes and refusals of ca5c0a6, by cause
+
+Each seed was run again at c407f588 with a dump of every node's frontier and watermarks. A fixed cause has a scripted test. That a seed has
+that cause is read from its dump or trace, since a seed does not repeat after a change.
+
+| Cause | Seeds | State |
+| --- | --- | --- |
+| The dependencies exceed a cap | 56087956, 56152365, 56223101, 56269318, 56340768, 56368340, 56442050, 56449812, 57035167, 57039780, 57067467, 57083459, 57084151 | [fixed](bugs/write_above_cap_stays_hidden.md) |
+| An undecided write is older than a lowered maximum version age | 56168219, 56183933, 57003840, 57096568 | [fixed](bugs/expired_resubmission_hides_write.md) |
+| A catch-up makes no progress while maps change | 56087047, 56171352, 56476354, 56487083, 57066241 | [fixed](bugs/catch_up_starves_during_map_changes.md) |
+| A node that receives nothing becomes the aggregator | 56169506, 57044664 | [fixed](bugs/aggregator_without_input_stalls_site.md) |
+| The client gives up at replicas outside the live set | 56319213, 56416460 | [fixed](bugs/write_fails_at_lagging_replicas.md) |
+| The oracle counts a member before its start | 57007409, 57044547 | [fixed](bugs/oracle_counts_member_before_its_start.md) |
+| `OVERLOADED` from a table of 16 KiB, which the oracle permits, but the client reports another replica's later `ORIGIN_CAPPED` | 56064380 | no fault of the product |
+| A shard dot, from an overflow limit lowered to 1 or 4, names a stream with an open gap or an undecided write | 56123151, 56361973, 56389142, 56464204 | open: a shard dot names no key |
+| A read needs a write that is undecided or inside an open gap, while a member is down | 56159275, 57006070, 57092952 | open |
+| The frontier passed a decision that no survivor has, after a replica restarted or lost its disk | 56315544, 56380388 | open |
+| Sole survivors restart, hear no peer, get no time, and refuse absent keys | 56167169 | open: a start from one wall clock would make a reuse of cluster time more likely |
+| Not traced to a rule | 56057175, 56087123 and 56424469, in which a member rebuilds its disk; 57018745, 57032417 and 57033551, during a topology change | open |

@@ -1,7 +1,7 @@
 # After 256 restarts beside a dead replica, a shard takes no writes until that replica returns
 
 - **Found by:** an independent tester (a model), on node processes. Line numbers are those of commit c407f588.
-- **Status:** open. No fix has been tried yet.
+- **Status:** open. Two fixes were examined on paper, and none was built.
 - **Trigger:** one of three replicas is down, and each of the other two is killed and restarted about 257 times, as in a crash loop of about 20
   minutes. Their disks are intact.
 - **Expected:** a write succeeds a few seconds after each restart, as it does after the first 256.
@@ -12,5 +12,8 @@
 - **Cause:** each start without an answer from every member opens a gap, and a gap closes only when all members have merged it. At `MAX_GAP_COUNT`
   (recovery/StreamResumer.java:27, 93) the stream stays suspended. A node with one suspended stream is capped, so it coordinates no write in any shard
   (by reading).
-- **Fix to try:** at the limit, replace the two oldest gaps by one that spans both, or extend the newest gap if the stream has no entry since its end.
+- **Rejected:** one gap that spans two. The limits that frontiers had between them would become unverified, so sessions of that period would be
+  refused the shard, and the writes between them have settled, which a write inside a gap must not. Without a limit, every heartbeat grows with each restart.
+- **Fix to try:** at the limit, resume without a gap, and ignore the acknowledgments of unanswered members until the gaps close. A restart with undecided
+  writes would still need a gap.
 - **Test:** `testing/known-bugs/run gap_limit_stops_writes`, which is expected to fail.

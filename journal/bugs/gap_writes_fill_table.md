@@ -15,3 +15,6 @@
   passed 1,500 seeds and the scripts for gaps. Of 600 seeds of `HIDDEN_ROLLBACK` from 54200000, 10 failed with `NOT_VISIBLE` instead
   of 9; the further one, 54200282, was not traced. It was not adopted, because a transfer could then no longer tell a peer that
   such a write is committed, and a peer's undecided copy could enter the table again after the write has settled.
+- **Rejected on paper:** Storing the write once all answering members have committed it. One of them can return from an older image with the write
+  undecided. A transfer would then take it past the write's requirement with neither the flag nor the row, which is a stale read. A safe fix needs a
+  new kind of entry, which keeps the flag in the table and makes each transfer send the row.
