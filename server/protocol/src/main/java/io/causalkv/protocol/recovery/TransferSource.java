@@ -1,5 +1,6 @@
 package io.causalkv.protocol.recovery;
 
+import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.protocol.message.MissingRows;
 import io.causalkv.protocol.message.PeerMessage;
@@ -15,11 +16,16 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Serves the transfers that peers request, one of each kind per peer and shard. */
 public final class TransferSource {
     private record Destination(int peerId, int shardId, boolean hasRanges) {}
+
+    /** A request takes a round trip, in which a topology change commits few maps. */
+    private static final int RECENT_MAP_COUNT = 4;
 
     private final LocalNode node;
     private final PeerMonitor peers;
@@ -27,6 +33,7 @@ public final class TransferSource {
     private final ChangedPartitions changes;
     private final TransferBudget budget;
     private final Map<Destination, OutgoingTransfer> transfers = new LinkedHashMap<>();
+    private final NavigableMap<Integer, ClusterMap> recentMapsByEpoch = new TreeMap<>();
 
     public TransferSource(LocalNode node, PeerMonitor peers, CatchUp catchUp, ChangedPartitions changes) {
         this.peers = peers;
@@ -46,7 +53,7 @@ public final class TransferSource {
     }
 
     public void handleRequest(Replica replica, int senderId, PeerMessage.TransferRequest request) {
-        if (request.epoch() == node.getMap().getEpoch()) {
+        if (hasSameShard(replica, request.epoch())) {
             startTransfer(
                     new Destination(senderId, request.shardId(), false),
                     new OutgoingCatchUp(
@@ -57,7 +64,7 @@ public final class TransferSource {
 
     public void handleRequest(
             Replica replica, int senderId, PeerMessage.RangeRequest request, LocatorRanges pendingRanges) {
-        if (request.epoch() == node.getMap().getEpoch()) {
+        if (hasSameShard(replica, request.epoch())) {
             startTransfer(
                     new Destination(senderId, request.shardId(), true),
                     new OutgoingRanges(node, budget, replica, senderId, request, pendingRanges),
@@ -130,6 +137,12 @@ public final class TransferSource {
                 : MissingRows.NONE;
     }
 
+    /** Returns whether the requester's map, of {@code epoch}, is known to define the shard as this node's map does. */
+    private boolean hasSameShard(Replica replica, int epoch) {
+        ClusterMap map = epoch == node.getMap().getEpoch() ? node.getMap() : recentMapsByEpoch.get(epoch);
+        return map != null && map.getShards().contains(replica.getShard());
+    }
+
     private static long getGaplessComplete(ReplicaStatus status, int origin) {
         Watermarks watermarks = status.findStream(origin);
         return watermarks == null ? 0 : watermarks.getGaplessComplete();
@@ -143,7 +156,12 @@ public final class TransferSource {
         transfer.start(needsReceipt);
     }
 
+    /** Call every tick. */
     public void closeObsoleteTransfers() {
+        recentMapsByEpoch.put(node.getMap().getEpoch(), node.getMap());
+        if (recentMapsByEpoch.size() > RECENT_MAP_COUNT) {
+            recentMapsByEpoch.pollFirstEntry();
+        }
         transfers.values().removeIf(transfer -> {
             boolean obsolete = transfer.isObsolete();
             if (obsolete) {
