@@ -240,7 +240,7 @@ that cause is read from its dump or trace, since a seed does not repeat after a 
 
 | Cause | Seeds | State |
 | --- | --- | --- |
-| The dependencies exceed a cap | 56087956, 56152365, 56223101, 56269318, 56340768, 56368340, 56442050, 56449812, 57035167, 57039780, 57067467, 57083459, 57084151 | [fixed](bugs/write_above_cap_stays_hidden.md) |
+| The dependencies exceed a cap | 56087956, 56152365, 56223101, 56269318, 56340768, 56368340, 56442050, 56449812, 57035167, 57039780, 57067467, 57083459, 57084151 | [open](bugs/write_above_cap_stays_hidden.md) |
 | An undecided write is older than a lowered maximum version age | 56168219, 56183933, 57003840, 57096568 | [fixed](bugs/expired_resubmission_hides_write.md) |
 | A catch-up makes no progress while maps change | 56087047, 56171352, 56476354, 56487083, 57066241 | [fixed](bugs/catch_up_starves_during_map_changes.md) |
 | A node that receives nothing becomes the aggregator | 56169506, 57044664 | [fixed](bugs/aggregator_without_input_stalls_site.md) |

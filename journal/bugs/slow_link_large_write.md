@@ -7,5 +7,6 @@
   acknowledgments. The origin then waits up to ten timeouts, and peers neither fence nor resubmit. A timeout by size alone
   would have kept the origin capped for that long when its followers are dead.
 - **Cost:** The id of a transport acknowledgment has a new value, which older nodes ignore. An origin is capped while such a
-  write takes over 1.5 s. A relayed link is not covered.
+  write takes over 1.5 s. A relayed link is not covered: the simulator still aborts such a write. Waiting longer for relayed
+  followers was tried. It also needs the followers not to fence a relayed origin, which stops the fences of one with a stalled disk (`FenceTest`).
 - **Test:** `SlowLinkWriteTest`, `InboundConnectionTest`.

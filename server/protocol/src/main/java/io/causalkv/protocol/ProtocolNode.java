@@ -150,10 +150,9 @@ public final class ProtocolNode {
         antiEntropy = new AntiEntropy(node);
         handoffRequester = new HandoffRequester(node, frontier);
         handoffResponder = new HandoffResponder(node, streams, this::sendOrDeliver);
-        settler = new Settler(node.state(), handoffRequester, node.getTimeoutMicros());
+        settler = new Settler(node.state(), handoffRequester);
         // Handoffs need peers, which a node has not heard from during replay.
-        replaySettler =
-                new Settler(node.state(), DotCoverage.createWithoutHandoffs(node.state()), node.getTimeoutMicros());
+        replaySettler = new Settler(node.state(), DotCoverage.createWithoutHandoffs(node.state()));
         checkpointer = new Checkpointer(node.state(), host.log(), host.store());
         compactor = new ContextCompactor(node, handoffRequester);
         siteSession = new SiteSession(node, compactor, handoffRequester, verifier, maps, frontier);

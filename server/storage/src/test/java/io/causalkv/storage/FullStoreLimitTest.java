@@ -50,8 +50,7 @@ final class FullStoreLimitTest {
             applyWrites(state, 0, 24);
             Context frontier = Context.of(0, 24);
             state.applyRecord(new LogRecord.FrontierAdvanced(frontier, frontier));
-            new Settler(state, DotCoverage.createWithoutHandoffs(state), CONFIG.failureTimeoutMicros())
-                    .settleWrites(Integer.MAX_VALUE);
+            new Settler(state, DotCoverage.createWithoutHandoffs(state)).settleWrites(Integer.MAX_VALUE);
             assertThat(state.getUnsettledBytes()).isZero();
             assertThat(state.exceedsReplicationLimit(0)).isFalse();
 

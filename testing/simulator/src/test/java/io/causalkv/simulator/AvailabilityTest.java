@@ -196,10 +196,8 @@ class AvailabilityTest {
 
     /** Node 2 is the last replica of shard 0, and lacks the end of two streams that a session has seen. */
     @Test
-    void hidesWritesAboveCapOfLastReplicaWithinQuotaAtFeatureLevel2() {
-        var cluster = ScriptedCluster.startCluster(
-                OVERLAPPING_MAP.withProperties(OVERLAPPING_MAP.getProperties().withFeatureLevel(2)),
-                ProtocolConfig.DEFAULT);
+    void hidesWritesAboveCapOfLastReplicaWithinQuota() {
+        var cluster = ScriptedCluster.startCluster(OVERLAPPING_MAP, ProtocolConfig.DEFAULT);
         failWithUnequalWatermarks(cluster);
         ScriptedCluster.Session session = openSessionPastCap(cluster);
         cluster.runFor(3 * SECOND);

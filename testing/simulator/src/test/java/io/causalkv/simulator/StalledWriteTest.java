@@ -8,7 +8,6 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
-import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.ProtocolConfig;
@@ -31,24 +30,14 @@ class StalledWriteTest {
     private static final Key OTHER_SHARD_KEY = ScriptedCluster.getKeys(1).getFirst();
 
     @Test
-    void settlesABurstOfWritesAboveACap() {
+    void limitsABurstOfHiddenWritesToTheirShare() {
         ScriptedCluster cluster = startCluster(List.of(List.of(0, 1, 2), List.of(2, 3, 4)));
-        Context pastCap = failOriginsAheadOfLastReplica(cluster);
-
-        List<Reply> replies = sendBurst(cluster, OTHER_SHARD_KEY, pastCap, 3);
-        cluster.runFor(4 * SECOND);
-
-        assertThat(replies).hasSize(BURST_WRITE_COUNT).allMatch(Reply.Done.class::isInstance);
-        assertThat(cluster.getDiagnostics(3).getUnsettledBytes()).isZero();
-    }
-
-    @Test
-    void limitsABurstOfHiddenWritesToTheirShareAtFeatureLevel2() {
-        ClusterMap map = ScriptedCluster.createMap(List.of(List.of(0, 1, 2), List.of(2, 3, 4)));
-        ScriptedCluster cluster = ScriptedCluster.startCluster(
-                map.withProperties(map.getProperties().withFeatureLevel(2)),
-                ProtocolConfig.DEFAULT.withMaxUnsettledBytes(MAX_UNSETTLED_BYTES));
-        Context pastCap = failOriginsAheadOfLastReplica(cluster);
+        cluster.cutLinks(OUTAGE_MICROS, 0, 2);
+        cluster.cutLinks(OUTAGE_MICROS, 1, 2);
+        cluster.runFor(200 * MILLISECOND);
+        cluster.injectFault(NodeAction.POWER_LOSS, OUTAGE_MICROS, 0, 1);
+        Context pastCap = Context.of(0, cluster.getCluster().getTrueTimeMicros() - 100 * MILLISECOND);
+        cluster.runFor(3 * SECOND);
 
         List<Reply> replies = sendBurst(cluster, OTHER_SHARD_KEY, pastCap, 3);
         cluster.runFor(SECOND);
@@ -93,17 +82,6 @@ class StalledWriteTest {
                 .isInstanceOfSatisfying(
                         Reply.Failure.class,
                         failure -> assertThat(failure.code()).isEqualTo(ErrorCode.OVERLOADED));
-    }
-
-    /** Returns a context whose limits for nodes 0 and 1 are above their cap. */
-    private static Context failOriginsAheadOfLastReplica(ScriptedCluster cluster) {
-        cluster.cutLinks(OUTAGE_MICROS, 0, 2);
-        cluster.cutLinks(OUTAGE_MICROS, 1, 2);
-        cluster.runFor(200 * MILLISECOND);
-        cluster.injectFault(NodeAction.POWER_LOSS, OUTAGE_MICROS, 0, 1);
-        Context pastCap = Context.of(0, cluster.getCluster().getTrueTimeMicros() - 100 * MILLISECOND);
-        cluster.runFor(3 * SECOND);
-        return pastCap;
     }
 
     private static ScriptedCluster crashOriginBesideDeadReplica(int crashCount) {

@@ -4,6 +4,7 @@ import io.causalkv.client.model.CausalKvException;
 import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.context.Dot;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
@@ -11,8 +12,6 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.LossExtent;
 import io.causalkv.protocol.host.VersionStore.RowCursor;
-import io.causalkv.protocol.message.GapTable;
-import io.causalkv.protocol.message.ResidualLimits;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.server.NodeContext;
 import io.causalkv.server.admin.AdminClient;
@@ -147,12 +146,9 @@ final class RetainedRowSender {
 
     private static CompletableFuture<Reply.Done> sendRow(NodeConnection member, Row row) {
         // A request may list only positions below its version.
-        Context dependencies = ResidualLimits.toContext(
-                row.residualDots().stream()
-                        .filter(dot -> dot.position() < row.version().timestamp())
-                        .toList(),
-                Context.EMPTY,
-                GapTable.EMPTY.getUnverifiedLimits());
+        Context dependencies = Context.EMPTY.addDots(row.residualDots().stream()
+                .filter(dot -> dot.position() < row.version().timestamp())
+                .toArray(Dot[]::new));
         return member.sendRequest(
                 id -> new Request.Write(id, row.key(), row.value(), row.version(), dependencies), Reply.Done.class);
     }

@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param value null for a tombstone
  * @param position the frontier, truncated at this position, covers the write and its dependencies
- * @param residualDots dependencies that no reachable replica held when the version settled, including {@link
- *     ResidualLimits}; almost always empty
+ * @param residualDots dependencies that no reachable replica held when the version settled; almost always empty
  */
 public record Row(Key key, Version version, byte @Nullable [] value, long position, List<Dot> residualDots) {
     public boolean isTombstone() {

@@ -2,7 +2,6 @@ package io.causalkv.protocol.message;
 
 import io.causalkv.core.context.Cap;
 import io.causalkv.core.context.Context;
-import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.NodeSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -62,14 +61,6 @@ public final class UnverifiedLimits {
             }
         }
         return extended;
-    }
-
-    /** Adds to {@code context} a shard dot for each gap in which a {@code limit} for {@code origins} may cover lost writes. */
-    Context addGapDots(Context context, NodeSet origins, long limit) {
-        return context.addDots(ranges.stream()
-                .filter(entry -> origins.contains(entry.origin) && entry.range.mayCoverLostWrite(limit))
-                .map(entry -> entry.range.toShardDot(entry.origin))
-                .toArray(Dot[]::new));
     }
 
     /** Returns whether a union with {@code context} can raise an unverified limit past its gap. */

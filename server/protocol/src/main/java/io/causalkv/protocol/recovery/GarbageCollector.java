@@ -9,7 +9,6 @@ import io.causalkv.protocol.message.GapTable;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.ReplicaPhase;
 import io.causalkv.protocol.message.ReplicaStatus;
-import io.causalkv.protocol.message.ResidualLimits;
 import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.PeerMonitor;
@@ -123,7 +122,8 @@ public final class GarbageCollector {
             Shard shard = map.findShard(tombstone.key().getLocator());
             return shard != null
                     && tombstone.position() <= Math.min(horizons.getOrDefault(shard.id(), 0L), retainedPosition)
-                    && tombstone.residualDots().stream().allMatch(dot -> ResidualLimits.isCovered(dot, frontier, gaps));
+                    && tombstone.residualDots().stream()
+                            .allMatch(dot -> frontier.coversByLimit(dot) && !gaps.containsDot(dot));
         };
     }
 }

@@ -24,12 +24,9 @@ final class Gate {
     private final Context context;
     private final Context frontier;
     private final long viewTimestamp;
-    private final long releasedPosition;
     private @Nullable Context view;
 
-    /** Writes up to {@code releasedPosition} are shown even if their dependencies exceed a cap of the view. */
-    Gate(Replica replica, Context context, Context frontier, long releasedPosition) {
-        this.releasedPosition = releasedPosition;
+    Gate(Replica replica, Context context, Context frontier) {
         this.replica = replica;
         this.context = context;
         this.frontier = frontier;
@@ -103,8 +100,7 @@ final class Gate {
                 return false;
             }
         }
-        if (frontier.containsLimits(dependencies)
-                || (write.getPosition() <= releasedPosition && dependencies.getEpoch() <= frontier.getEpoch())) {
+        if (frontier.containsLimits(dependencies)) {
             return true;
         }
         view = view != null ? view : frontier.uniteWith(context.removeDots());

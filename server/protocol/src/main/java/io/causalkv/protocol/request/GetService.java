@@ -12,7 +12,6 @@ import io.causalkv.protocol.message.MissingRows;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.outage.ContextCompactor;
-import io.causalkv.protocol.state.HiddenWriteRelease;
 import io.causalkv.protocol.state.Replica;
 import io.causalkv.protocol.state.UnsettledWrite;
 import java.util.List;
@@ -131,13 +130,10 @@ public final class GetService {
 
         private void selectWrite(Replica replica) {
             boolean repeats = isRepeat();
-            Context frontier =
-                    repeats ? node.state().getSettleFrontier() : node.state().getFrontier();
             var gate = new Gate(
                     replica,
                     context,
-                    frontier,
-                    HiddenWriteRelease.computeVisiblePosition(node.getMap(), frontier, node.getTimeoutMicros()));
+                    repeats ? node.state().getSettleFrontier() : node.state().getFrontier());
             selected = gate.selectWrite(
                     request.key(),
                     !repeats

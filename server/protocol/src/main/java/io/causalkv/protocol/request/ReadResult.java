@@ -3,7 +3,6 @@ package io.causalkv.protocol.request;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
-import io.causalkv.protocol.message.ResidualLimits;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.protocol.outage.ContextCompactor;
 import io.causalkv.protocol.state.DurableState;
@@ -58,10 +57,9 @@ final class ReadResult {
     void observeSettled(long position, Collection<Dot> residualDots) {
         settledPosition = Math.max(settledPosition, position);
         if (!residualDots.isEmpty()) {
-            Context residual = ResidualLimits.toContext(
-                    residualDots, state.getFrontier(), state.getGaps().getUnverifiedLimits());
-            context = context.uniteWith(residual);
-            inherited = inherited == null ? null : inherited.uniteWith(residual);
+            Dot[] dots = residualDots.toArray(Dot[]::new);
+            context = context.addDots(dots);
+            inherited = inherited == null ? null : inherited.addDots(dots);
         }
     }
 

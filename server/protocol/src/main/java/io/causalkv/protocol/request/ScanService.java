@@ -14,7 +14,6 @@ import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.outage.ContextCompactor;
-import io.causalkv.protocol.state.HiddenWriteRelease;
 import io.causalkv.protocol.state.Replica;
 import io.causalkv.protocol.state.UnsettledWrite;
 import java.util.ArrayList;
@@ -294,13 +293,8 @@ public final class ScanService {
                     ? replica.getTable().getVersionsByKey(partition).size()
                     : 0;
             boolean showsOptional = round == 0 && !request.stable() && !stored.hasDiscardedTombstones();
-            Context frontier = node.state().getFrontier();
-            var unsettled = new UnsettledRange(
-                    replica,
-                    partition,
-                    context,
-                    frontier,
-                    HiddenWriteRelease.computeVisiblePosition(node.getMap(), frontier, node.getTimeoutMicros()));
+            var unsettled =
+                    new UnsettledRange(replica, partition, context, node.state().getFrontier());
             unsettled.selectWrites(
                     truncateRange(request.range(), stored.getNextKey()),
                     new UnsettledRange.Bounds(

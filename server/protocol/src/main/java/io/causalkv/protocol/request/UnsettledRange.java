@@ -42,8 +42,8 @@ final class UnsettledRange {
     private long cost;
     private @Nullable Key nextKey;
 
-    UnsettledRange(Replica replica, long partition, Context context, Context frontier, long releasedPosition) {
-        gate = new Gate(replica, context, frontier, releasedPosition);
+    UnsettledRange(Replica replica, long partition, Context context, Context frontier) {
+        gate = new Gate(replica, context, frontier);
         frontierTimestamp = frontier.getTimestamp();
         costPerKey = 1 + context.getDotCount() / DOTS_PER_COST_UNIT;
         versionsByKey = replica.getTable().getVersionsByKey(partition);

@@ -3,14 +3,13 @@ package io.causalkv.protocol.state;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.protocol.message.Entry;
-import io.causalkv.protocol.message.ResidualLimits;
 import io.causalkv.protocol.message.Row;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 
-/** Moves each committed write to the version store once the settle frontier covers it and its dependencies, or the latter are stored with it. */
+/** Moves each committed write to the version store once the settle frontier covers it and its dependencies. */
 public final class Settler {
     private static final int MIN_STEP_COUNT = 128;
     /** No step is taken while the store is full, and the next must not merge the whole backlog into it. */
@@ -23,13 +22,11 @@ public final class Settler {
 
     private final DurableState state;
     private final DotCoverage coverage;
-    private final long timeoutMicros;
     private final Predicate<UnsettledWrite> trySettle = this::trySettle;
     private int nextReplicaIndex;
     private long lastWriteCount;
 
-    public Settler(DurableState state, DotCoverage coverage, long timeoutMicros) {
-        this.timeoutMicros = timeoutMicros;
+    public Settler(DurableState state, DotCoverage coverage) {
         this.state = state;
         this.coverage = coverage;
     }
@@ -76,19 +73,11 @@ public final class Settler {
     }
 
     private boolean retryBlockedWrite(UnsettledWrite write) {
-        if (state.getFrontier().containsLimits(write.getEntry().dependencies()) || isReleased(write)) {
+        if (state.getFrontier().containsLimits(write.getEntry().dependencies())) {
             return trySettle(write);
         }
         state.setHiddenWrites(state.getHiddenWrites().addWrite(write));
         return false;
-    }
-
-    /** Returns whether {@code write} settles even if its dependencies exceed a cap. */
-    private boolean isReleased(UnsettledWrite write) {
-        return write.getPosition()
-                        <= HiddenWriteRelease.computeSettlePosition(state.getMap(), state.getFrontier(), timeoutMicros)
-                && write.getEntry().dependencies().getEpoch()
-                        <= state.getSettleFrontier().getEpoch();
     }
 
     private long countWrites() {
@@ -117,14 +106,10 @@ public final class Settler {
         // Without caps or gaps, a frontier that has passed the write covers its dependencies, whose positions are
         // lower.
         if (frontier.getCapCount() > 0 || state.getGaps().hasOpenRange()) {
-            var unreachableDots = new ArrayList<Dot>();
-            if (!covered && isReleased(write)) {
-                unreachableDots.addAll(ResidualLimits.listExcessDots(dependencies, frontier));
-                covered = true;
-            }
             long ownPosition = coverage.findCoveringPosition(write.toDot(), frontier);
             covered &= ownPosition >= 0;
             position = Math.max(position, ownPosition);
+            var unreachableDots = new ArrayList<Dot>();
             for (int index = 0; index < dependencies.getDotCount(); index++) {
                 long dotPosition = coverage.findCoveringPosition(dependencies.getDot(index), frontier);
                 if (dotPosition == DotCoverage.UNREACHABLE) {

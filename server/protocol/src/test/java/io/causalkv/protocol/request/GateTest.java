@@ -98,7 +98,7 @@ class GateTest {
 
     private long selectPosition(Context context, Context frontier, boolean showsOptional) {
         Replica replica = state.getReplicas().getFirst();
-        UnsettledWrite write = new Gate(replica, context, frontier, 0).selectWrite(KEY, showsOptional);
+        UnsettledWrite write = new Gate(replica, context, frontier).selectWrite(KEY, showsOptional);
         return write == null ? NO_WRITE : write.getPosition();
     }
 

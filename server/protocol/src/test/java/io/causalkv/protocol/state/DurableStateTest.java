@@ -69,6 +69,6 @@ class DurableStateTest {
         state.createSnapshot();
         Context frontier = Context.of(0, 1000, List.of());
         state.applyRecord(new LogRecord.FrontierAdvanced(frontier, frontier));
-        new Settler(state, (dot, _) -> dot.position(), ProtocolConfig.DEFAULT.failureTimeoutMicros()).settleWrites(10);
+        new Settler(state, (dot, _) -> dot.position()).settleWrites(10);
     }
 }

@@ -27,8 +27,7 @@ class SettlerTest {
     private final VersionStore store = new StalledHost().toHost().store();
     private final DurableState state = new DurableState(
             0, StalledHost.MAP, ProtocolConfig.DEFAULT.withMaxUnsettledBytes(MAX_UNSETTLED_BYTES), store);
-    private final Settler settler =
-            new Settler(state, DotCoverage.createWithoutHandoffs(state), ProtocolConfig.DEFAULT.failureTimeoutMicros());
+    private final Settler settler = new Settler(state, DotCoverage.createWithoutHandoffs(state));
     private long position;
 
     @BeforeEach

@@ -3,11 +3,10 @@ package io.causalkv.simulator.oracle;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.context.Dot;
 import io.causalkv.protocol.message.Entry;
-import io.causalkv.protocol.message.GapTable;
 import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.message.ReplicaStatus;
-import io.causalkv.protocol.message.ResidualLimits;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.simulator.host.SimulatedNode;
@@ -45,12 +44,13 @@ final class ReplicaContents {
     /** Returns what a session can inherit from the versions of {@code key} at {@code node}. */
     static Context computePast(SimulatedNode node, Key key) {
         Row row = node.findRow(key);
-        Context frontier = node.getProtocol().getDiagnostics().frontier();
         Context past = row == null
                 ? Context.EMPTY
-                : frontier.truncateAt(row.position())
-                        .uniteWith(ResidualLimits.toContext(
-                                row.residualDots(), frontier, GapTable.EMPTY.getUnverifiedLimits()));
+                : node.getProtocol()
+                        .getDiagnostics()
+                        .frontier()
+                        .truncateAt(row.position())
+                        .addDots(row.residualDots().toArray(Dot[]::new));
         for (HeldEntry held : node.getProtocol().listUnsettled()) {
             if (held.committed()
                     && held.entry() instanceof Entry.Write entry
