@@ -9,6 +9,7 @@ import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.simulator.host.MessageFilter;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
+import io.causalkv.simulator.oracle.DestroyedCopies;
 import io.causalkv.simulator.oracle.LivenessChecker;
 import io.causalkv.simulator.oracle.LossChecker;
 import io.causalkv.simulator.oracle.OperationListener;
@@ -123,15 +124,18 @@ public final class Simulation {
                 && !hasTinyChunks()) {
             imports.scheduleImports(scenario.getHealMicros());
         }
-        if (!scenario.kind().hasDiskLosses()) {
+        boolean hasLostWrites = false;
+        if (scenario.kind().hasDiskLosses()) {
+            hasLostWrites = runDiskLosses(workload);
+        } else {
             runFaults();
-        } else if (runDiskLosses(workload)) {
-            return;
         }
         runRecovery(workload);
 
         imports.endHolds();
-        workload.probeSessions();
+        if (!hasLostWrites) {
+            workload.probeSessions();
+        }
         awaitIdle(workload);
         testbed.awaitConvergence(Testbed.CONVERGENCE_MICROS);
         testbed.awaitNoDefect(
@@ -181,20 +185,24 @@ public final class Simulation {
         trigger.finishFaults();
     }
 
-    /** Returns whether writes may be lost for good. The sessions that depend on them can then not be checked further. */
+    /** Returns whether a write is lost for good. The sessions that depend on them can then not be checked further. */
     private boolean runDiskLosses(Workload workload) {
         scenario.faults().forEach(testbed.faults()::scheduleFault);
-        var losses = new DiskLosses(cluster, testbed.faults());
+        var destroyedCopies = new DestroyedCopies(cluster);
+        cluster.addObserver(destroyedCopies);
+        var losses = new DiskLosses(cluster, testbed.faults(), destroyedCopies);
         if (scenario.kind() == ScenarioKind.VOLUME_FAULTS) {
             losses.scheduleSequence(workload);
         } else {
             losses.scheduleSimultaneousLosses(scenario.getHealMicros());
         }
-        var checker = new LossChecker(cluster, testbed.ledger());
+        var checker = new LossChecker(cluster, testbed.ledger(), destroyedCopies);
         cluster.addObserver(checker);
         events.runFor(Math.max(scenario.getHealMicros(), losses.getEndMicros() - events.getNowMicros()));
-        // A damaged block can be the only other copy of a write that a node acknowledged without its volume.
-        if (!losses.canLoseWrites() && counters.getSum("fault.damaged_blocks") == 0) {
+        testbed.awaitNoDefect(
+                destroyedCopies::findPendingRemount, Testbed.CONVERGENCE_MICROS, Violation.Kind.NO_CONVERGENCE);
+        if (cluster.getMap().getShards().stream().noneMatch(shard -> destroyedCopies.canNeedOperator(shard.id()))) {
+            counters.incrementSum("oracle.recoveries_without_operator");
             testbed.awaitNoDefect(losses::findPendingStep, CHANGE_TIMEOUT_MICROS, Violation.Kind.NO_CONVERGENCE);
             return false;
         }
@@ -205,11 +213,10 @@ public final class Simulation {
         workload.stopUsers();
         awaitIdle(workload);
         events.runFor(LivenessChecker.TRANSITION_MICROS);
-        checker.excuseLostWrites();
+        boolean hasLostWrites = checker.excuseLostWrites();
         losses.startAcceptingLosses();
         testbed.awaitNoDefect(losses::findPendingStep, CHANGE_TIMEOUT_MICROS, Violation.Kind.NO_CONVERGENCE);
-        runRecovery(workload);
-        return true;
+        return hasLostWrites;
     }
 
     private void runRecovery(Workload workload) {

@@ -1,6 +1,7 @@
 package io.causalkv.simulator.host;
 
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.Row;
@@ -20,6 +21,9 @@ public interface ClusterObserver {
 
     /** The cluster's map has replaced {@code previousMap}. No node knows it yet. */
     default void handleMapCommitted(ClusterMap previousMap) {}
+
+    /** A fault has damaged the blocks of {@code node} that hold {@code ranges}. */
+    default void handleBlocksDamaged(SimulatedNode node, LocatorRanges ranges) {}
 
     /** The store of {@code node} is about to drop blocks that a fault has damaged. */
     default void handleBlocksDropping(SimulatedNode node) {}

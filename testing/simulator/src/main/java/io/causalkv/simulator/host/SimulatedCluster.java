@@ -138,7 +138,7 @@ public final class SimulatedCluster {
         return profile;
     }
 
-    void notifyObservers(Consumer<ClusterObserver> notification) {
+    public void notifyObservers(Consumer<ClusterObserver> notification) {
         observers.forEach(notification);
     }
 

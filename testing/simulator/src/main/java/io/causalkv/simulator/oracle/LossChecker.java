@@ -14,10 +14,11 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * Checks that the key of an acknowledged write which no disk holds is refused, even to a new session. That the other
+ * Checks that the key of an acknowledged write which no disk holds is refused, even to a new session, and that no value returns after its tombstone is purged. That the other
  * writes survive is checked by {@link CopyChecker} and {@link ConvergenceChecker}.
  */
-public record LossChecker(SimulatedCluster cluster, WriteLedger ledger) implements ClusterObserver {
+public record LossChecker(SimulatedCluster cluster, WriteLedger ledger, DestroyedCopies destroyedCopies)
+        implements ClusterObserver {
     /** Probes a replica in the event in which it learns that members at two sites are dead. */
     @Override
     public void handleRecordDurable(SimulatedNode node, LogRecord record) {
@@ -40,8 +41,10 @@ public record LossChecker(SimulatedCluster cluster, WriteLedger ledger) implemen
      */
     public void probeLostWrites() {
         for (WriteRecord write : listLostWrites()) {
-            if (write.wasAcknowledged() && !isPurged(write)) {
-                cluster.getEnvironment().counters().incrementSum("oracle.lost_writes_probed");
+            if (write.wasAcknowledged()) {
+                cluster.getEnvironment()
+                        .counters()
+                        .incrementSum(isPurged(write) ? "oracle.purged_writes_probed" : "oracle.lost_writes_probed");
                 cluster.getReplicas(write.getKey()).stream()
                         .filter(replica -> knowsOfRemovals(replica, write.getKey()))
                         .forEach(replica -> probeReplica(replica, write));
@@ -49,12 +52,19 @@ public record LossChecker(SimulatedCluster cluster, WriteLedger ledger) implemen
         }
     }
 
-    /** Exempts the writes that are lost by now from the final check, because the operator accepts their loss. */
-    public void excuseLostWrites() {
-        // A range that is damaged on every replica can bring back a value whose tombstone was purged.
-        listLostWrites().stream()
-                .filter(write -> !isPurged(write) || hasLostRanges(write.getKey()))
-                .forEach(write -> write.lossAccepted = true);
+    /**
+     * Exempts from the final check the writes that no disk holds in a shard that can lose writes, because the operator
+     * accepts their loss. Returns whether there is one.
+     */
+    public boolean excuseLostWrites() {
+        List<WriteRecord> writes = listLostWrites().stream()
+                .filter(write -> destroyedCopies.canLoseWrites(
+                        cluster.getShard(write.getKey()).id()))
+                .filter(write -> !isPurged(write) || hasExposedOlderRow(write))
+                .toList();
+        writes.forEach(write -> write.lossAccepted = true);
+        cluster.getEnvironment().counters().addToSum("oracle.writes_excused", writes.size());
+        return !writes.isEmpty();
     }
 
     /** Until its map marks a removed member as dead, a replica cannot tell it from one that is down with its disk. */
@@ -74,19 +84,27 @@ public record LossChecker(SimulatedCluster cluster, WriteLedger ledger) implemen
                 >= 2;
     }
 
-    private boolean hasLostRanges(Key key) {
-        return cluster.getReplicas(key).stream()
+    /** In a range that every replica lacks, a row that outlasted its purged tombstone is the same as one that was never deleted. */
+    private boolean hasExposedOlderRow(WriteRecord write) {
+        Key key = write.getKey();
+        List<SimulatedNode> replicas = cluster.getReplicas(key).stream()
                 .filter(SimulatedNode::isRunning)
-                .flatMap(node -> node.getProtocol().getDiagnostics().replicas().stream())
-                .anyMatch(replica ->
-                        replica.status().shardId() == cluster.getShard(key).id() && replica.lostRangeCount() > 0);
+                .toList();
+        return replicas.stream().anyMatch(replica -> replica.findRow(key) != null)
+                && replicas.stream()
+                        .flatMap(replica -> replica.getProtocol().listLossExtents().stream())
+                        .anyMatch(extent ->
+                                extent.shardId() == cluster.getShard(key).id()
+                                        && extent.lostRanges().contains(key.getLocator()));
     }
 
     private void probeReplica(SimulatedNode replica, WriteRecord write) {
         var request = new Request.Get(0, write.getKey(), Context.EMPTY, Request.ReadMode.LATEST, true);
         replica.runAction(protocol -> protocol.handleRequest(request, reply -> {
             if (reply instanceof Reply.Value value
-                    && (value.version() == null || write.getVersion().isNewerThan(value.version()))) {
+                    && (value.version() == null
+                            ? !isPurged(write)
+                            : write.getVersion().isNewerThan(value.version()))) {
                 throw new Violation(
                         Violation.Kind.STALE_READ,
                         "no disk holds %s, but %s answers %s".formatted(write, replica, reply));

@@ -31,6 +31,7 @@ final class BlockDamager {
                         && nodeIdByPartition.computeIfAbsent(partition, _ -> node.getId()) == node.getId()));
         if (!ranges.isEmpty()) {
             node.damageBlocks(ranges, Math.min(maxPosition, cluster.getClusterTimeMicros()));
+            cluster.notifyObservers(observer -> observer.handleBlocksDamaged(node, ranges));
         }
     }
 }

@@ -40,17 +40,18 @@ record DiskLossSequence(SimulatedCluster cluster, DiskLosses losses, SeededRando
             if (random.drawChance(0.4)) {
                 scheduleRunWithoutVolume(holder, startMicros + random.nextLong(3 * SECOND), lossMicros);
             } else if (random.drawChance(0.9)) {
-                losses.scheduleLoss(holder, random.drawOne(Outcome.values()), lossMicros);
+                losses.scheduleLoss(
+                        holder, random.drawOne(Outcome.REMOUNTED, Outcome.WIPED, Outcome.REMOVED), lossMicros);
             }
         }
         return lossMicros;
     }
 
     private void scheduleRunWithoutVolume(SimulatedNode node, long startMicros, long endMicros) {
-        losses.scheduleLoss(node, Outcome.WIPED, startMicros);
+        losses.scheduleLoss(node, Outcome.REMOUNTED_LATER, startMicros);
         losses.scheduleRemount(node, endMicros);
         if (random.drawChance(0.2)) {
-            losses.scheduleStep(endMicros + 1, node + " moves to a new host", node::replaceHost);
+            losses.scheduleHostReplacement(node, endMicros + 1);
         }
     }
 

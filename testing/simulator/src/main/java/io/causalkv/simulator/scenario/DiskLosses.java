@@ -4,10 +4,10 @@ import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 
 import io.causalkv.core.map.Member;
-import io.causalkv.protocol.ShardCondition;
 import io.causalkv.simulator.host.SimulatedClient;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
+import io.causalkv.simulator.oracle.DestroyedCopies;
 import io.causalkv.simulator.runtime.Environment;
 import io.causalkv.simulator.runtime.SeededRandom;
 import java.util.List;
@@ -30,6 +30,8 @@ public final class DiskLosses {
 
     enum Outcome {
         REMOUNTED,
+        /** The caller schedules the remount. */
+        REMOUNTED_LATER,
         WIPED,
         REMOVED
     }
@@ -39,12 +41,12 @@ public final class DiskLosses {
     private final Environment environment;
     private final SeededRandom random;
     private final TopologyChanger changer;
-    private int lossCount;
-    private int destroyedCount;
+    private final DestroyedCopies destroyedCopies;
 
     private long endMicros;
 
-    public DiskLosses(SimulatedCluster cluster, FaultInjector faults) {
+    public DiskLosses(SimulatedCluster cluster, FaultInjector faults, DestroyedCopies destroyedCopies) {
+        this.destroyedCopies = destroyedCopies;
         this.cluster = cluster;
         this.faults = faults;
         environment = cluster.getEnvironment();
@@ -56,8 +58,6 @@ public final class DiskLosses {
     /** Schedules a {@link DiskLossSequence}. The users may stop soon after it, so that they replace few lost writes. */
     public void scheduleSequence(Workload workload) {
         long lossMicros = new DiskLossSequence(cluster, this, random).scheduleFaults();
-        // Here a remount discards a temporary disk that may have the last copy of a write.
-        destroyedCount = lossCount;
         if (random.drawChance(0.7)) {
             scheduleStep(
                     lossMicros + random.drawOne(0L, random.nextLong(8 * SECOND)),
@@ -110,36 +110,42 @@ public final class DiskLosses {
         return endMicros;
     }
 
-    /** Returns whether two disks are gone for good. Otherwise everything must return without an acceptance. */
-    public boolean canLoseWrites() {
-        return destroyedCount >= 2;
-    }
-
     /** See {@link TopologyChanger#findPendingStep}. */
     public Optional<String> findPendingStep() {
         return changer.findPendingStep();
     }
 
-    /** From now on, accepts every loss that a node reports. */
+    /** From now on, accepts every loss that a node reports in a shard that can need an operator. */
     public void startAcceptingLosses() {
         environment
                 .events()
-                .scheduleRepeating(SECOND / 2, () -> cluster.getNodes().forEach(DiskLosses::acceptLosses));
+                .scheduleRepeating(SECOND / 2, () -> cluster.getNodes().forEach(this::acceptLosses));
     }
 
-    private static void acceptLosses(SimulatedNode node) {
+    private void acceptLosses(SimulatedNode node) {
         node.runAction(protocol -> protocol.listShardConditions().stream()
-                .filter(ShardCondition::lost)
-                .forEach(shard -> protocol.declareLoss(shard.shardId(), true)));
+                .filter(shard -> shard.lost() && destroyedCopies.canNeedOperator(shard.shardId()))
+                .forEach(shard -> {
+                    environment
+                            .counters()
+                            .incrementSum(
+                                    destroyedCopies.canLoseWrites(shard.shardId())
+                                            ? "oracle.acceptances"
+                                            : "oracle.acceptances_without_loss");
+                    protocol.declareLoss(shard.shardId(), true);
+                }));
     }
 
     void scheduleLoss(SimulatedNode node, Outcome outcome, long startMicros) {
         environment.counters().incrementSum("disk_loss", outcome);
-        lossCount++;
-        destroyedCount += outcome == Outcome.REMOUNTED ? 0 : 1;
         scheduleStep(startMicros, node + " loses its disk, and will be " + outcome, () -> {
             node.cutPower();
             node.unmountVolume();
+            switch (outcome) {
+                case REMOUNTED, REMOUNTED_LATER -> destroyedCopies.recordUnmount(node);
+                case WIPED -> destroyedCopies.recordDestroyedDisk(node);
+                case REMOVED -> destroyedCopies.recordRemoval(node);
+            }
         });
         long restartMicros = startMicros + drawDownMicros();
         if (outcome == Outcome.REMOVED) {
@@ -161,8 +167,16 @@ public final class DiskLosses {
         scheduleStep(remountMicros, node + " stops to remount its disk", () -> {
             node.killNode();
             node.remountVolume();
+            destroyedCopies.recordRemount(node);
         });
         scheduleStep(remountMicros + drawDownMicros(), node + " starts with its disk", node::startNode);
+    }
+
+    void scheduleHostReplacement(SimulatedNode node, long timeMicros) {
+        scheduleStep(timeMicros, node + " moves to a new host", () -> {
+            node.replaceHost();
+            destroyedCopies.recordDestroyedDisk(node);
+        });
     }
 
     long drawDownMicros() {
