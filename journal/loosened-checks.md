@@ -1,0 +1,48 @@
+# Checks that were loosened after failures
+
+An independent reviewer (a model), who wrote none of them, judged each loosened test and oracle that was still in force against the
+[promises](../docs/guarantees.md). "Kept" means that the change hides no broken promise. Unless a row names a run, the verdict is from reading.
+
+| commit | change | verdict |
+| --- | --- | --- |
+| f0e2185e | One damaged block let the simulated operator accept any loss, and skipped the final checks | **Restored.** Damage explains a loss only in its own shard, while a member has a temporary disk, and if no member's disk stayed intact. The checks of dropped copies, purging and anti-entropy always run, and the sessions are probed unless a write is lost |
+| 1ce6966b | `VOLUME_FAULTS` counted every remount as a destroyed disk | **Restored.** A remount counts only for the streams that its temporary disk followed or extended. It hid an [open bug](bugs/unused_temporary_disk_needs_operator.md), which keeps an exemption of its own |
+| 1ce6966b | Its users stop early in 70% of the seeds | Kept: fewer lost writes are overwritten before the probe. Without the stop, 300 seeds showed no product fault |
+| fc1be0e8 | Purged deletes were not probed, and were excused in any shard with a lost range | **Restored.** No replica may serve an older value before the acceptance. Afterwards only a key inside the lost range is excused, as the manual says. Nothing failed |
+| 10cb57c1 | No probe at a replica whose map lacks a forced removal | Kept. It covers [a known issue](bugs/w5_survivor_unaware_of_loss.md) that has its own test, and only sessions with no past. Without it, 300 seeds of `VOLUME_FAULTS` had no stale read |
+| 3493f09e | `peers_failed_before_catch_up` and `token_covers_stranded_write` are called unavoidable; a window of 1 s | **The label is unproved**, and P3 is not shown for these reads. They stay counted, and [verification](../docs/verification.md#the-simulators-result) includes them in its rate. With 0.7 s, 200 seeds of `OVERLAPPING_OUTAGE` pass, which is too few to lower it |
+| 9368c917, 43d78415, 3493f09e | Four avoidable refusals and `snapshot_needs_stranded_write` fail no seed | **They hide misses of P3**, which are [documented](../docs/guarantees.md#known-avoidable-refusals). Not restored: they follow from the design, and would fail `SeedTest` |
+| 43e6e5c9 | An aborted attempt is no copy | Kept: no replica may show it. An acknowledged attempt still counts |
+| 821c2107 | Outside the outages, four users are judged, within `PromiseScope` | Kept: it added a check. Its exemptions are listed in verification |
+| 9127f41f | No check of availability without a quorum | Kept: since 3493f09e it applies only with more than two groups down |
+| e269e595 | A write inside a gap need not settle | Kept: it is undecided. The table that such writes fill is [a bug](bugs/gap_writes_fill_table.md) with its own test |
+| e269e595 | `AvailabilityTest` accepts a subset of the caps | Kept: a fence lifts the cap. No other node may be capped, and both peers must serve |
+| 57adfbf3 | No rollback is expected of a disk copied before its node had a stream | No longer in force. `hasPassedRollback` applies to every old disk |
+| bab88d6a | `BlockDamager` spares deferred rows | Kept: the fault destroyed the last copy, outside the scenario's own contract |
+| 63cd4c12 | A visible purge is durable in the simulated store | Kept: `TombstonePurger` and `Engine.removeRows` both ingest a table |
+| 97c7d7ff | A batch is judged before blocks are dropped | Kept: every batch is still judged, and is no longer blamed for the fault's deletion |
+| b0e46ebf | `FrontierTrafficTest` uses one write | Kept: 480 ms is no promise, and the mean under load is bounded |
+| 57470d5f, c1ed870f | `bench` warms up, and proves convergence from digests of changes | Kept: the check after the load reads all keys. `UNPROVED` does not fail a run, and the report says so |
+| 0eb1447e | The audit exempts a site with no link to a replica, and partitions written around a fault | Kept: it judges more than before. The first hides the documented lack of forwarding, with no group down. The simulator judges the second by key |
+| d9c644d2 | Three tests left `MoveTest` | Kept: one is back, and two tested the reverted rule. That a multi-get ends while maps change is tested |
+| b1437a65, 0df49f3b | Two scripts drop a message or wait 100 ms | Kept: each makes the script reach its case, and no assertion changed |
+| 9dee10c8 | A cap may take 1 s to rise; a coverage key left `SeedTest` | Kept: the first is a precondition, and `DamageTest` asserts the second |
+| 94ce13e8 | A dump has 7 or 8 entries | Kept: a follower may not know the decision yet. The count of different keys is still exact |
+| a4ffb340 | Voters are judged at the end | Kept: it requires the exact set, and the old order was unsafe |
+| dd222650 | Tests of the quarantine left, and only transfers of rows count | Kept: they followed the replaced feature |
+| 99a0f2cc | The engine's tests run with the cache off | **Restored for one test.** With the cache on, 2 of 160 failed. One counts requests, and the other showed [a bug](bugs/cache_hits_starve_retries.md), now fixed |
+| c092d8ae | `CompactionSpaceTest` left | Kept: its feature left too |
+| 56efe8f9, ff6b487c | `findDroppedCopy` exempts a node that was removed as dead | Kept: its rows may be the last copies. The operator and the map must both name it, and `MoveTest` requires the rows |
+| 17253bcf, 76cda40b | `ClientPresenceTest` trusts a connected client 1 s after a pause of 4 s, not at once | Kept: at once, the end of its input may be unread, and its write could beat a later one. The test still forbids expiry at both instants |
+
+## Runs with the restored oracle
+
+| `bin/causalkv simulate --scenario` | failed seeds | seeds that had to recover with no operator |
+| --- | --- | --- |
+| `VOLUME_FAULTS --seeds 200`, before the open bug was exempted | 7 | |
+| `VOLUME_FAULTS --first-seed 5000 --seeds 2000`, just before 5bb1cdc9 | 0 | 942 |
+| `DISK_LOSSES --first-seed 5000 --seeds 800`, at 5bb1cdc9 | 0 | 320 |
+
+An earlier draft of the oracle ran the 2,500 seeds of `VOLUME_FAULTS` from 2000. Seed 3042 was a false alarm of that draft. Two others failed
+checks that had not changed, both after a restart of all nodes with wrong clocks and with replicas still down: 2334 hides a write for over 3 s, and 3108 refuses a scan.
+Their causes were not found. At 5bb1cdc9 only 2334 still fails.
