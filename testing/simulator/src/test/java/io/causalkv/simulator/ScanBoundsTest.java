@@ -88,6 +88,37 @@ final class ScanBoundsTest {
 
     @Test
     void refusesARangeForItsSizeOnlyUntilItsItemsAreDeleted() {
+        List<Key> keys = startWithOversizedRange();
+        delaySettling();
+        sendWrites(keys, true);
+
+        Reply reply = cluster.sendRequest(0, createRangeRead(Context.EMPTY, 10));
+
+        assertThat(((Reply.Failure) reply).code().isRetryable()).isTrue();
+        cluster.runUntil(() -> cluster.getDiagnostics(0).getUnsettledBytes() == 0, 5 * SECOND);
+        assertThat(getPage(cluster.sendRequest(0, createRangeRead(Context.EMPTY, 10)))
+                        .items())
+                .isEmpty();
+    }
+
+    @Test
+    void refusesNoRangeForItsSizeWhileItLacksAWriteOfTheSession() {
+        Key deletedKey = startWithOversizedRange().getFirst();
+        cluster.cutLinks(30 * SECOND, 0, 1, 2, 3, 4, 5);
+        var deletion = (Reply.Done) cluster.sendRequest(
+                1,
+                cluster.createWrite(
+                        deletedKey, true, createVersion(cluster.getCluster().getTrueTimeMicros())));
+        cluster.runFor(2 * SECOND);
+
+        Reply reply = cluster.sendRequest(0, createRangeRead(deletion.context(), 10));
+
+        assertThat(((Reply.Failure) reply).code()).isEqualTo(ErrorCode.REPLICA_BEHIND);
+        assertThat(((Reply.Failure) reply).message()).contains("has not received a write");
+    }
+
+    /** Returns the keys of the range. */
+    private List<Key> startWithOversizedRange() {
         startCluster(ProtocolConfig.DEFAULT);
         List<Key> keys = KEYS.subList(0, 18);
         WriteLedger ledger = cluster.testbed.ledger();
@@ -102,16 +133,7 @@ final class ScanBoundsTest {
         }
         assertThat(((Reply.Failure) cluster.sendRequest(0, createRangeRead(Context.EMPTY, 10))).code())
                 .isEqualTo(ErrorCode.FRAME_TOO_LARGE);
-        delaySettling();
-        sendWrites(keys, true);
-
-        Reply reply = cluster.sendRequest(0, createRangeRead(Context.EMPTY, 10));
-
-        assertThat(((Reply.Failure) reply).code().isRetryable()).isTrue();
-        cluster.runUntil(() -> cluster.getDiagnostics(0).getUnsettledBytes() == 0, 5 * SECOND);
-        assertThat(getPage(cluster.sendRequest(0, createRangeRead(Context.EMPTY, 10)))
-                        .items())
-                .isEmpty();
+        return keys;
     }
 
     @Test

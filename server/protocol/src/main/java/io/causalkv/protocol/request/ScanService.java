@@ -176,6 +176,12 @@ public final class ScanService {
 
         private @Nullable Refusal reserveMemory(Replica replica, StoredRange stored) {
             if (stored.getItemBytes() > Limits.MAX_RANGE_BYTES) {
+                // The writes that this replica lacks may be deletes, after which the range fits.
+                MissingWrites missing = findMissingWrites(replica);
+                Refusal refusal = missing == null ? null : missing.toRefusal(node);
+                if (refusal != null) {
+                    return refusal;
+                }
                 long minItemBytes =
                         stored.computeMinItemBytes(replica.getTable().getVersionsByKey(partition));
                 return minItemBytes > Limits.MAX_RANGE_BYTES
