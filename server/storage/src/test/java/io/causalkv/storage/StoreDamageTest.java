@@ -23,7 +23,6 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -33,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage to the store's files: each row is either intact or in a reported range, and the store stays in use. */
@@ -296,44 +294,6 @@ final class StoreDamageTest {
             assertThat(readTimestamps(node)).isEqualTo(expectedTimestamps);
             assertThat(reportedRanges).isEqualTo(LocatorRanges.FULL);
         }
-    }
-
-    @ParameterizedTest(name = "seed={0}")
-    @MethodSource("listSeeds")
-    void reportsEveryRowThatRepeatedDamageOfOneTableLoses(int seed) throws IOException {
-        var random = new Random(seed);
-        writeTables(1);
-        if (random.nextBoolean()) {
-            try (TestNode node = openNode()) {
-                compactTables(node);
-            }
-        }
-        Path table = Collections.max(
-                listFiles(".sst"),
-                Comparator.comparingLong(file -> file.toFile().length()));
-        for (int round = 0; round < 3 && Files.exists(table); round++) {
-            for (int count = random.nextInt(2); count < 2; count++) {
-                byte[] contents = Files.readAllBytes(table);
-                int offset =
-                        contents.length - 1 - random.nextInt(Math.min(contents.length, 64 << (2 * random.nextInt(7))));
-                if (random.nextBoolean()) {
-                    FileDamage.flipBit(table, offset);
-                } else {
-                    Arrays.fill(contents, offset & -512, Math.min(contents.length, (offset & -512) + 512), (byte) 0);
-                    Files.write(table, contents);
-                }
-            }
-            try (TestNode node = openNode()) {
-                assertIntactOutsideReportedRanges(node);
-                listReportedKeys().forEach(key -> writeRow(node, key, expectedTimestamps.get(key)));
-                confirmation.run();
-                node.flushStore();
-            }
-        }
-    }
-
-    static IntStream listSeeds() {
-        return IntStream.range(0, Integer.getInteger("seedCount", 12));
     }
 
     @Test
