@@ -44,5 +44,5 @@ An independent reviewer (a model), who wrote none of them, judged each loosened 
 | `DISK_LOSSES --first-seed 5000 --seeds 800`, at 5bb1cdc9 | 0 | 320 |
 
 An earlier draft of the oracle ran the 2,500 seeds of `VOLUME_FAULTS` from 2000. Seed 3042 was a false alarm of that draft. Two others failed
-checks that had not changed, both after a restart of all nodes with wrong clocks and with replicas still down: 2334 hides a write for over 3 s, and 3108 refuses a scan.
-Their causes were not found. At 5bb1cdc9 only 2334 still fails.
+checks that had not changed, both after a restart of all nodes with wrong clocks and with replicas still down: 2334 [hides a write](bugs/write_hidden_at_restarted_sole_survivors.md), and 3108 refuses a scan.
+The cause of 3108 was not found, and that seed passes at 5bb1cdc9, where its execution may differ.
