@@ -4,8 +4,8 @@
 - **Symptom:** Every `topology` command failed with "no leader", also after space was freed, until that voter restarted. Once, its `raft-meta` was left empty.
 - **Cause:** Ratis keeps a failure of its log for good, but the member lives on. It won the election, never became ready, and its heartbeats prevented another.
   Ratis also installs its metadata file after a failed write.
-- **Fix:** A member stops on a failed log or an empty metadata file, and starts only on a volume that takes 2 MiB. Before that, the process writes the
-  term that it still has in memory, with a vote for itself, so it never votes twice. If the process ends first, the leader replaces the voter, as after other damage.
+- **Fix:** A member stops on a failed log or an empty metadata file, and starts only on a volume that takes 2 MiB. The empty file is
+  [restored](full_voters_restart_loses_control_plane.md).
 - **Rejected:** Stopping every voter whose volume is nearly full. A leader with a preallocated segment can still commit the change that relieves the disk.
 - **Cost:** A write of 2 MiB at each start of a voter.
 - **Test:** `RaftVolumeTest`. Its first version obstructed the segment with a directory, which Ratis survives, and so passed without the fix.

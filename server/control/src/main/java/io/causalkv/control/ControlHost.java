@@ -47,7 +47,6 @@ final class ControlHost implements Closeable {
     private volatile int generation;
     private volatile @Nullable RaftMember raft;
     private volatile @Nullable Coordinator coordinator;
-    private RaftVolume.@Nullable Term lastTerm;
     private boolean ticking;
     private long nextRoundNanos;
 
@@ -185,10 +184,6 @@ final class ControlHost implements Closeable {
         List<Node> founders =
                 start.founderIds().stream().map(node.getMap()::getNode).toList();
         generation = start.generation();
-        if (lastTerm != null) {
-            RaftVolume.restoreMetadata(lastTerm);
-            lastTerm = null;
-        }
         raft = new RaftMember(node, directory.resolve(GENERATION_PREFIX + generation), generation, founders);
         LOGGER.info("event=control_started generation={}", generation);
         if (!ticking) {
@@ -263,7 +258,6 @@ final class ControlHost implements Closeable {
         raft = null;
         if (member != null) {
             member.close();
-            lastTerm = member.getLastTerm();
         }
     }
 

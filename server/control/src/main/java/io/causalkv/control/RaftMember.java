@@ -68,6 +68,7 @@ final class RaftMember implements Closeable {
         TornLogTail.truncateTornEntry(directory);
         ClusterMap map = node.getMap();
         Node self = map.getNode(node.getConfig().nodeId());
+        RaftVolume.restoreMetadata(directory, toPeerId(self));
         stateMachine = new ControlStateMachine(node::installMap);
         groupId = RaftGroupId.valueOf(new UUID(generation, map.getClusterId()));
         tlsMaterial = node.getSecurity().getTlsMaterial();
@@ -104,12 +105,7 @@ final class RaftMember implements Closeable {
         if (logFailure != null) {
             return logFailure.toString();
         }
-        return RaftVolume.isEmptyFile(getMetadataFile()) ? getMetadataFile() + " is empty" : null;
-    }
-
-    /** Call it after {@link #close}, when the term no longer changes. */
-    RaftVolume.Term getLastTerm() {
-        return new RaftVolume.Term(getMetadataFile(), getTerm(), server.getId());
+        return RaftVolume.hasEmptyMetadata(getCurrentDirectory()) ? "the metadata file is empty" : null;
     }
 
     /**
@@ -232,14 +228,11 @@ final class RaftMember implements Closeable {
     @Override
     public void close() throws IOException {
         server.close();
+        RaftVolume.saveTerm(getCurrentDirectory(), getTerm());
     }
 
-    private Path getMetadataFile() {
-        return division.getRaftStorage()
-                .getStorageDir()
-                .getCurrentDir()
-                .toPath()
-                .resolve("raft-meta");
+    private Path getCurrentDirectory() {
+        return division.getRaftStorage().getStorageDir().getCurrentDir().toPath();
     }
 
     private List<ServerRpcProto> listFollowers() {

@@ -47,7 +47,7 @@ class RaftVolumeTest {
     }
 
     @Test
-    void restoresTheEmptyMetadataFilesOfAllVoters(@TempDir Path directory) throws IOException {
+    void restoresTheEmptyMetadataFilesOfAllVotersAfterARestart(@TempDir Path directory) throws IOException {
         try (var cluster = new InProcessCluster(directory, null)) {
             cluster.createKeyspace("first");
             List<Path> metadataFiles = listFiles(directory, "raft-meta");
@@ -56,7 +56,6 @@ class RaftVolumeTest {
                 Files.write(file, new byte[0]);
             }
 
-            await().atMost(TIMEOUT).until(() -> metadataFiles.stream().noneMatch(RaftVolume::isEmptyFile));
             for (int nodeId = 0; nodeId < metadataFiles.size(); nodeId++) {
                 cluster.stopNode(nodeId);
                 cluster.startNode(nodeId);
