@@ -145,7 +145,7 @@ class NodeIdentityTest {
 
             assertThat(target.placement().getNodes().getLast())
                     .extracting(Node::id, Node::index)
-                    .containsExactly(4, 2);
+                    .containsExactly(4100, 1002);
             assertThat(cluster.control.fetchStatus().map().getProperties().isAbandoned(baseEpoch + 1000))
                     .isTrue();
         }
