@@ -11,7 +11,7 @@ weakened. **Open** means that the system still falls short of one, and that the 
 | 4 | "Its other reads and writes go on", and limits that the guarantees omitted | The limits now list 32 and 256 dependencies, full tokens, overload, 8 rounds, new shards, other users' tokens, suspended clocks and accepted losses. **Open** against P3. |
 | 5 | Convergence in 30 s against 37 s measured | **Open.** P6 keeps its bound, and the limits give the misses. A catch-up's time grows with the changed keys, so no small fix exists. |
 | 6 | P3 permits no avoidable refusal; three kinds listed, four counted | **Open.** The list names them as shortfalls and adds the missing kind. Verification gives the rate with all seven counters, since each is a read whose session's past a healthy replica held. |
-| 7 | Writable "only if", "if and only if", and a quorum of three groups | The quorum is no conflict. P4 is the stronger promise. `GroupQuorum` needs three groups only of five or more, so two failed groups leave it whenever a key has two independent survivors. **Open** since a [rebooted node waits](../docs/frontier.md#after-a-reboot) for all replicas: a shard whose survivors have all rebooted refuses writes. |
+| 7 | Writable "only if", "if and only if", and a quorum of three groups | The quorum is no conflict. P4 is the stronger promise. `GroupQuorum` needs three groups only of five or more, so two failed groups leave it whenever a key has two independent survivors. |
 | 8 | The changelog's unconditional claims on overlapping outages and old disks | They refer to the limits. Old volumes are as in 1. |
 | 9 | `DATA_LOST`: rewritten keys, and "permanent" | `LossMonitor.isBounded` refuses rewritten keys after a full restart. The guarantees and the remedy say so. "Permanent" is defined: a retry alone does not help. |
 | 10 | Wrong clocks refuse nothing, but `VERSION_AHEAD` blames them and NTP is required | **Open** for [a half that restarts ahead](bugs/token_from_future_after_restart.md). The guarantees, the error and the deployment page name that case. |

@@ -10,14 +10,12 @@
 
 ## An image of the whole machine
 
-The image has an old counter too. It is now [detected, or its stream waits for all members](w2_old_disk_merged_token.md#an-image-of-the-whole-machine), so no gap ends too low.
-Test: `MachineImageTest.refusesAndRestoresLostWriteAfterClusterTimeIsReused`.
-
-The rest applies where the node has [no evidence](w2_old_disk_merged_token.md#what-the-evidence-detects), as after a snapshot that includes memory, and the process then restarts.
+The image has an old counter too. Without a reboot it is [detected](w2_old_disk_merged_token.md#what-the-evidence-detects) (`MachineImageTest.refusesAndRestoresLostWriteAfterClusterTimeIsReused`).
+After a reboot the stream still resumes with a gap that ends too low. Waiting for all members closed that, but [was undone](reboot_beside_failed_node_stops_writes.md).
 
 - **Fixed: the loss.** The holder sees a gap that names it as unanswered, and that ends below what it had received before it knew of that gap (`ForkDetector`). It discards its watermarks, keeps its rows and writes, copies the shard, and
   offers them as a remounted volume does. This needs the log record `ReplicaReset`, and so feature level 3. Test: `RestartGapTest.regainsWriteAboveTheGapOfAnImageAfterClusterTimeIsReused`.
 - **A wrong first version** also took a gap from a run that the origin had lost for a fork, and reset two members at once (3 of 1,000 seeds of `HIDDEN_ROLLBACK`). It did the same for the gap on a remounted volume. Two members that
   both have a real fork still count as two lost copies, and the shard waits for `accept-loss`.
-- **Two windows of that loss remain there.** The holder keeps the evidence in memory between learning of the gap from the frontier and the first status of a member, so a restart in between hides the fork. It also misses a fork in a shard that was split meanwhile, if the frontier's news comes first.
-- **So does the stale read,** until the holder has returned and offered its rows.
+- **Open: two windows of that loss.** The holder keeps the evidence in memory between learning of the gap from the frontier and the first status of a member, so a restart in between hides the fork. It also misses a fork in a shard that was split meanwhile, if the frontier's news comes first.
+- **Open: the stale read** until the holder has returned and offered its rows.

@@ -9,7 +9,7 @@
 
 ## An image of the whole machine
 
-- **Fix:** a restore without a reboot is [detected](w2_old_disk_merged_token.md#what-the-evidence-detects). After a reboot, a stream resumes only once every member has decided the other streams up to where their origins
-  were when they answered (`RebootBarrier`). After a power loss all members would wait for each other's undecided writes, so each first commits its own in a gap that ends one position after them. No requirement takes that position.
-- **Cost:** after a reboot, a node coordinates no write until all members of its shards have caught up that far. Not measured.
-- **Tests:** `MachineImageTest.refusesTargetOfLostRequirementWhoseFrontierNoRunningNodeKnows`, `resumesAllStreamsAfterAPowerLossWithUndecidedWritesAtEveryMember`.
+A restore without a reboot is [detected](w2_old_disk_merged_token.md#what-the-evidence-detects) (`MachineImageTest.refusesTargetOfLostRequirementWhoseFrontierNoRunningNodeKnows`).
+
+With a reboot it is open. A stream that resumed only once every member had decided the other streams, up to where their origins were when they answered, closed it. A member with a full disk never gets there, so
+that [stopped all writes](reboot_beside_failed_node_stops_writes.md) and was undone. Not tried: each follower, instead of the origin, could wait before it passes the restart in that stream.

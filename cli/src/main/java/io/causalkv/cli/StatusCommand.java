@@ -119,14 +119,6 @@ final class StatusCommand implements Callable<Integer> {
         }
         var table = new TextTable("NODE", "STATE", "CATCH-UP");
         for (ProblemNode node : status.problemNodes()) {
-            if (node.awaitedNodes() != null) {
-                table.addRow(
-                        node.name(),
-                        node.state(),
-                        "rebooted; coordinates no write until these answer or are replaced: "
-                                + String.join(", ", node.awaitedNodes()));
-                continue;
-            }
             CatchUp catchUp = node.catchUp();
             table.addRow(
                     node.name(),

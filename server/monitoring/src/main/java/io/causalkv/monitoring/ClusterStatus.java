@@ -71,10 +71,7 @@ public record ClusterStatus(
             Map<NodeState, Integer> nodeCounts,
             @Nullable Load load) {}
 
-    /** A node that is not serving, or that is catching up. {@code awaitedNodes} names those for which it waits after a reboot. */
+    /** A node that is not serving, or that is catching up. */
     public record ProblemNode(
-            String name,
-            NodeState state,
-            @Nullable CatchUp catchUp,
-            @Nullable List<String> awaitedNodes) {}
+            String name, NodeState state, @Nullable CatchUp catchUp) {}
 }

@@ -35,13 +35,7 @@ record NodeCondition(NodeDiagnostics diagnostics) {
         long rowCount = diagnostics.replicas().stream()
                 .mapToLong(ReplicaDiagnostics::transferredRowCount)
                 .sum();
-        return behindCount == 0
-                ? null
-                : new CatchUp(
-                        shardCount - behindCount,
-                        shardCount,
-                        rowCount,
-                        diagnostics.collectAwaitedIds().stream().boxed().toList());
+        return behindCount == 0 ? null : new CatchUp(shardCount - behindCount, shardCount, rowCount);
     }
 
     int countReplicasBehind() {
@@ -82,7 +76,6 @@ record NodeCondition(NodeDiagnostics diagnostics) {
     private boolean isBehind(ReplicaDiagnostics replica) {
         return !replica.status().isWholeCopy()
                 || replica.status().collecting()
-                || !replica.awaitedIds().isEmpty()
                 || replica.transferSourceId() >= 0
                 || replica.status().streams().stream().anyMatch(stream -> isBehind(stream, diagnostics.frontier()));
     }

@@ -16,16 +16,7 @@ public record NodeSummary(
     public record Control(boolean leader, long missingVoterCount) {}
 
     /** The progress of a node with replicas that are behind. Rows count while their transfer is running. */
-    public record CatchUp(int currentShardCount, int shardCount, long copiedRowCount, List<Integer> awaitedNodeIds) {
-        /** {@code awaitedNodeIds} are those for which the node waits after a reboot. Earlier releases omit them. */
-        public CatchUp(
-                int currentShardCount, int shardCount, long copiedRowCount, @Nullable List<Integer> awaitedNodeIds) {
-            this.currentShardCount = currentShardCount;
-            this.shardCount = shardCount;
-            this.copiedRowCount = copiedRowCount;
-            this.awaitedNodeIds = awaitedNodeIds == null ? List.of() : awaitedNodeIds;
-        }
-    }
+    public record CatchUp(int currentShardCount, int shardCount, long copiedRowCount) {}
 
     /** Traffic and lag. Requests are gets, scans and writes, retries included. */
     public record Load(long requestsPerSecond, long refusalsPerSecond, long frontierLagMillis) {

@@ -9,7 +9,6 @@ import io.causalkv.monitoring.ClusterStatus.Health;
 import io.causalkv.monitoring.ClusterStatus.ProblemNode;
 import io.causalkv.monitoring.ClusterStatus.ProblemShard;
 import io.causalkv.monitoring.ClusterStatus.SiteStatus;
-import io.causalkv.monitoring.NodeSummary.CatchUp;
 import io.causalkv.monitoring.NodeSummary.Control;
 import io.causalkv.monitoring.NodeSummary.Load;
 import io.causalkv.protocol.NodeDiagnostics;
@@ -176,17 +175,10 @@ final class StatusBuilder {
 
     private ProblemNode describeNode(Node node) {
         NodeSummary summary = summaries.get(node.id());
-        CatchUp catchUp = summary == null ? null : summary.catchUp();
         return new ProblemNode(
                 PlacementReport.formatNode(map, node.id()),
                 getState(node.id()),
-                catchUp,
-                catchUp == null || catchUp.awaitedNodeIds().isEmpty()
-                        ? null
-                        : catchUp.awaitedNodeIds().stream()
-                                .map(id ->
-                                        map.findNode(id) == null ? "node " + id : PlacementReport.formatNode(map, id))
-                                .toList());
+                summary == null ? null : summary.catchUp());
     }
 
     /** The frontier of a node that is not serving may be frozen, so its lag counts only if no node is serving. */

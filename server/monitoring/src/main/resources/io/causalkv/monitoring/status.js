@@ -104,9 +104,7 @@ function renderGroups(status) {
 
 function createProblemRow(node) {
   const catchUpCell = createElement("td", node.state);
-  if (node.awaited_nodes) {
-    catchUpCell.append(`rebooted; waits for ${node.awaited_nodes.join(", ")}`);
-  } else if (node.catch_up) {
+  if (node.catch_up) {
     const progress = createElement("progress", "");
     const { current_shard_count: currentCount, shard_count: shardCount, copied_row_count: rowCount } = node.catch_up;
     progress.value = currentCount / shardCount;

@@ -60,7 +60,7 @@ class StatusBuilderTest {
     @Test
     void keepsTheLagOfARecoveringNodeOutOfTheClusterFigure() {
         List<Node> others = MAP.getNodes().subList(1, 12);
-        var catchUp = new CatchUp(3, 9, 500, List.of());
+        var catchUp = new CatchUp(3, 9, 500);
         var recovering = new NodeSummary(0, NodeState.CATCHING_UP, new Load(0, 0, 60_000), catchUp, List.of(), null);
         List<NodeSummary> summaries = Stream.concat(Stream.of(recovering), summarizeNodes(MAP, others).stream())
                 .toList();
@@ -69,29 +69,8 @@ class StatusBuilderTest {
 
         assertThat(status.load().frontierLagMillis()).isEqualTo(300);
         assertThat(status.problemNodes())
-                .containsExactly(new ClusterStatus.ProblemNode("ap1/0", NodeState.CATCHING_UP, catchUp, null));
+                .containsExactly(new ClusterStatus.ProblemNode("ap1/0", NodeState.CATCHING_UP, catchUp));
         assertThat(Json.decode(Json.encode(status), ClusterStatus.class)).isEqualTo(status);
-    }
-
-    @Test
-    void namesTheNodesThatARebootedNodeAwaits() {
-        List<Node> others = MAP.getNodes().subList(2, 12);
-        var rebooted =
-                new NodeSummary(0, NodeState.CATCHING_UP, Load.NONE, new CatchUp(3, 9, 0, List.of(1)), List.of(), null);
-        List<NodeSummary> summaries = Stream.concat(Stream.of(rebooted), summarizeNodes(MAP, others).stream())
-                .toList();
-
-        ClusterStatus status = new StatusBuilder(MAP, createObserver(true, others), summaries).createStatus();
-
-        assertThat(status.problemNodes().getFirst().awaitedNodes())
-                .containsExactly(status.problemNodes().getLast().name());
-    }
-
-    @Test
-    void decodesTheCatchUpOfAnEarlierRelease() {
-        byte[] json = Json.encode(Map.of("current_shard_count", 3, "shard_count", 9, "copied_row_count", 0));
-
-        assertThat(Json.decode(json, CatchUp.class)).isEqualTo(new CatchUp(3, 9, 0, List.of()));
     }
 
     @Test

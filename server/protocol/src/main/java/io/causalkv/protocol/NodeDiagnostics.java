@@ -37,10 +37,6 @@ public record NodeDiagnostics(
         return replicas.stream().mapToLong(ReplicaDiagnostics::unsettledCount).sum();
     }
 
-    public NodeSet collectAwaitedIds() {
-        return replicas.stream().map(ReplicaDiagnostics::awaitedIds).reduce(NodeSet.EMPTY, NodeSet::uniteWith);
-    }
-
     public long getUnsettledBytes() {
         return replicas.stream().mapToLong(ReplicaDiagnostics::unsettledBytes).sum();
     }
@@ -53,7 +49,6 @@ public record NodeDiagnostics(
      * @param transferredRowCount the rows that the current transfer has received
      * @param missingParts the rows that it lacks although its watermarks cover them
      * @param lostRangeCount the ranges that every replica lacks
-     * @param awaitedIds the members for which its stream waits after a reboot
      */
     public record ReplicaDiagnostics(
             ReplicaStatus status,
@@ -66,8 +61,7 @@ public record NodeDiagnostics(
             int transferSourceId,
             long transferredRowCount,
             List<MissingRows> missingParts,
-            int lostRangeCount,
-            NodeSet awaitedIds) {
+            int lostRangeCount) {
         /** Returns the number of key ranges that the replica refuses, or 0 if a catch-up has only deferred their rows. */
         public int countMissingRanges() {
             MissingRows missing = missingParts.stream().reduce(MissingRows.NONE, MissingRows::uniteWith);

@@ -637,7 +637,6 @@ public final class ProtocolNode {
                 catchUp.getSourceId(shardId),
                 catchUp.getRowCount(shardId),
                 replica.getMissingParts(),
-                repair.getLostRanges(shardId).getRangeCount(),
-                replica.getAwaitedIds());
+                repair.getLostRanges(shardId).getRangeCount());
     }
 }

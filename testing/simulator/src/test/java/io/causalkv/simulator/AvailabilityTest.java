@@ -140,7 +140,7 @@ class AvailabilityTest {
         cluster.injectFault(NodeAction.POWER_LOSS, OUTAGE_MICROS, 0);
         cluster.runFor(2 * SECOND);
         cluster.injectFault(NodeAction.POWER_LOSS, SECOND, 3, 4, 5);
-        cluster.injectFault(NodeAction.KILL, 10 * SECOND, 1);
+        cluster.injectFault(NodeAction.POWER_LOSS, 10 * SECOND, 1);
         cluster.injectFault(NodeAction.POWER_LOSS, 20 * SECOND, 2);
         cluster.runFor(15 * SECOND);
         assertServesFrontier(cluster, 1);

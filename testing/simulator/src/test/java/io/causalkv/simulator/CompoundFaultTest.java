@@ -387,7 +387,7 @@ class CompoundFaultTest {
     void suppliesRowsToJoiningMemberThatHasCopiedTheWitnessOfAnOldDisk() {
         cluster.injectFault(LinkAction.dropMessages(Scope.ofNodes(2, 3, 4), Direction.BOTH), 9 * SECOND, 0, 1, 5);
         cluster.runFor(4 * SECOND);
-        cluster.takeUndetectableBackup(0);
+        cluster.getNode(0).takeBackup();
         cluster.openSession(0).putValue(KEY);
         cluster.runFor(4 * SECOND);
         cluster.injectFault(LinkAction.dropMessages(Scope.ofNodes(0, 2, 3, 4), Direction.BOTH), 8 * SECOND, 1, 5);

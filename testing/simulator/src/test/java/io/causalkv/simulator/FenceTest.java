@@ -42,7 +42,7 @@ class FenceTest {
     @Test
     void liftsCapAndResumesWritesWithOneFollower() {
         var cluster = startCluster(ScriptedCluster.MAP);
-        cluster.injectFault(NodeAction.KILL, 8 * SECOND, 0);
+        cluster.injectFault(NodeAction.POWER_LOSS, 8 * SECOND, 0);
         cluster.runFor(4 * SECOND);
         assertThat(cluster.getDiagnostics(5).frontier().getCaps()).isEmpty();
         cluster.injectFault(NodeAction.POWER_LOSS, OUTAGE_MICROS, 2);
@@ -155,7 +155,7 @@ class FenceTest {
         var cluster = startCluster(ScriptedCluster.MAP);
         cluster.injectFault(NodeAction.POWER_LOSS, 20 * SECOND, 0);
         cluster.runFor(5 * SECOND);
-        cluster.injectFault(NodeAction.KILL, 3 * SECOND, 1, 2);
+        cluster.injectFault(NodeAction.POWER_LOSS, 3 * SECOND, 1, 2);
         cluster.runFor(7 * SECOND);
         assertThat(cluster.getDiagnostics(5).frontier().getCaps()).isEmpty();
         cluster.runFor(8 * SECOND);

@@ -11,7 +11,6 @@ import io.causalkv.core.context.Context;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.LocatorRanges;
-import io.causalkv.core.map.Member;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.ProtocolConfig;
@@ -25,9 +24,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A node reboots, with its current disks or from an image of all of them. Shard 0 is on nodes 0, 1 and 2. */
+/** A node reboots, or an image of its volume and host record is restored without a reboot. Shard 0 is on nodes 0, 1 and 2. */
 class MachineImageTest {
     private static final ClusterMap MAP = ScriptedCluster.createMap(List.of(List.of(0, 1, 2), List.of(0, 3, 4)));
     private static final Key KEY = ScriptedCluster.getKeys(0).getFirst();
@@ -37,7 +37,7 @@ class MachineImageTest {
     private final ScriptedCluster cluster = ScriptedCluster.startCluster(MAP, ProtocolConfig.DEFAULT);
     private final ScriptedCluster.Session writer = cluster.openSession(0);
 
-    /** A crash of the process after the reboot must not clear the doubt. */
+    /** A crash of the process after the restore must not hide the rollback. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void refusesAndRestoresLostWriteAfterClusterTimeIsReused(boolean crashesAgain) {
@@ -45,7 +45,7 @@ class MachineImageTest {
         cluster.runFor(SECOND);
         cluster.injectFault(NodeAction.POWER_LOSS, 22 * SECOND, 2, 3, 4);
         cluster.runFor(SECOND);
-        cluster.getNode(0).takeBackup();
+        cluster.getNode(0).takeBackupWithoutReboot();
         cluster.runFor(19 * SECOND);
         Version lost = writer.putValue(KEY);
         cluster.injectFault(new Fault.ClockSkew(-20 * SECOND), 200 * SECOND, 0, 2, 3, 4);
@@ -73,7 +73,7 @@ class MachineImageTest {
         cluster.runFor(2500 * MILLISECOND);
         cluster.injectFault(LinkAction.dropMessages(Scope.ofNodes(2, 3, 4), Direction.BOTH), 9 * SECOND, 0, 1, 5);
         cluster.runFor(4 * SECOND);
-        cluster.getNode(0).takeBackup();
+        cluster.getNode(0).takeBackupWithoutReboot();
         writeSettledValue();
         cluster.injectFault(NodeAction.KILL, OUTAGE_MICROS, 1, 5);
         cluster.injectFault(NodeAction.OLD_DISK, 2 * SECOND, 0);
@@ -89,7 +89,7 @@ class MachineImageTest {
         cluster.runFor(SECOND);
         cluster.injectFault(NodeAction.KILL, 7 * SECOND, 1);
         cluster.runFor(6 * SECOND);
-        cluster.getNode(0).takeBackup();
+        cluster.getNode(0).takeBackupWithoutReboot();
         cluster.injectFault(NodeAction.KILL, 12 * SECOND, 2, 3, 4);
         stopStreams(0, 12 * SECOND);
         cluster.runFor(7 * SECOND);
@@ -116,7 +116,7 @@ class MachineImageTest {
         var done = (Reply.Done) cluster.sendRequest(1, cluster.createPut(KEY));
         cluster.injectFault(
                 LinkAction.dropMessages(Scope.ofNodes(1, 2, 3, 4), Direction.OUTBOUND), 500 * MILLISECOND, 0);
-        cluster.getNode(0).takeBackup();
+        cluster.getNode(0).takeBackupWithoutReboot();
         var handoff = new PeerMessage.HandoffRequest(done.context().getDots());
         cluster.getNode(0).runAction(protocol -> protocol.handleMessage(5, handoff));
         cluster.runFor(100 * MILLISECOND);
@@ -136,7 +136,7 @@ class MachineImageTest {
         writer.putValue(KEY);
         cluster.runFor(SECOND);
         cluster.getNode(2).killNode();
-        cluster.getNode(0).takeBackup();
+        cluster.getNode(0).takeBackupWithoutReboot();
         writer.putValue(KEY);
         List.of(0, 1).forEach(nodeId -> cluster.getNode(nodeId).killNode());
         cluster.getNode(0).restoreBackupWithoutReboot();
@@ -153,7 +153,7 @@ class MachineImageTest {
         List<Key> keys = ScriptedCluster.getKeys(0).subList(0, 2);
         cluster.injectFault(LinkAction.dropMessages(Scope.ofNodes(3, 4), Direction.BOTH), 9 * SECOND, 0, 1, 2, 5);
         cluster.runFor(4 * SECOND);
-        cluster.getNode(0).takeBackup();
+        cluster.getNode(0).takeBackupWithoutReboot();
         List<Version> expected = keys.stream().map(writer::putValue).toList();
         cluster.runFor(4 * SECOND);
         for (int index = 0; index < keys.size(); index++) {
@@ -199,55 +199,19 @@ class MachineImageTest {
         cluster.awaitConvergence();
     }
 
-    @Test
-    void acceptsWritesAfterARebootBesideADeadNodeWhileAnotherMemberHasNotRebooted() {
-        cluster.injectFault(NodeAction.POWER_LOSS, OUTAGE_MICROS, 1);
-        cluster.injectFault(NodeAction.POWER_LOSS, SECOND, 0);
-        cluster.runFor(6 * SECOND);
+    @ParameterizedTest
+    @EnumSource(names = {"POWER_LOSS", "DISK_FULL"})
+    void acceptsWritesInAllShardsAfterRebootsBesideAFailedNode(NodeAction fault) {
+        cluster.injectFault(fault, OUTAGE_MICROS, 1);
+        for (int nodeId : List.of(0, 2, 3, 4)) {
+            cluster.injectFault(NodeAction.POWER_LOSS, SECOND, nodeId);
+            cluster.runFor(5 * SECOND);
+        }
 
         for (Key key : List.of(KEY, OTHER_SHARD_KEY)) {
             Version expected = writer.putValue(key);
-            cluster.runFor(SECOND);
-            assertThat(cluster.openSession(5).getValue(key).version()).isEqualTo(expected);
+            assertThat(writer.getValue(key).version()).isEqualTo(expected);
         }
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void namesTheDeadMemberAfterAPowerLossUntilItReturnsOrIsRemoved(boolean isRemoved) {
-        Version expected = writer.putValue(KEY);
-        cluster.runFor(SECOND);
-        cluster.injectFault(NodeAction.POWER_LOSS, isRemoved ? OUTAGE_MICROS : 7 * SECOND, 1);
-        cluster.injectFault(NodeAction.POWER_LOSS, SECOND, 0, 2, 3, 4, 5);
-        cluster.runFor(6 * SECOND);
-
-        assertThat(writer.getValue(KEY).version()).isEqualTo(expected);
-        assertThat(cluster.getDiagnostics(0).collectAwaitedIds()).isEqualTo(NodeSet.of(1));
-        for (Key key : List.of(KEY, OTHER_SHARD_KEY)) {
-            assertThat(cluster.sendRequest(0, cluster.createPut(key)))
-                    .isInstanceOfSatisfying(
-                            Reply.Failure.class,
-                            failure -> assertThat(failure.message()).contains("nodes {1}"));
-        }
-
-        if (isRemoved) {
-            cluster.changeMember(new Member(1, Member.Role.DEAD, 0, 0), 0);
-        }
-        cluster.runFor(6 * SECOND);
-        expected = writer.putValue(KEY);
-        assertThat(writer.getValue(KEY).version()).isEqualTo(expected);
-    }
-
-    @Test
-    void acceptsWritesAtFeatureLevel2AfterTheFirstStartWithTheCounterInMemory() {
-        var upgraded = ScriptedCluster.startCluster(
-                MAP.withProperties(MAP.getProperties().withFeatureLevel(2)), ProtocolConfig.DEFAULT);
-        upgraded.injectFault(NodeAction.KILL, OUTAGE_MICROS, 1);
-        upgraded.injectFault(NodeAction.KILL, SECOND, 0, 2);
-        List.of(0, 2).forEach(nodeId -> upgraded.getNode(nodeId).clearMemory());
-        upgraded.runFor(6 * SECOND);
-
-        assertThat(upgraded.sendRequest(0, upgraded.createPut(KEY))).isInstanceOf(Reply.Done.class);
     }
 
     /** Makes a frontier replace the dot of the new value in the token of {@link #writer}. */

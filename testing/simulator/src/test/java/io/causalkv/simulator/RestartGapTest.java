@@ -35,8 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Node 0 returns with an old disk while node 1, the only peer that has heard from it since the disk was copied, is down.
- * Node 2 is the third replica of shard 0. Nodes 3 and 4 complete the quorum that lets node 0 start. Its host
- * keeps no record, so nothing on the machine exposes it; {@link MachineImageTest} has the other images.
+ * Node 2 is the third replica of shard 0. Nodes 3 and 4 complete the quorum that lets node 0 start.
  */
 class RestartGapTest {
     private static final ClusterMap MAP = ScriptedCluster.createMap(List.of(List.of(0, 1, 2), List.of(0, 3, 4)));
@@ -140,7 +139,7 @@ class RestartGapTest {
     @Test
     void keepsGapThroughRestartOfAllSurvivors() {
         loseLastWrite();
-        cluster.injectFault(NodeAction.KILL, SECOND, 0, 2, 3, 4, 5);
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND, 0, 2, 3, 4, 5);
         cluster.runFor(6 * SECOND);
         writer.putValue(OTHER_SHARD_KEY);
         assertRefusedAtSurvivors(writer);
@@ -267,9 +266,9 @@ class RestartGapTest {
     void regainsWriteAboveTheGapOfAnImageAfterClusterTimeIsReused(NodeAction holderFault, int settleMillis) {
         writer.putValue(KEY);
         cluster.runFor(SECOND);
-        cluster.injectFault(NodeAction.KILL, 22 * SECOND, 2, 3, 4);
+        cluster.injectFault(NodeAction.POWER_LOSS, 22 * SECOND, 2, 3, 4);
         cluster.runFor(SECOND);
-        cluster.takeUndetectableBackup(0);
+        cluster.getNode(0).takeBackup();
         cluster.runFor(19 * SECOND);
         Version lost = writer.putValue(KEY);
         cluster.runFor(settleMillis * MILLISECOND);
@@ -300,9 +299,9 @@ class RestartGapTest {
     void resetsNoReplicaForTheGapOfARunThatTheOriginHasLost() {
         writer.putValue(KEY);
         cluster.runFor(SECOND);
-        cluster.takeUndetectableBackup(0);
+        cluster.getNode(0).takeBackup();
         cluster.injectFault(NodeAction.POWER_LOSS, 9 * SECOND, 2, 3, 4);
-        cluster.injectFault(NodeAction.KILL, SECOND, 0, 1, 5);
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND, 0, 1, 5);
         cluster.runFor(8 * SECOND);
         assertThat(cluster.getCount("event.gap_opened")).isPositive();
         cluster.injectFault(NodeAction.PAUSE, 12 * SECOND, 1, 5);
@@ -320,7 +319,7 @@ class RestartGapTest {
         cluster.runFor(SECOND);
         cluster.injectFault(NodeAction.KILL, 7 * SECOND, 1);
         cluster.runFor(6 * SECOND);
-        cluster.takeUndetectableBackup(0);
+        cluster.getNode(0).takeBackup();
         cluster.injectFault(NodeAction.KILL, 12 * SECOND, 2, 3, 4);
         stopStreams(0, 12 * SECOND);
         cluster.runFor(7 * SECOND);
@@ -449,7 +448,7 @@ class RestartGapTest {
         cluster.runFor(SECOND);
         cluster.cutLinks(200 * MILLISECOND, 0, 2, 3, 4);
         cluster.runFor(10 * MILLISECOND);
-        cluster.takeUndetectableBackup(0);
+        cluster.getNode(0).takeBackup();
         Version lost = writer.putValue(KEY);
         holderFault.run();
         cluster.injectFault(NodeAction.OLD_DISK, SECOND, 0);
@@ -465,7 +464,7 @@ class RestartGapTest {
         cluster.injectFault(LinkAction.dropMessages(Scope.ofNodes(2), Direction.INBOUND), 9 * SECOND, 1);
         cluster.cutDirectLinks(9 * SECOND, 1, 3, 4);
         cluster.runFor(4 * SECOND);
-        cluster.takeUndetectableBackup(0);
+        cluster.getNode(0).takeBackup();
         Version lost = writer.putValue(KEY);
         cluster.runFor(4 * SECOND);
         writer.getValue(KEY);
@@ -488,7 +487,7 @@ class RestartGapTest {
         cluster.injectFault(LinkAction.dropMessages(Scope.ofNodes(2, 3, 4), Direction.BOTH), 9 * SECOND, 0, 1, 5);
         cluster.runFor(4 * SECOND);
 
-        cluster.takeUndetectableBackup(0);
+        cluster.getNode(0).takeBackup();
         Version lost = writer.putValue(KEY);
         cluster.runFor(4 * SECOND);
         writer.getValue(KEY);

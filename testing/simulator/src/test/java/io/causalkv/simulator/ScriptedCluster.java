@@ -156,12 +156,6 @@ final class ScriptedCluster {
         return getCluster().getNode(nodeId);
     }
 
-    /** Takes an image of a machine that can keep no host record, so that only a peer can expose its restoration. */
-    void takeUndetectableBackup(int nodeId) {
-        getNode(nodeId).makeHostReadOnly();
-        getNode(nodeId).takeBackup();
-    }
-
     NodeDiagnostics getDiagnostics(int nodeId) {
         return getNode(nodeId).getProtocol().getDiagnostics();
     }

@@ -151,7 +151,7 @@ class UnloggedCommitTest {
         long startMicros = cluster.getCluster().getTrueTimeMicros();
         var done = (Reply.Done) cluster.sendRequest(0, write);
         assertThat(cluster.getCluster().getTrueTimeMicros() - startMicros).isLessThan(100 * MILLISECOND);
-        cluster.injectFault(NodeAction.KILL, downMicros, 0);
+        cluster.injectFault(NodeAction.POWER_LOSS, downMicros, 0);
         return done.context();
     }
 

@@ -30,8 +30,6 @@ public record NodeEvent(Type type, String detail) {
         /** A catch-up has brought the watermarks before some of the rows. */
         ROWS_DEFERRED,
         STREAM_RESUMED,
-        /** After a reboot, a stream waits for a member of its shard that has not answered. */
-        STREAM_BLOCKED,
         /** A stream has resumed after a restart although a member of its shard has not answered. */
         GAP_OPENED,
         GAP_CLOSED,

@@ -18,7 +18,6 @@ import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.protocol.state.CommitQueue;
 import io.causalkv.protocol.state.DurableState;
-import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
 import java.util.List;
 import java.util.stream.Stream;
@@ -35,9 +34,6 @@ import java.util.stream.Stream;
  * rolled-back disk takes a new id, because another copy of it may return later.
  */
 public final class DiskTracker {
-    /** Below it, a node may have run a release without the counter's copy in memory, so any restart can look like a reboot. */
-    private static final int VOLATILE_COUNTER_FEATURE_LEVEL = 3;
-
     private final DurableState state;
     private final CommitQueue commits;
     private final ClusterClock clock;
@@ -127,16 +123,6 @@ public final class DiskTracker {
      */
     public long getUnverifiedTimeMicros() {
         return counter.unverifiedTimeMicros();
-    }
-
-    /** Returns whether the replica may be from an image of the whole machine, and has not resumed its stream since. */
-    public boolean mayBeImage(Replica replica) {
-        OriginStream own = replica.findStream(replica.getSelf().nodeId());
-        // Before it resumes, a stream advances by at most one position.
-        return replica.isSuspended()
-                && own != null
-                && own.getComplete() - 1 <= getUnverifiedTimeMicros()
-                && state.getMap().getProperties().featureLevel() >= VOLATILE_COUNTER_FEATURE_LEVEL;
     }
 
     /** Returns whether this node may count as a copy of the writes of {@code originId}. */

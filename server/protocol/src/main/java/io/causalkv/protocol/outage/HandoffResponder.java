@@ -72,9 +72,8 @@ public final class HandoffResponder {
                 || dot.position() > node.clock().getTimeMicros() + node.config().maxClockAheadMicros()) {
             return null;
         }
-        // The position after the stream's last is left for the gap that StreamResumer opens before a RebootBarrier.
         var requirement =
-                new OwnRequirement(node.clock().assignPosition(Math.max(dot.position(), writer.getLastPosition() + 1)));
+                new OwnRequirement(node.clock().assignPosition(Math.max(dot.position(), writer.getLastPosition())));
         requirements.put(dot, requirement);
         writer.appendEntry(new Entry.Requirement(requirement.position, dot), committed -> {
             Set<Integer> requesterIds = Objects.requireNonNull(requirement.requesterIds);

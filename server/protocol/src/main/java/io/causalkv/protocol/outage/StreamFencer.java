@@ -138,18 +138,15 @@ public final class StreamFencer {
     /**
      * An old disk may lack a write that this node acknowledged, and only the origin could tell. After a start, the node
      * therefore only continues a fence that was in force at the disk's last position. The positions since then are
-     * published as a gap, so that no dot there is dropped. After a reboot it continues none.
+     * published as a gap, so that no dot there is dropped.
      */
     private boolean hasEveryAcknowledgedWrite(Replica replica, OriginStream stream) {
         return !replica.getSelf().hasStream()
                 || (!replica.isCollecting()
                         && !replica.getLoss().remount().lackedOriginIds().contains(stream.getOrigin())
                         && (wasHeardSinceStart(stream)
-                                || (!node.disk().mayBeImage(replica)
-                                        && stream.getFence().end()
-                                                > Math.max(
-                                                        stream.getComplete(),
-                                                        diskPosition - node.getTimeoutMicros() / 2))));
+                                || stream.getFence().end()
+                                        > Math.max(stream.getComplete(), diskPosition - node.getTimeoutMicros() / 2)));
     }
 
     /** The table keeps the first range with these bounds, whose {@code maxLimit} is the disk's last promise. */

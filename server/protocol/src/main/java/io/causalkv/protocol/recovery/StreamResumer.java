@@ -21,9 +21,6 @@ import java.util.Objects;
 /**
  * Resumes this node's streams after a start. The disk may be an old copy, and only the other members of a shard can
  * prove that it is not. If one of them has not answered, the stream resumes with a {@link StreamGap}. So does a stream with undecided writes: their clients may have been told that they committed, and the gap commits them once they have a second copy.
- *
- * <p>A gap does not protect a token that has been merged with a newer one, or a write above a reused cluster time. So if the
- * machine's memory has not confirmed the disk, the stream waits for every member instead, and for the {@link RebootBarrier}.
  */
 public final class StreamResumer {
     /** Bounds the size of a status when a node restarts repeatedly while a peer is down. */
@@ -31,7 +28,6 @@ public final class StreamResumer {
 
     private final LocalNode node;
     private final PeerMonitor peers;
-    private final RebootBarrier barrier = new RebootBarrier();
 
     /** The highest position of this node's own streams in the replayed log. A lost entry is above it. */
     private long diskPosition;
@@ -76,9 +72,6 @@ public final class StreamResumer {
                 return;
             }
         }
-        if (node.disk().mayBeImage(replica) && !tryVerifyStream(replica, stream, NodeSet.copyOf(unansweredIds))) {
-            return;
-        }
         // An old disk may lack a requirement that no peer has received, and that a frontier has passed.
         if (getHighestOwnLimit() > maxLimit
                 && !haveAllPassedOtherStreams(
@@ -89,30 +82,8 @@ public final class StreamResumer {
                 || stream.getComplete() == Watermarks.SEALED) {
             replica.setSuspended(false);
         } else if (unansweredIds.isEmpty() || canSkipUnanswered(replica, stream, maxLimit)) {
-            long end = node.clock().assignPosition(stream.getReceived());
-            openGap(replica, stream, NodeSet.copyOf(unansweredIds), end);
-            node.commits().runAfterCommit(() -> replica.setSuspended(false));
+            openGap(replica, stream, NodeSet.copyOf(unansweredIds));
         }
-    }
-
-    /** Returns whether a stream that may be from an image can pass the positions that the image lacks. */
-    private boolean tryVerifyStream(Replica replica, OriginStream stream, NodeSet unansweredIds) {
-        if (!unansweredIds.isEmpty()) {
-            if (!unansweredIds.equals(replica.getAwaitedIds())) {
-                node.reportEvent(
-                        NodeEvent.Type.STREAM_BLOCKED,
-                        "shard=" + replica.getShard().id() + " unanswered=" + unansweredIds);
-            }
-            replica.setAwaitedIds(unansweredIds);
-            return false;
-        }
-        replica.setAwaitedIds(barrier.findMembersBehind(replica, peers.collectKnownStatuses(replica)));
-        if (stream.getComplete() < stream.getReceived()) {
-            // The barriers of the other members wait for these decisions. The gap passes no lost requirement.
-            openGap(replica, stream, NodeSet.EMPTY, stream.getReceived() + 1);
-            return false;
-        }
-        return replica.getAwaitedIds().isEmpty();
     }
 
     private boolean canSkipUnanswered(Replica replica, OriginStream stream, long maxLimit) {
@@ -159,7 +130,8 @@ public final class StreamResumer {
         return true;
     }
 
-    private void openGap(Replica replica, OriginStream stream, NodeSet unansweredIds, long end) {
+    private void openGap(Replica replica, OriginStream stream, NodeSet unansweredIds) {
+        long end = node.clock().assignPosition(stream.getReceived());
         var gap = new StreamGap(
                 stream.getComplete(),
                 stream.getReceived(),
@@ -177,8 +149,10 @@ public final class StreamResumer {
                 List.of(),
                 List.of());
         node.commits().stageRecord(append);
-        node.commits()
-                .runAfterCommit(() -> replica.listPeers().forEach(peer -> node.sendMessage(peer.nodeId(), append)));
+        node.commits().runAfterCommit(() -> {
+            replica.setSuspended(false);
+            replica.listPeers().forEach(peer -> node.sendMessage(peer.nodeId(), append));
+        });
         node.reportEvent(NodeEvent.Type.GAP_OPENED, "shard=" + shard.id() + " unanswered=" + unansweredIds);
     }
 }

@@ -3,11 +3,9 @@ package io.causalkv.protocol.request;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
-import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.node.LocalNode;
-import io.causalkv.protocol.state.Replica;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,19 +28,6 @@ public record Refusal(ErrorCode code, String message, boolean imminent) {
                     true);
         }
         return null;
-    }
-
-    /** Names the members for which a stream of the node waits after a reboot. If there is none, uses {@code defaultMessage}. */
-    static Refusal forStoppedStream(LocalNode node, ErrorCode code, String defaultMessage) {
-        NodeSet awaitedIds = node.state().getReplicas().stream()
-                .map(Replica::getAwaitedIds)
-                .reduce(NodeSet.EMPTY, NodeSet::uniteWith);
-        return of(
-                code,
-                awaitedIds.isEmpty()
-                        ? defaultMessage
-                        : "node " + node.id() + " has rebooted, and coordinates no write until nodes " + awaitedIds
-                                + " have confirmed its disk or have been removed; see 'causalkv status'");
     }
 
     static Refusal forUnknownHome(Key key) {

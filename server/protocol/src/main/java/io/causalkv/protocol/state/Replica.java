@@ -3,7 +3,6 @@ package io.causalkv.protocol.state;
 import io.causalkv.core.Invariants;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
-import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.LocatorSet;
 import io.causalkv.core.map.Member;
@@ -44,7 +43,6 @@ public final class Replica {
     private @Nullable Shard predecessorShard;
     private ReplicaPhase phase = ReplicaPhase.EMPTY;
     private boolean suspended;
-    private NodeSet awaitedIds = NodeSet.EMPTY;
     private boolean sealAllowed;
     private MissedChanges missedChanges = MissedChanges.NONE;
     private ShardLoss loss = ShardLoss.NONE;
@@ -122,15 +120,6 @@ public final class Replica {
 
     public void setSuspended(boolean isSuspended) {
         suspended = isSuspended;
-    }
-
-    /** Returns the members for which the suspended stream waits because the machine has rebooted. Not logged. */
-    public NodeSet getAwaitedIds() {
-        return suspended ? awaitedIds : NodeSet.EMPTY;
-    }
-
-    public void setAwaitedIds(NodeSet nodeIds) {
-        awaitedIds = nodeIds;
     }
 
     /** Returns whether this LEAVING member's peers hold every write that it has acknowledged. Not logged. */

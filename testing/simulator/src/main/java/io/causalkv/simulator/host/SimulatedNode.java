@@ -317,6 +317,12 @@ public final class SimulatedNode {
         rebootsAtRestore = true;
     }
 
+    /** As {@link #takeBackup}, but {@link #restoreBackup} leaves the machine's memory. */
+    public void takeBackupWithoutReboot() {
+        takeBackup();
+        rebootsAtRestore = false;
+    }
+
     /** As {@link #takeBackup}, but of the data volume alone. */
     public void takeVolumeBackup() {
         backup = disk.copyDisk();
@@ -331,11 +337,6 @@ public final class SimulatedNode {
         } else {
             takeVolumeBackup();
         }
-    }
-
-    /** Returns whether the node's machine has rebooted, or has been restored from an image, since its first start. */
-    public boolean hasRebooted() {
-        return batchCounter.unverifiedTimeMicros() > 0;
     }
 
     public boolean hasBackup() {

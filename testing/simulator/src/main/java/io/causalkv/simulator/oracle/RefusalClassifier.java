@@ -4,7 +4,6 @@ import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
-import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.message.Entry;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
@@ -51,32 +50,20 @@ record RefusalClassifier(SimulatedCluster cluster, WriteLedger ledger, FaultHist
         return cluster.getReplicas(key).stream().filter(faults::isHealthy).toList();
     }
 
-    /** Returns whether the healthy replicas that no topology change has replaced span two groups, and one may coordinate. */
+    /** Returns whether the healthy replicas that no topology change has replaced span two groups. */
     boolean isWritable(Key key) {
         return isWritableAt(key, Long.MAX_VALUE);
     }
 
     /** As {@link #isWritable}, but without the members whose activation takes effect after {@code position}. */
     boolean isWritableAt(Key key, long position) {
-        List<SimulatedNode> survivors = cluster.getShard(key).members().stream()
-                .filter(member -> member.isActive() && member.startPosition() <= position)
-                .map(member -> cluster.getNode(member.nodeId()))
-                .filter(faults::isHealthy)
-                .toList();
-        return cluster.spansTwoGroups(survivors, cluster.getMap().getEpoch())
-                && !survivors.stream().allMatch(this::awaitsFailedMember);
-    }
-
-    /** Returns whether {@code node} has rebooted, and has not resumed its stream in a shard that has a failed member. */
-    private boolean awaitsFailedMember(SimulatedNode node) {
-        if (!node.isRunning() || !node.hasRebooted()) {
-            return false;
-        }
-        List<Shard> shards = node.getProtocol().getMap().getShards();
-        return node.getProtocol().getDiagnostics().replicas().stream()
-                .filter(replica -> !replica.awaitedIds().isEmpty())
-                .flatMap(replica -> shards.get(replica.status().shardId()).members().stream())
-                .anyMatch(member -> member.isParticipant() && !faults.isHealthy(cluster.getNode(member.nodeId())));
+        return cluster.spansTwoGroups(
+                cluster.getShard(key).members().stream()
+                        .filter(member -> member.isActive() && member.startPosition() <= position)
+                        .map(member -> cluster.getNode(member.nodeId()))
+                        .filter(faults::isHealthy)
+                        .toList(),
+                cluster.getMap().getEpoch());
     }
 
     private boolean dependsOnWriteInPartition(Context token, Key key) {
