@@ -1,5 +1,6 @@
 package io.causalkv.resp;
 
+import io.causalkv.core.Limits;
 import java.util.List;
 
 /**
@@ -30,6 +31,16 @@ record Call(String name, Command command, List<byte[]> arguments) {
             byteCount += argument.length + ARGUMENT_OVERHEAD_BYTES;
         }
         return byteCount;
+    }
+
+    /** Returns the bytes of the copies of a hash's key, of which the key of each field has one. */
+    long countCopiedKeyBytes() {
+        long fieldCount = switch (name) {
+            case "HDEL", "HMGET" -> arguments.size() - 2;
+            case "HSET", "HMSET" -> (arguments.size() - 2) / 2;
+            default -> 0;
+        };
+        return fieldCount <= 1 ? 0 : fieldCount * Math.min(arguments.get(1).length, Limits.MAX_KEY_BYTES);
     }
 
     /** A refused command only reports why. */

@@ -44,6 +44,7 @@ final class CommandRunner {
     static long estimateMemory(Call call) {
         return COMMAND_OVERHEAD_BYTES
                 + call.getByteCount()
+                + call.countCopiedKeyBytes()
                 + (long) OPERATION_OVERHEAD_BYTES * Math.max(0, call.arguments().size() - 1);
     }
 
@@ -65,6 +66,7 @@ final class CommandRunner {
                 case Command.Run _ -> {
                     var run = SessionRun.parseCall(client, call.arguments());
                     admitCall(call, run.hasWrite(), slot);
+                    slot.reserveMemory(run.countCopiedKeyBytes());
                     run.startCommands(slot);
                 }
                 case Command.InSession command -> {

@@ -57,6 +57,11 @@ final class SessionRun {
         return calls.stream().anyMatch(call -> call.command() instanceof Command.Write);
     }
 
+    /** Returns the maximum of its commands, which run one at a time. */
+    long countCopiedKeyBytes() {
+        return calls.stream().mapToLong(Call::countCopiedKeyBytes).max().orElse(0);
+    }
+
     void startCommands(ReplyQueue.Slot slot) {
         var run = new Execution(client, principal, session, slot, slot::completeSlot);
         Consumer<SessionState> onDecoded = imported -> {
