@@ -1,7 +1,7 @@
 """A client with few operations retries far more often than the documented 20% of its requests.
 
-All disks are full, so every replica refuses a write. One 'put' then causes more attempts than its first pass over the three replicas and one more.
-With --control the disks are not full.
+All disks are full, so every replica refuses a write. One 'put' then causes more attempts than its first pass over the three replicas
+and one more. With --control the disks are not full.
 """
 
 import time

@@ -29,7 +29,8 @@ def detect_violation(cluster, arguments):
             value, reader_token = cluster.require_redis(site, "", "GET", KEY)
             dependency = cluster.run_redis(site, reader_token, "GET", DEPENDENCY_KEY)[0]
             unrelated = cluster.run_redis(site, "", "GET", DEPENDENCY_KEY)[0]
-            print_step(f"{site}: the write is {value!r}; its dependency is {dependency!r} for its reader and {unrelated!r} for a new session")
+            print_step(f"{site}: the write is {value!r}; its dependency is {dependency!r} for its reader"
+                       f" and {unrelated!r} for a new session")
             is_violated |= value != "value" or isinstance(unrelated, ErrorReply)
             is_violated |= not isinstance(dependency, ErrorReply) and dependency != "new"
     return is_violated
