@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,9 @@ final class ClientPresence {
     /** Below this age of the contact time, a write that is dated at it loses only to concurrent ones. */
     private static final long RECENT_CONTACT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /** Half of the second by which an import's versions precede its start. The rest is for clock error. */
+    private static final long MAX_BACKDATING_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private static final long NONE = Long.MAX_VALUE;
 
     private final LongSupplier clock;
@@ -61,6 +65,7 @@ final class ClientPresence {
     private long evidenceNanos = Long.MIN_VALUE;
 
     private long lastReplyNanos;
+    private long lastInputNanos;
 
     /** The earliest time of an end of the input that may wait behind the data that the node has left unread. */
     private long backlogStartNanos = NONE;
@@ -96,6 +101,7 @@ final class ClientPresence {
             evidenceNanos = pauseFinder.get() == null ? clock.getAsLong() : evidenceNanos;
         }
         detectPause();
+        lastInputNanos = clock.getAsLong();
     }
 
     void recordReading(boolean isReading) {
@@ -191,6 +197,11 @@ final class ClientPresence {
         return isOpenAfterShortPause() && clock.getAsLong() - contactNanos < MAX_UNDECIDED_NANOS;
     }
 
+    /** Returns whether the socket is being read to its end, which decides without a reply. */
+    boolean isDecidedByReading() {
+        return isUndecided() && readingSinceNanos != NONE && backlogStartNanos == NONE;
+    }
+
     private boolean isOpenAfterShortPause() {
         return contactNanos != NONE && !inputEnded && !afterLongPause;
     }
@@ -231,6 +242,24 @@ final class ClientPresence {
             ownTimestamps.removeIf(timestamp -> timestamp <= contactMicros);
         }
         return Math.min(nowMicros, contactMicros);
+    }
+
+    /** Returns a time by which the client had sent every command that the node has read. */
+    long getLastInputNanos() {
+        return lastInputNanos;
+    }
+
+    /**
+     * Returns the lowest cluster time for a write that was read by {@code inputNanos}: it exceeds the versions of every
+     * import that began before the write was sent. Returns 0 if the write can no longer be acknowledged.
+     */
+    long computeMinVersionTime(long inputNanos, long nowMicros) {
+        return closed ? 0 : nowMicros - (clock.getAsLong() - inputNanos + MAX_BACKDATING_NANOS) / 1000;
+    }
+
+    /** Returns the function from cluster time to the version time of a write that was read by {@code inputNanos}. */
+    LongUnaryOperator createVersionTimeLimiter(long inputNanos) {
+        return nowMicros -> Math.max(limitVersionTime(nowMicros), computeMinVersionTime(inputNanos, nowMicros));
     }
 
     void recordOwnWrite(Version version) {

@@ -7,12 +7,15 @@ import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.server.security.Principal;
 import io.causalkv.server.security.Right;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -67,6 +70,16 @@ final class Execution {
 
     void checkRight(Key key, Right right) {
         principal.checkRight(key, right);
+    }
+
+    /** Returns the number of replicas of {@code key} whose latest writes {@code frontier} omits. */
+    long countUnreachableReplicas(Key key, Context frontier) {
+        Shard shard = Objects.requireNonNull(getEngine().getMap()).findShard(key.getLocator());
+        return shard == null
+                ? 0
+                : shard.members().stream()
+                        .filter(member -> frontier.hasCap(member.nodeId()))
+                        .count();
     }
 
     /** Charges memory to the command until its reply is sent, or throws if there is none. */

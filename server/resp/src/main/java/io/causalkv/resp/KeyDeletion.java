@@ -11,7 +11,6 @@ import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.context.Context;
-import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.message.PurgeHold;
 import io.causalkv.protocol.request.PartitionTombstones;
 import io.causalkv.server.security.Right;
@@ -210,10 +209,7 @@ final class KeyDeletion {
 
     /** Two replicas that the frontier omits may be cut off together, and commit imported fields without the tombstone. */
     private void checkReplicasReached(Key key, Context frontier) {
-        Shard shard = Objects.requireNonNull(execution.getEngine().getMap()).findShard(key.getLocator());
-        long cappedCount = Objects.requireNonNull(shard).members().stream()
-                .filter(member -> frontier.hasCap(member.nodeId()))
-                .count();
+        long cappedCount = execution.countUnreachableReplicas(key, frontier);
         if (cappedCount > 1) {
             throw new InvalidInputException(
                     ErrorCode.UNREACHABLE,

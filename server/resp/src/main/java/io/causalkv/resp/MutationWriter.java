@@ -25,6 +25,10 @@ import org.jspecify.annotations.Nullable;
  * the contact time. For a version above the contact time, the read first waits until the frontier covers the writes with
  * lower versions, which may still be in flight. Only the first writes of a long pipeline have the time for that.
  *
+ * <p>A write that may be acknowledged must also beat the imports that began before it was sent, so its version is at most
+ * {@link ClientPresence#computeMinVersionTime a bounded time} before its arrival. If the contact time is earlier, the write
+ * waits until the socket has been read to its end, or else checks its keys in the same way.
+ *
  * <p>Before it refuses a client that may still be connected, it waits until the socket shows that.
  */
 final class MutationWriter {
@@ -32,6 +36,9 @@ final class MutationWriter {
     private static final int MAX_PARALLEL_READS = 2048;
 
     private static final long POLL_MILLIS = 20;
+
+    /** Outlasts the second after one pause. Further pauses must not hold a write until it expires. */
+    private static final int MAX_SOCKET_POLLS = 60;
 
     /** For queueing at a write's client and at its origin. */
     private static final long TRANSIT_MARGIN_MICROS = 20_000;
@@ -41,11 +48,18 @@ final class MutationWriter {
             "not written, because the client may have left more than " + ClientPresence.MAX_AGE_NANOS / 1_000_000
                     + " ms ago: it has closed its side of the connection, or the node was paused");
 
+    private static final Failure UNVERIFIED = new Failure(
+            ErrorCode.TIMEOUT,
+            "not written, because the client may have left, and unreachable replicas may have a later write of the key");
+
     private final Execution execution;
     private final ClientEngine engine;
     private final ClientPresence presence;
     private final List<Mutation> mutations;
     private final Runnable continuation;
+
+    /** The command had been read by this time. */
+    private final long inputNanos;
 
     /** The first reason that the reads have found not to write for a client that may have left. */
     private @Nullable Failure objection;
@@ -53,7 +67,11 @@ final class MutationWriter {
     /** The contact time at the start of the check. A later one makes its objection obsolete. */
     private long checkedContactNanos;
 
+    /** Whether only the bound for imports lifts the version above the contact time. No replica may then be omitted. */
+    private boolean requiresCompleteCheck;
+
     private boolean awaitsFrontier;
+    private int socketPollCount;
 
     private MutationWriter(Execution execution, List<Mutation> mutations, Runnable continuation) {
         this.execution = execution;
@@ -61,6 +79,7 @@ final class MutationWriter {
         this.continuation = continuation;
         engine = execution.getEngine();
         presence = execution.getPresence();
+        inputNanos = presence.getLastInputNanos();
     }
 
     /** Runs {@code continuation} if all writes succeed, and otherwise ends the command with an error. */
@@ -72,13 +91,20 @@ final class MutationWriter {
     private void checkLaterWrites() {
         boolean isExpired = hasObjection();
         checkedContactNanos = presence.getContactNanos();
-        long floor = execution.getSession().getMaxTimestamp();
+        long nowMicros = engine.getClusterTimeMicros();
+        long contactMicros = presence.limitVersionTime(nowMicros);
+        long sessionFloor = execution.getSession().getMaxTimestamp();
+        long floor = Math.max(sessionFloor, presence.computeMinVersionTime(inputNanos, nowMicros));
+        requiresCompleteCheck = sessionFloor < contactMicros && floor >= contactMicros;
         if (isExpired) {
             writeUnlessAbandoned();
-        } else if (!presence.mayHaveLeft() || presence.canDateWrite(floor, engine.getClusterTimeMicros())) {
+        } else if (!presence.mayHaveLeft() || presence.canDateWrite(floor, nowMicros)) {
             sendWrites();
-        } else if (floor < presence.limitVersionTime(engine.getClusterTimeMicros())
-                || !(awaitsFrontier || presence.tryBeginFrontierWait())) {
+        } else if (floor < contactMicros) {
+            checkKeys(Context.EMPTY);
+        } else if (floor > sessionFloor && presence.isDecidedByReading() && socketPollCount++ < MAX_SOCKET_POLLS) {
+            execution.scheduleStep(this::checkLaterWrites, POLL_MILLIS);
+        } else if (!(requiresCompleteCheck || awaitsFrontier || presence.tryBeginFrontierWait())) {
             checkKeys(Context.EMPTY);
         } else {
             awaitsFrontier = true;
@@ -100,6 +126,11 @@ final class MutationWriter {
     }
 
     private void checkKeys(Context frontier) {
+        if (requiresCompleteCheck
+                && mutations.stream()
+                        .anyMatch(mutation -> execution.countUnreachableReplicas(mutation.key(), frontier) > 1)) {
+            objection = UNVERIFIED;
+        }
         Context sitePast = Objects.requireNonNullElse(
                 execution.getServer().getSiteSession().findPast(), Context.EMPTY);
         Context context = frontier.uniteWith(sitePast)
@@ -137,7 +168,8 @@ final class MutationWriter {
                     onDone.run();
                 },
                 failure -> {
-                    if (failure.code() != ErrorCode.REPLICA_BEHIND && failure.code() != ErrorCode.DATA_LOST) {
+                    if (requiresCompleteCheck
+                            || (failure.code() != ErrorCode.REPLICA_BEHIND && failure.code() != ErrorCode.DATA_LOST)) {
                         objection = failure;
                     } else if (!context.equals(Context.EMPTY)) {
                         checkKey(key, Context.EMPTY, onDone);
@@ -163,7 +195,7 @@ final class MutationWriter {
 
     private void sendWrites() {
         SessionState session = execution.getSession();
-        session.setVersionTimeLimiter(presence::limitVersionTime);
+        session.setVersionTimeLimiter(presence.createVersionTimeLimiter(inputNanos));
         if (mutations.size() > 1) {
             engine.writeBatchWithoutDeadline(session, mutations, execution.handleWith(this::handleOutcomes));
             return;

@@ -193,6 +193,40 @@ class ClientPresenceTest {
     }
 
     @Test
+    void datesAWriteAtMostHalfASecondBeforeItsArrivalWhileItCanBeAcknowledged() {
+        long pauseStartMicros = getMicros();
+        pauseLoop(4000);
+        presence.recordInput(true);
+        long arrivalMicros = getMicros();
+        var limiter = presence.createVersionTimeLimiter(presence.getLastInputNanos());
+        assertThat(presence.isDecidedByReading()).isTrue();
+        runLoop(400);
+        presence.recordInput(false);
+
+        presence.recordEndOfInput();
+        assertThat(presence.isDecidedByReading()).isFalse();
+        assertThat(limiter.applyAsLong(getMicros())).isEqualTo(arrivalMicros - 500_000);
+
+        presence.recordClose();
+        assertThat(limiter.applyAsLong(getMicros())).isEqualTo(pauseStartMicros);
+    }
+
+    @Test
+    void boundsTheBackdatingOfACommandFromABacklog() {
+        presence.recordReading(false);
+        presence.recordBacklog(true);
+        runLoop(3000);
+
+        presence.recordReading(true);
+        presence.recordInput(false);
+
+        assertThat(presence.isDecidedByReading()).isFalse();
+        assertThat(presence.createVersionTimeLimiter(presence.getLastInputNanos())
+                        .applyAsLong(getMicros()))
+                .isEqualTo(getMicros() - 500_000);
+    }
+
+    @Test
     void distrustsInputAfterALongPauseUntilTheClientSendsANewCommand() {
         pauseLoop(6000);
         presence.recordInput(true);

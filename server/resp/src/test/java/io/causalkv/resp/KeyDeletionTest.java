@@ -1,24 +1,20 @@
 package io.causalkv.resp;
 
+import static io.causalkv.resp.TestImports.createConnector;
+import static io.causalkv.resp.TestImports.importItem;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.backup.hold.ClusterHolds;
-import io.causalkv.client.transport.Endpoint;
 import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.cluster.Fault;
 import io.causalkv.cluster.FaultAction;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.core.Key;
-import io.causalkv.core.Version;
-import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
-import io.causalkv.core.wire.Reply;
-import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.message.PurgeHold;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -178,19 +174,6 @@ class KeyDeletionTest {
             TestClusters.waitUntil(
                     () -> client.runLine(command).startsWith("-UNREACHABLE (retryable, indeterminate) 2 replicas"));
         }
-    }
-
-    private static Function<Node, NodeConnection> createConnector(ClusterMap map) {
-        return node -> NodeConnection.openConnection(
-                Endpoint.ofNode(map.getClusterId(), node), null, "", "", Duration.ofSeconds(30));
-    }
-
-    private static void importItem(NodeConnection origin, Key key, long timestamp) throws Exception {
-        TestClusters.waitUntil(() -> origin.sendRequest(
-                        id -> new Request.Write(id, key, new byte[] {'1'}, new Version(timestamp, 0), Context.EMPTY),
-                        Reply.Done.class)
-                .handle((_, failure) -> failure == null)
-                .get());
     }
 
     private static List<String> runCommands(String... commands) throws IOException {
