@@ -31,6 +31,9 @@ final class ClientPresence {
     /** Exceeds the round trip to a client, after which the reset for a reply has arrived. */
     private static final long PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** Close to {@link #MAX_AGE_NANOS}, because only four bytes of a reply are known before its command ends. */
+    private static final long PROBE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
+
     /** The time of continuous reading after which the node has reached an end of the input that waited behind data. */
     private static final long READ_TO_END_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -80,6 +83,7 @@ final class ClientPresence {
     private boolean afterLongPause;
 
     private long firstWaitNanos = NONE;
+    private long firstRefusalNanos = NONE;
     private boolean inputEnded;
     private boolean closed;
     private boolean acceptsReplies;
@@ -194,7 +198,20 @@ final class ClientPresence {
     /** Returns whether the socket may soon show that the client is still connected. */
     boolean isUndecided() {
         detectPause();
-        return isOpenAfterShortPause() && clock.getAsLong() - contactNanos < MAX_UNDECIDED_NANOS;
+        long nowNanos = clock.getAsLong();
+        return isOpenAfterShortPause()
+                && (nowNanos - contactNanos < MAX_UNDECIDED_NANOS
+                        || (firstRefusalNanos != NONE && nowNanos - firstRefusalNanos < 2 * PROBE_NANOS));
+    }
+
+    /** Records that a write has failed for lack of evidence. Its error is a probe, for which the next writes wait. */
+    void recordRefusal() {
+        firstRefusalNanos = Math.min(firstRefusalNanos, clock.getAsLong());
+    }
+
+    /** Returns whether the contact time of an open socket will soon expire unless the node sends something. */
+    boolean needsProbe() {
+        return isOpenAfterShortPause() && probeNanos == NONE && clock.getAsLong() - contactNanos >= PROBE_DELAY_NANOS;
     }
 
     /** Returns whether the socket is being read to its end, which decides without a reply. */
@@ -288,6 +305,7 @@ final class ClientPresence {
         contactMicros = NONE;
         probeNanos = NONE;
         firstWaitNanos = NONE;
+        firstRefusalNanos = NONE;
         acceptsReplies = false;
         afterLongPause &= newNanos != NONE;
         ownTimestamps = newNanos == NONE && backlogStartNanos == NONE ? Set.of() : ownTimestamps;

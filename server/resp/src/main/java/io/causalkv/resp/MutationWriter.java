@@ -187,6 +187,7 @@ final class MutationWriter {
         } else if (hasObjection() && presence.isUndecided()) {
             execution.scheduleStep(this::writeUnlessAbandoned, POLL_MILLIS);
         } else if (objection != null && presence.mayHaveLeft()) {
+            presence.recordRefusal();
             execution.finishWithFailure(objection);
         } else {
             sendWrites();

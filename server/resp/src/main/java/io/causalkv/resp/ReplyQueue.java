@@ -17,12 +17,18 @@ final class ReplyQueue {
     /** Replaces a reply that has been sent, because a late attempt of its command may still refer to the slot. */
     private static final RespValue SENT = RespValue.Status.OK;
 
+    /** The header of an array of two elements, in both protocol versions. */
+    private static final String PAIR_HEADER = "*2\r\n";
+
     /** The connection of a queue. */
     interface Owner {
         /** Returns the number of commands that have started. */
         long getCommandCount();
 
         void sendReply(RespValue reply, int protocolVersion);
+
+        /** Sends a part of the header of a reply. */
+        void sendHeaderPart(String text);
 
         /** Runs after each completion of a slot. */
         void handleProgress();
@@ -60,6 +66,28 @@ final class ReplyQueue {
         return memoryBytes;
     }
 
+    /** Sends the next byte of the oldest unfinished reply, if it is known. A closed socket answers it with a reset. */
+    void sendProbe() {
+        Slot head = slots.peek();
+        if (!aborted && head != null && head.isPair && head.sentHeaderBytes < PAIR_HEADER.length()) {
+            owner.sendHeaderPart(String.valueOf(PAIR_HEADER.charAt(head.sentHeaderBytes++)));
+        }
+    }
+
+    private void sendReply(Slot slot, RespValue reply) {
+        if (slot.sentHeaderBytes == 0) {
+            owner.sendReply(reply, slot.protocolVersion);
+        } else if (reply instanceof RespValue.Aggregate(RespValue.Kind kind, List<RespValue> elements)
+                && kind == RespValue.Kind.ARRAY
+                && elements.size() == 2) {
+            owner.sendHeaderPart(PAIR_HEADER.substring(slot.sentHeaderBytes));
+            elements.forEach(element -> owner.sendReply(element, slot.protocolVersion));
+        } else {
+            abortQueue(
+                    "the reply to the Redis command with index " + slot.firstIndex + " does not match its sent header");
+        }
+    }
+
     private void sendCompletedSlots() {
         for (Slot head = slots.peek(); head != null && head.reply != null; head = slots.peek()) {
             slots.remove();
@@ -75,7 +103,7 @@ final class ReplyQueue {
             if (sentCount != endIndex) {
                 abortQueue(endIndex + " Redis commands have " + sentCount + " replies");
             } else if (!aborted) {
-                owner.sendReply(reply, head.protocolVersion);
+                sendReply(head, reply);
             }
         }
     }
@@ -93,10 +121,17 @@ final class ReplyQueue {
         private int protocolVersion;
         private @Nullable RespValue reply;
         private long byteCount;
+        private boolean isPair;
+        private int sentHeaderBytes;
 
         private Slot(long firstIndex, int protocolVersion) {
             this.firstIndex = firstIndex;
             this.protocolVersion = protocolVersion;
+        }
+
+        /** Declares that the reply will be an array of two elements, so that its header may be sent early. */
+        void declarePairReply() {
+            isPair = true;
         }
 
         void setProtocolVersion(int protocolVersion) {

@@ -163,6 +163,11 @@ final class RespConnection extends ChannelInboundHandlerAdapter
     }
 
     @Override
+    public void sendHeaderPart(String text) {
+        output.writeAscii(text);
+    }
+
+    @Override
     public void abortConnection(RuntimeException cause) {
         input.discardInput();
         channel.pipeline().fireExceptionCaught(cause);
@@ -195,6 +200,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter
     @Override
     public void closeIfStalled(long timeoutNanos) {
         client.getPresence().detectPause();
+        if (client.getPresence().needsProbe() && output.getUnsentBytes() == 0) {
+            replies.sendProbe();
+        }
         long nowNanos = scheduler.readTime();
         unsentSinceNanos = output.getUnsentBytes() == 0 ? NEVER : Math.min(unsentSinceNanos, nowNanos);
         if (nowNanos - unsentSinceNanos > timeoutNanos) {

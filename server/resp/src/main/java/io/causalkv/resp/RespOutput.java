@@ -57,6 +57,10 @@ final class RespOutput extends OutputBatcher {
         }
     }
 
+    void writeAscii(String text) {
+        ByteBufUtil.writeAscii(getBuffer(), text);
+    }
+
     long readSocketIdleNanos() {
         return SocketStream.readSendIdleNanos(channel);
     }

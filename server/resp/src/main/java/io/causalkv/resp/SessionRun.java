@@ -81,6 +81,7 @@ final class SessionRun {
             return;
         }
         advancing = true;
+        slot.declarePairReply();
         while (replies.size() == startedCount && startedCount < calls.size() && !hasFailed()) {
             Call call = calls.get(startedCount++);
             var execution = new Execution(client, principal, session, slot, reply -> {

@@ -123,6 +123,39 @@ class ClientPresenceTest {
     }
 
     @Test
+    void probesASilentBacklogBeforeItsContactTimeExpires() {
+        presence.recordReading(false);
+        presence.recordBacklog(true);
+        for (int count = 0; count < 4; count++) {
+            acknowledged = false;
+            runLoop(3000);
+            assertThat(presence.hasExpired()).isFalse();
+            assertThat(presence.needsProbe()).isFalse();
+            runLoop(1000);
+            assertThat(presence.needsProbe()).isTrue();
+            presence.recordSentReply();
+            assertThat(presence.needsProbe()).isFalse();
+            acknowledged = true;
+            presence.detectPause();
+        }
+    }
+
+    @Test
+    void waitsOnceForTheAcknowledgmentOfARefusal() {
+        presence.recordReading(false);
+        presence.recordBacklog(true);
+        runLoop(9000);
+        assertThat(presence.isUndecided()).isFalse();
+
+        presence.recordRefusal();
+        assertThat(presence.isUndecided()).isTrue();
+
+        runLoop(1000);
+        presence.recordRefusal();
+        assertThat(presence.isUndecided()).isFalse();
+    }
+
+    @Test
     void trustsASocketWhoseBacklogHasBeenRead() {
         presence.recordReading(false);
         presence.recordBacklog(true);

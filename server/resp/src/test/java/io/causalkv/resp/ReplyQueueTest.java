@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each command of a connection's input gets one reply, with the test as the connection. */
 class ReplyQueueTest implements ReplyQueue.Owner {
@@ -29,6 +31,7 @@ class ReplyQueueTest implements ReplyQueue.Owner {
     private final CommandInput input = new CommandInput((_, _) -> null);
     private final ReplyQueue queue = new ReplyQueue(this, memory, memory.createCharge(_ -> {}));
     private final List<RespValue> sentReplies = new ArrayList<>();
+    private final StringBuilder sentHeader = new StringBuilder();
     private final List<RuntimeException> abortCauses = new ArrayList<>();
 
     @AfterEach
@@ -78,6 +81,39 @@ class ReplyQueueTest implements ReplyQueue.Owner {
         assertThat(abortCauses).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4, 6})
+    void sendsTheHeaderOfAPairOnceAfterProbes(int probeCount) {
+        addInput("GET a\r\n");
+        ReplyQueue.Slot slot = startCommand();
+        queue.sendProbe();
+        assertThat(sentHeader).isEmpty();
+        slot.declarePairReply();
+
+        for (int count = 0; count < probeCount; count++) {
+            queue.sendProbe();
+        }
+        assertThat(sentHeader).hasSize(Math.min(probeCount, 4));
+        slot.completeSlot(RespValue.ofArray(List.of(RespValue.Status.OK, OVERLOADED)));
+
+        assertThat(sentHeader).hasToString("*2\r\n");
+        assertThat(sentReplies).containsExactly(RespValue.Status.OK, OVERLOADED);
+        assertThat(abortCauses).isEmpty();
+    }
+
+    @Test
+    void abortsIfAReplyDoesNotMatchItsSentHeader() {
+        addInput("GET a\r\n");
+        ReplyQueue.Slot slot = startCommand();
+        slot.declarePairReply();
+        queue.sendProbe();
+
+        slot.completeSlot(OVERLOADED);
+
+        assertThat(sentReplies).isEmpty();
+        assertThat(abortCauses).hasSize(1);
+    }
+
     @Test
     void keepsNoReplyThatItHasSent() throws Exception {
         addInput("GET a\r\n");
@@ -117,6 +153,11 @@ class ReplyQueueTest implements ReplyQueue.Owner {
         } else {
             sentReplies.add(reply);
         }
+    }
+
+    @Override
+    public void sendHeaderPart(String text) {
+        sentHeader.append(text);
     }
 
     @Override
