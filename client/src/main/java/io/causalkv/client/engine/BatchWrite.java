@@ -44,6 +44,9 @@ final class BatchWrite implements PolledTask {
     /** Dots that are not in {@code collected} yet, because adding them one by one would take quadratic time. */
     private final List<Dot> newDots = new ArrayList<>();
 
+    /** Until this time, the first write waits for the compaction of an initial context that is too long for a write. */
+    private long initialCompactionEndMicros;
+
     private int nextIndex;
     private int inFlightCount;
     private long inFlightBytes;
@@ -71,6 +74,7 @@ final class BatchWrite implements PolledTask {
         this.callback = callback;
         initial = copySession(session);
         outcomes = new WriteOutcome[mutations.size()];
+        initialCompactionEndMicros = dispatcher.host.getMonotonicMicros() + dispatcher.config.timeoutMicros() / 2;
     }
 
     @Override
@@ -94,6 +98,9 @@ final class BatchWrite implements PolledTask {
 
     private void advanceBatch() {
         long nowMicros = dispatcher.host.getMonotonicMicros();
+        if (nextIndex == 0 && outcomes.length > 0 && !tryShortenInitialContext(nowMicros)) {
+            return;
+        }
         boolean stalled = dispatcher.getTerminalFailure() != null
                 || nowMicros >= deadlineMicros
                 || (inFlightCount == 0
@@ -120,6 +127,41 @@ final class BatchWrite implements PolledTask {
             finished = true;
             callback.handleSuccess(result);
         }
+    }
+
+    /**
+     * Returns whether the writes may start. A batch that ended at its deadline leaves thousands of dots in its session,
+     * which each write would otherwise encode and compact by itself.
+     */
+    private boolean tryShortenInitialContext(long nowMicros) {
+        Context context = initial.getContext();
+        if (compacting) {
+            return false;
+        } else if (context.getDotCount() <= Limits.MAX_WRITE_DOTS
+                || dispatcher.getTerminalFailure() != null
+                || nowMicros >= initialCompactionEndMicros) {
+            return true;
+        } else if (nowMicros >= nextCompactionMicros) {
+            compacting = true;
+            nextCompactionMicros = nowMicros + COMPACTION_INTERVAL_MICROS;
+            Callback<SessionState> onOutcome = Callback.of(
+                    compacted -> {
+                        session.applyReply(context, compacted.getContext());
+                        endCompaction();
+                    },
+                    failure -> {
+                        initialCompactionEndMicros = Long.MIN_VALUE;
+                        endCompaction();
+                    });
+            new CompactOperation(dispatcher, initial, mutations.get(0).key(), onOutcome)
+                    .startOperation(nowMicros, initialCompactionEndMicros);
+        }
+        return false;
+    }
+
+    private void endCompaction() {
+        compacting = false;
+        advanceTask();
     }
 
     private boolean hasCapacity() {
@@ -189,10 +231,7 @@ final class BatchWrite implements PolledTask {
         compacting = true;
         nextCompactionMicros = nowMicros + COMPACTION_INTERVAL_MICROS;
         collectNewDots();
-        Consumer<Object> onOutcome = outcome -> {
-            compacting = false;
-            advanceTask();
-        };
+        Consumer<Object> onOutcome = outcome -> endCompaction();
         new CompactOperation(dispatcher, collected, routingKey, Callback.of(onOutcome, onOutcome::accept))
                 .startOperation();
     }

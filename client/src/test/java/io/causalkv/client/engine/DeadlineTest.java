@@ -54,6 +54,27 @@ class DeadlineTest extends EngineFixture {
     }
 
     @Test
+    void compactsTheDotsOfAnExpiredBatchBeforeTheWritesOfTheNext() {
+        restartEngine(CONFIG.withTimeoutMicros(1_000_000));
+        cluster.nodes.forEach(node -> node.extraDelayMicros = 50_000);
+        List<Mutation> mutations = IntStream.range(0, 100_000)
+                .mapToObj(index -> new Mutation(Key.of("carts", "user" + index), VALUE))
+                .toList();
+        cluster.<List<WriteOutcome>>runOperation(callback -> engine.writeBatch(session, mutations, callback));
+        assertThat(session.getContext().getDotCount()).isGreaterThan(Limits.MAX_WRITE_DOTS);
+
+        Outcome<List<WriteOutcome>> outcome =
+                cluster.runOperation(callback -> engine.writeBatch(session, mutations.subList(0, 10), callback));
+
+        assertThat(outcome.getResult()).allMatch(write -> write.version() != null);
+        assertThat(cluster.listRequests(Request.Write.class).stream()
+                        .mapToInt(write -> write.context().getDotCount())
+                        .max()
+                        .orElseThrow())
+                .isLessThanOrEqualTo(Limits.MAX_WRITE_DOTS);
+    }
+
+    @Test
     void worksWithTheLargestDurations() {
         cluster.runFor(2_000_000); // Only a positive monotonic time overflows.
         restartEngine(CONFIG.withSeeds(List.of(new Address("host", 1)))
