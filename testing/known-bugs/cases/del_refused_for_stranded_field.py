@@ -4,10 +4,9 @@ A user writes a field that reaches only site1 and site2, which then fail. The us
 With --control the field reaches all four replicas before the failure.
 """
 
-import signal
 import time
 
-from redis_port_support import ErrorReply, encode_session_run, print_step, run_reproduction
+from process_cluster import ErrorReply, HarnessError, print_step, run_reproduction
 
 TOPOLOGY = """name: five-sites
 sites:
@@ -23,22 +22,37 @@ round_trip_ms:
   site3: {site4: 30, site5: 200}
   site4: {site5: 200}
 """
-KEY = "carts@site1/alice"
+HOLDER_SITES = ("site1", "site2")
+MAX_ATTEMPTS = 5
+
+
+def write_field_and_kill_holders(cluster, key, is_replicated):
+    """Returns the session's token, or None if the write failed or its reachability differs from is_replicated."""
+    cluster.require_redis("site1", None, "HSET", key, "helmet", "1")
+    time.sleep(2)
+    if not is_replicated:
+        cluster.isolate_sites(*HOLDER_SITES)
+    reply, token = cluster.run_redis("site1", "", "HSET", key, "bicycle", "1")
+    time.sleep(2 if is_replicated else 0)
+    cluster.kill_nodes(*HOLDER_SITES)
+    cluster.heal_links()
+    time.sleep(8)
+    value, _ = cluster.run_redis("site3", token, "HGET", key, "bicycle")
+    print_step(f"HSET {key}: {reply!r}; HGET after the failure: {value!r}")
+    is_expected_value = value == "1" if is_replicated else isinstance(value, ErrorReply) and value.code == "REPLICA_BEHIND"
+    return token if reply == 1 and is_expected_value else None
 
 
 def detect_violation(cluster, arguments):
-    connection = cluster.open_connection("site1-0")
-    connection.run_until_success("HSET", KEY, "helmet", "1")
-    token, replies = connection.run_command(*encode_session_run("", [("HSET", KEY, "bicycle", "1")]))
-    if replies != [1]:
-        raise RuntimeError(f"the HSET before the failure got replies={replies}")
-    time.sleep(2 if arguments.control else 0)
-    for node_name in ("site1-0", "site2-0"):
-        cluster.send_signal(node_name, signal.SIGKILL)
-    time.sleep(8)
-    reply = cluster.open_connection("site3-0").run_command(*encode_session_run(token, [("DEL", KEY)]))[1][0]
-    print_step(f"DEL {KEY}: {reply}")
-    return isinstance(reply, ErrorReply)
+    for attempt in range(MAX_ATTEMPTS):
+        key = f"carts@site1/user-{attempt}"
+        if token := write_field_and_kill_holders(cluster, key, arguments.control):
+            reply, _ = cluster.run_redis("site3", token, "DEL", key)
+            print_step(f"DEL {key}: {reply!r}")
+            return isinstance(reply, ErrorReply)
+        cluster.start_nodes(*HOLDER_SITES)
+        cluster.wait_until_ready()
+    raise HarnessError(f"the field had the wrong replicas in MAX_ATTEMPTS={MAX_ATTEMPTS} attempts")
 
 
 run_reproduction(detect_violation, TOPOLOGY)
