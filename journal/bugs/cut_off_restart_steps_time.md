@@ -8,4 +8,4 @@
   of the cluster. Two live halves still start separate times; see [token_from_future_after_restart](token_from_future_after_restart.md).
 - **Cost:** After more than 15 s down, a minority that restarts alone has no time, as a single group never had. Until a quorum returns it serves
   gets of existing keys, but refuses scans and absent keys. A start of all nodes after that long waits for the aggregators first; not measured.
-- **Test:** `ClockAndIdentityTest.keepsTheRunningTimeWhenTwoCutOffGroupsRestartAnHourAhead`.
+- **Test:** `ClockAndIdentityTest.keepsTheRunningTimeWhenTwoCutOffGroupsRestartWithWrongClocks`.

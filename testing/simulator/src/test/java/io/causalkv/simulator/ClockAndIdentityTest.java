@@ -95,13 +95,14 @@ class ClockAndIdentityTest {
     }
 
     /** Nodes 0 and 1 are a quorum among the peers of node 0, but not in the cluster. */
-    @Test
-    void keepsTheRunningTimeWhenTwoCutOffGroupsRestartAnHourAhead() {
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 1})
+    void keepsTheRunningTimeWhenTwoCutOffGroupsRestartWithWrongClocks(int errorHours) {
         var cluster = ScriptedCluster.startCluster();
         ScriptedCluster.Session session = cluster.openSession(3);
         cluster.injectFault(
                 Fault.LinkAction.dropMessages(Scope.ofNodes(2, 3, 4, 5), Fault.Direction.BOTH), 15 * SECOND, 0, 1);
-        cluster.injectFault(new Fault.ClockSkew(HOUR_MICROS), 100 * SECOND, 0, 1);
+        cluster.injectFault(new Fault.ClockSkew(errorHours * HOUR_MICROS), 100 * SECOND, 0, 1);
         cluster.injectFault(NodeAction.POWER_LOSS, 2 * SECOND, 0, 1);
         cluster.runFor(14 * SECOND);
 

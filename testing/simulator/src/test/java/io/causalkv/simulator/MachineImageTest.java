@@ -214,6 +214,20 @@ class MachineImageTest {
         }
     }
 
+    /** The second write depends on one whose decision only the dead node has. */
+    @Test
+    void showsAcknowledgedWritesAfterAPowerLossFromWhichOneNodeDoesNotReturn() {
+        writer.moveToSite(1);
+        writer.putValue(KEY);
+        cluster.injectFault(NodeAction.POWER_LOSS, OUTAGE_MICROS, 1);
+        writer.moveToSite(3);
+        Version expected = writer.putValue(OTHER_SHARD_KEY);
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND, 0, 2, 3, 4, 5);
+        cluster.runFor(10 * SECOND);
+
+        assertThat(cluster.openSession(4).getValue(OTHER_SHARD_KEY).version()).isEqualTo(expected);
+    }
+
     /** Makes a frontier replace the dot of the new value in the token of {@link #writer}. */
     private void writeSettledValue() {
         writer.putValue(KEY);

@@ -86,12 +86,15 @@ final class ClockSynchronizer {
     void followLoggedPosition(long position) {
         highestLoggedPosition = Math.max(highestLoggedPosition, position);
         if (clock.isEstablished()) {
-            // Wall clocks that are behind do not show for how long the nodes that are still down went on.
             // If only the time is behind, it came from a message that was queued.
-            boolean isFarBehind = position - Math.max(clock.getTimeMicros(), estimateWallTime())
-                    > node.config().maxClockAheadMicros() + node.getTimeoutMicros();
-            clock.advanceTo(position + (isFarBehind ? RESTART_MARGIN_MICROS : 1));
+            clock.advanceTo(computeTimeAfter(position, Math.max(clock.getTimeMicros(), estimateWallTime())));
         }
+    }
+
+    /** Wall clocks that are behind {@code position} do not show for how long the nodes that are still down went on. */
+    private long computeTimeAfter(long position, long wallMicros) {
+        boolean isFarBehind = position - wallMicros > node.config().maxClockAheadMicros() + node.getTimeoutMicros();
+        return position + (isFarBehind ? RESTART_MARGIN_MICROS : 1);
     }
 
     /**
@@ -177,20 +180,25 @@ final class ClockSynchronizer {
     }
 
     /**
-     * Returns whether running nodes that later step to {@code wallMicros} could refuse their clients' versions as too old. A
+     * Returns whether running nodes that later step to the time that starts from {@code wallMicros} could refuse their clients' versions as too old. A
      * quorum of this node's peers does not rule such nodes out, because it can be just two groups.
      */
     private boolean mayExpireVersions(long wallMicros) {
+        long startMicros = Math.max(wallMicros, computeTimeAfter(findHighestKnownPosition(), wallMicros));
         return !isNewCluster()
-                && wallMicros - node.state().getFrontier().getTimestamp()
+                && startMicros - node.state().getFrontier().getTimestamp()
                         > node.config().maxVersionAgeMicros() / 2;
     }
 
     private void establishTime(long timeMicros) {
         clock.advanceTo(timeMicros);
-        followLoggedPosition(Math.max(
+        followLoggedPosition(findHighestKnownPosition());
+    }
+
+    private long findHighestKnownPosition() {
+        return Math.max(
                 Math.max(highestLoggedPosition, findHighestPosition()),
-                node.disk().getRecordedTimeMicros()));
+                node.disk().getRecordedTimeMicros());
     }
 
     /** Moves the time toward the wall clocks, as far as the rate allows for {@code elapsedMicros}. */
