@@ -214,18 +214,19 @@ class MachineImageTest {
         }
     }
 
-    /** The second write depends on one whose decision only the dead node has. */
+    /** The origin has not logged its decision, so only its resumed stream can commit the write. */
     @Test
     void showsAcknowledgedWritesAfterAPowerLossFromWhichOneNodeDoesNotReturn() {
-        writer.moveToSite(1);
-        writer.putValue(KEY);
+        Request.Write write = cluster.createPut(KEY);
+        cluster.getNode(0).runAction(protocol -> protocol.handleRequest(write, _ -> {}));
+        cluster.runFor(15 * MILLISECOND);
+        cluster.injectFault(NodeAction.DISK_STALL, SECOND, 0);
+        cluster.runFor(100 * MILLISECOND);
         cluster.injectFault(NodeAction.POWER_LOSS, OUTAGE_MICROS, 1);
-        writer.moveToSite(3);
-        Version expected = writer.putValue(OTHER_SHARD_KEY);
         cluster.injectFault(NodeAction.POWER_LOSS, SECOND, 0, 2, 3, 4, 5);
         cluster.runFor(10 * SECOND);
 
-        assertThat(cluster.openSession(4).getValue(OTHER_SHARD_KEY).version()).isEqualTo(expected);
+        assertThat(cluster.openSession(2).getValue(KEY).version()).isEqualTo(write.version());
     }
 
     /** Makes a frontier replace the dot of the new value in the token of {@link #writer}. */
