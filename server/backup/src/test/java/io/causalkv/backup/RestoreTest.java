@@ -130,7 +130,8 @@ class RestoreTest {
                 writeBackup(2, KEYS.subList(1, KEYS.size()), Map.of()).path().resolve("part-00000.bin"));
         byte[] zeroed = intact.clone();
         int secondBlockOffset = 16 + ByteBuffer.wrap(intact).getInt(8);
-        Arrays.fill(zeroed, secondBlockOffset, secondBlockOffset + 4096, (byte) 0);
+        // Any one block may be saved before the interruption, and a resumed restore does not read it again.
+        Arrays.fill(zeroed, secondBlockOffset, zeroed.length, (byte) 0);
         assertThatThrownBy(() ->
                         new BackupRestorer(createTarget(BackupFixtures.INTERRUPT_WRITING)).restoreBackup(backup, false))
                 .isInstanceOf(CancellationException.class);
