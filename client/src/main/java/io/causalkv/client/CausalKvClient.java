@@ -8,6 +8,7 @@ import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.VersionedValue;
 import io.causalkv.client.token.TokenCodec;
 import io.causalkv.core.Version;
+import io.causalkv.core.context.Context;
 import io.netty.channel.EventLoopGroup;
 import java.util.HashMap;
 import java.util.List;
@@ -80,6 +81,12 @@ public final class CausalKvClient implements AutoCloseable {
      * @param readsFirst whether to skip items that are already saved, at the cost of a read for each
      */
     public CompletableFuture<Map<Integer, Failure>> importValuesAsync(List<VersionedValue> items, boolean readsFirst) {
+        return importValuesAsync(items, readsFirst, Context.EMPTY);
+    }
+
+    /** As {@link #importValuesAsync(List, boolean)}, with {@code dependencies} as the context of each write. */
+    public CompletableFuture<Map<Integer, Failure>> importValuesAsync(
+            List<VersionedValue> items, boolean readsFirst, Context dependencies) {
         if (items.isEmpty()) {
             return CompletableFuture.completedFuture(Map.of());
         }
@@ -98,9 +105,9 @@ public final class CausalKvClient implements AutoCloseable {
                     finishItem.run();
                 });
                 if (readsFirst) {
-                    engine.importValueIfMissing(items.get(index), itemCallback);
+                    engine.importValueIfMissing(items.get(index), dependencies, itemCallback);
                 } else {
-                    engine.importValue(items.get(index), itemCallback);
+                    engine.importValue(items.get(index), dependencies, itemCallback);
                 }
             }
         });

@@ -13,6 +13,7 @@ import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Limits;
 import io.causalkv.core.Version;
+import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Site;
 import java.util.ArrayList;
@@ -184,13 +185,19 @@ public final class ClientEngine {
 
     /** Writes {@code item} at its own version, outside any session. */
     public void importValue(VersionedValue item, Callback<Version> callback) {
+        importValue(item, Context.EMPTY, callback);
+    }
+
+    /** As {@link #importValue(VersionedValue, Callback)}, with {@code dependencies} as the write's context. */
+    public void importValue(VersionedValue item, Context dependencies, Callback<Version> callback) {
         if (checkValue(item.value(), callback)) {
-            WriteOperation.createImport(dispatcher, item, callback).startOperation();
+            WriteOperation.createImport(dispatcher, item, dependencies, callback)
+                    .startOperation();
         }
     }
 
     /** As {@link #importValue}, unless a read shows that the key already has that version or a newer one. */
-    public void importValueIfMissing(VersionedValue item, Callback<Version> callback) {
+    public void importValueIfMissing(VersionedValue item, Context dependencies, Callback<Version> callback) {
         getValue(
                 new SessionState(),
                 item.key(),
@@ -198,12 +205,12 @@ public final class ClientEngine {
                         result -> {
                             Version storedVersion = result.version();
                             if (storedVersion == null || item.version().isNewerThan(storedVersion)) {
-                                importValue(item, callback);
+                                importValue(item, dependencies, callback);
                             } else {
                                 callback.handleSuccess(item.version());
                             }
                         },
-                        failure -> importValue(item, callback)));
+                        failure -> importValue(item, dependencies, callback)));
     }
 
     public void deleteValue(SessionState session, Key key, Callback<Version> callback) {

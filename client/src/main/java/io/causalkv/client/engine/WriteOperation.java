@@ -43,10 +43,12 @@ final class WriteOperation extends Operation {
         this.callback = callback;
     }
 
-    /** Returns a put that depends on nothing, and whose attempts all have the version of {@code item}. */
-    static WriteOperation createImport(Dispatcher dispatcher, VersionedValue item, Callback<Version> callback) {
+    /** Returns a put outside any session, whose attempts all have the version of {@code item}. */
+    static WriteOperation createImport(
+            Dispatcher dispatcher, VersionedValue item, Context dependencies, Callback<Version> callback) {
         var operation = new WriteOperation(dispatcher, new SessionState(), item.key(), item.value(), callback);
         operation.version = item.version();
+        operation.context = dependencies;
         operation.isImport = true;
         return operation;
     }

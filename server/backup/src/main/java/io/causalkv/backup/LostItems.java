@@ -29,7 +29,7 @@ record LostItems(ClusterMap map, Map<Integer, LossExtent> extentsByShardId, Surv
     void checkImports(List<PurgeHold> holds) {
         for (PurgeHold hold : holds) {
             if (hold.isActive()
-                    && hold.minTimestamp() != PurgeHold.OLDEST_TIMESTAMP
+                    && !hold.returnsLostWrites()
                     && extentsByShardId.values().stream()
                             .anyMatch(extent -> !extent.lostRanges().isEmpty()
                                     && extent.purgeHorizon() + 1 == hold.minTimestamp())) {

@@ -7,6 +7,7 @@ import io.causalkv.backup.hold.ClusterHolds;
 import io.causalkv.backup.load.BlockSource;
 import io.causalkv.backup.load.BulkLoader;
 import io.causalkv.backup.load.CheckedSource;
+import io.causalkv.backup.load.ItemWriter;
 import io.causalkv.backup.load.LoadState;
 import io.causalkv.backup.load.LoadTarget;
 import io.causalkv.protocol.LossExtent;
@@ -111,7 +112,9 @@ public record LostShardRestorer(LoadTarget target) {
             target.readState(hold.name()).deleteState();
             LoadState state = target.readState(hold.name());
             var checked = new CheckedSource(source, manifest.computePartsDigest(), 0);
-            new BulkLoader(target, holds, hold, 0, checked, state, target.client()::importValuesAsync).loadPart();
+            ItemWriter writer = (items, readsFirst) ->
+                    target.client().importValuesAsync(items, readsFirst, PurgeHold.RETURNED_WRITE_CONTEXT);
+            new BulkLoader(target, holds, hold, 0, checked, state, writer).loadPart();
             state.deleteState();
         }
     }

@@ -184,6 +184,28 @@ class LostShardRestoreTest {
         }
     }
 
+    @Test
+    void restoresTheFieldsOfAnUnfinishedImport() throws Exception {
+        try (LocalCluster cluster = BackupFixtures.startCluster("sites: {a: {}, b: {}, c: {}}");
+                CausalKvClient client = BackupFixtures.connectClient(cluster, "a")) {
+            Key key = Key.of("carts", null, "alice", "1");
+            importPart(cluster, client, 0, key, "imported");
+            BackupDirectory backup = BackupFixtures.takeBackup(cluster, directory.resolve("backup"));
+            cluster.injectFaults(Stream.of("a", "b")
+                    .map(site -> Fault.of(FaultAction.WIPE, "site:" + site))
+                    .toList());
+            cluster.healAll();
+            var lostShards = new LostShards(cluster.getMap(), BackupFixtures::connectToNode);
+            waitUntil(() -> lostShards.listShardIds().size()
+                    == cluster.getMap().getShards().size());
+
+            new LostShardRestorer(BackupFixtures.createTarget(cluster, client, directory, Progress.IGNORED))
+                    .restoreShards(backup, true);
+
+            assertThat(client.openSession().getValue(key).getText()).isEqualTo("imported");
+        }
+    }
+
     private void importPart(LocalCluster cluster, CausalKvClient client, int index, Key key, String value)
             throws IOException {
         Path file = Files.writeString(

@@ -18,6 +18,8 @@ import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.Scope;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An imported field and the deletion of its partition, in a shard of the nodes 0, 1, 4 and 5 of six. */
 class PartitionTombstoneTest {
@@ -47,7 +49,7 @@ class PartitionTombstoneTest {
         cluster.runFor(SECOND);
         cluster.injectFault(NodeAction.POWER_LOSS, 20 * SECOND, 4, 5);
         cluster.runFor(5 * SECOND);
-        sendHold(imported);
+        sendHold(createHold(imported));
         Request.Write write = cluster.createWrite(FIELD, false, imported);
 
         assertThat(cluster.sendRequest(0, write)).isInstanceOf(Reply.Failure.class);
@@ -78,8 +80,62 @@ class PartitionTombstoneTest {
     }
 
     @Test
+    void admitsAFieldAfterARestartDuringAnOutageOfTwoGroups() {
+        Version imported = beginImport();
+        cluster.injectFault(NodeAction.POWER_LOSS, 100 * SECOND, 4, 5);
+        cluster.runFor(5 * SECOND);
+
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND, 0);
+        cluster.runFor(10 * SECOND);
+
+        assertThat(cluster.sendRequest(0, cluster.createWrite(FIELD, false, imported)))
+                .isInstanceOf(Reply.Done.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void admitsAFieldOnlyIfTheHoldHadItsKeyspaceBeforeAnOutageOfTwoGroups(boolean hadKeyspace) {
+        var imported = new Version(cluster.getCluster().getTrueTimeMicros() - SECOND, 0);
+        long keyspaceBits = PurgeHold.computeKeyspaceBits(FIELD);
+        sendHold(createHold(imported).withKeyspaceFilter(hadKeyspace ? keyspaceBits : ~keyspaceBits));
+        cluster.injectFault(NodeAction.POWER_LOSS, 100 * SECOND, 4, 5);
+        cluster.runFor(5 * SECOND);
+
+        sendHold(createHold(imported));
+
+        assertThat(cluster.sendRequest(0, cluster.createWrite(FIELD, false, imported)))
+                .isInstanceOf(hadKeyspace ? Reply.Done.class : Reply.Failure.class);
+    }
+
+    @Test
     void refusesAFieldWhileALossHidesTheTombstone() {
         Version imported = beginImport();
+        deletePartitionAndLoseShard();
+
+        assertThat(cluster.sendRequest(0, cluster.createWrite(FIELD, false, imported)))
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.RECOVERING));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesAnImportedFieldButAdmitsAReturnedOneOfTheSameVersion(boolean isCancelled) {
+        Version imported = beginImport();
+        deletePartitionAndLoseShard();
+        sendHold(PurgeHold.createActive("lost-shards", "", PurgeHold.OLDEST_TIMESTAMP, imported.timestamp() + 1, 1));
+        if (isCancelled) {
+            sendHold(createHold(imported).withEnd(0));
+        }
+        Request.Write write = cluster.createWrite(FIELD, false, imported);
+
+        assertThat(cluster.sendRequest(0, write)).isInstanceOf(Reply.Failure.class);
+        assertThat(cluster.sendRequest(
+                        0, new Request.Write(0, FIELD, write.value(), imported, PurgeHold.RETURNED_WRITE_CONTEXT)))
+                .isInstanceOf(Reply.Done.class);
+    }
+
+    private void deletePartitionAndLoseShard() {
         var deletion = new Version(cluster.getCluster().getTrueTimeMicros(), 0);
         assertThat(cluster.sendRequest(0, cluster.createWrite(TOMBSTONE, true, deletion)))
                 .isInstanceOf(Reply.Done.class);
@@ -94,21 +150,19 @@ class PartitionTombstoneTest {
                 .isInstanceOfSatisfying(
                         Reply.Failure.class,
                         failure -> assertThat(failure.code()).isEqualTo(ErrorCode.DATA_LOST));
-
-        assertThat(cluster.sendRequest(0, cluster.createWrite(FIELD, false, imported)))
-                .isInstanceOfSatisfying(
-                        Reply.Failure.class,
-                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.RECOVERING));
     }
 
     private Version beginImport() {
         var version = new Version(cluster.getCluster().getTrueTimeMicros() - SECOND, 0);
-        sendHold(version);
+        sendHold(createHold(version));
         return version;
     }
 
-    private void sendHold(Version version) {
-        PurgeHold hold = PurgeHold.createActive("carts", "", version.timestamp(), version.timestamp(), 1);
+    private static PurgeHold createHold(Version version) {
+        return PurgeHold.createActive("carts", "", version.timestamp(), version.timestamp(), 1);
+    }
+
+    private void sendHold(PurgeHold hold) {
         cluster.getNode(0).runAction(protocol -> protocol.getPurgeHolds().mergeHold(hold));
         cluster.runFor(3 * SECOND);
     }

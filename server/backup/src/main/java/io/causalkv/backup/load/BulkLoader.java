@@ -127,6 +127,8 @@ public final class BulkLoader {
     private void runPasses() throws IOException, InterruptedException {
         runPass();
         long progressNanos = System.nanoTime();
+        // A shard may accept every probe and refuse another item, so its recovery counts once until items are saved.
+        var recoveredShardIds = new HashSet<Integer>();
         while (!state.getDeferredShardIds().isEmpty()) {
             monitor.checkPartIsActive();
             if (System.nanoTime() - progressNanos >= target.retryTimeout().toNanos()) {
@@ -134,9 +136,13 @@ public final class BulkLoader {
             }
             Thread.sleep(SUSPENSION);
             long savedItemCount = state.getSavedItemCount();
-            int failedShardCount = probeNanosByShard.size();
+            var failedShardIds = new HashSet<>(probeNanosByShard.keySet());
             runPass();
-            if (state.getSavedItemCount() > savedItemCount || probeNanosByShard.size() < failedShardCount) {
+            failedShardIds.removeAll(probeNanosByShard.keySet());
+            if (state.getSavedItemCount() > savedItemCount) {
+                recoveredShardIds.clear();
+                progressNanos = System.nanoTime();
+            } else if (recoveredShardIds.addAll(failedShardIds)) {
                 progressNanos = System.nanoTime();
             }
         }

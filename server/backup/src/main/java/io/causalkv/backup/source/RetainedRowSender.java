@@ -12,6 +12,7 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.LossExtent;
 import io.causalkv.protocol.host.VersionStore.RowCursor;
+import io.causalkv.protocol.message.PurgeHold;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.server.NodeContext;
 import io.causalkv.server.admin.AdminClient;
@@ -146,7 +147,7 @@ final class RetainedRowSender {
 
     private static CompletableFuture<Reply.Done> sendRow(NodeConnection member, Row row) {
         // A request may list only positions below its version.
-        Context dependencies = Context.EMPTY.addDots(row.residualDots().stream()
+        Context dependencies = PurgeHold.RETURNED_WRITE_CONTEXT.addDots(row.residualDots().stream()
                 .filter(dot -> dot.position() < row.version().timestamp())
                 .toArray(Dot[]::new));
         return member.sendRequest(

@@ -2,9 +2,11 @@ package io.causalkv.protocol.backup;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
+import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.wire.Fields;
+import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PurgeHold;
 import io.causalkv.protocol.message.ReplicaStatus;
@@ -38,12 +40,10 @@ public final class PurgeHolds {
     private final LocalNode node;
     private final PeerMonitor peers;
     private final HoldTable table;
+    private final HoldPropagation propagation;
 
     /** The results of the requests that are not durable yet, by name. */
     private final Map<String, PurgeHold> stagedHolds = new HashMap<>();
-
-    /** For each active hold, the cluster time since which this process has known all of its versions and keyspaces. */
-    private final Map<String, Long> knownSinceByName = new HashMap<>();
 
     private long importedWriteCount;
 
@@ -51,6 +51,7 @@ public final class PurgeHolds {
         this.node = node;
         this.peers = peers;
         table = node.state().getHolds();
+        propagation = new HoldPropagation(node);
     }
 
     /** Returns the active and the recently ended holds. */
@@ -127,28 +128,16 @@ public final class PurgeHolds {
         if (!merged.equals(known)) {
             node.commits().stageRecord(new LogRecord.HoldChanged(hold));
         }
-        if (known == null
-                || merged.keyspaceFilter() != known.keyspaceFilter()
-                || merged.maxTimestamp() != known.maxTimestamp()) {
-            knownSinceByName.remove(hold.name());
-        }
-        if (!merged.isActive() || merged.isFinished()) {
-            knownSinceByName.remove(hold.name());
-        } else if (node.clock().isEstablished()) {
-            knownSinceByName.putIfAbsent(hold.name(), node.clock().getTimeMicros());
-        }
+        propagation.observeHold(merged);
     }
 
     public List<PurgeHold> getActiveHolds() {
         return table.getActiveHolds();
     }
 
-    /** Returns the position by which every connected node knows {@code hold}, or {@link Long#MAX_VALUE} if it is unknown. */
-    public long findPropagatedPosition(PurgeHold hold) {
-        Long knownSinceMicros = knownSinceByName.get(hold.name());
-        return knownSinceMicros == null
-                ? Long.MAX_VALUE
-                : knownSinceMicros + node.config().maxClockAheadMicros();
+    /** See {@link HoldPropagation#findPosition}. */
+    public long findPropagatedPosition(PurgeHold hold, Key key) {
+        return propagation.findPosition(hold, key);
     }
 
     /** Returns the active holds. A node without a replica gets no statuses, so it assumes that an import has just begun. */
@@ -165,10 +154,23 @@ public final class PurgeHolds {
         return table.admitsVersion(version);
     }
 
-    /** Returns whether {@code version} is that of a write that this cluster has accepted before, and has lost. */
+    /** Returns whether a hold for the return of lost writes admits {@code version}. */
     public boolean isReturned(Version version) {
         return table.getActiveHolds().stream()
-                .anyMatch(hold -> hold.minTimestamp() == PurgeHold.OLDEST_TIMESTAMP && hold.admitsVersion(version));
+                .anyMatch(hold -> hold.returnsLostWrites() && hold.admitsVersion(version));
+    }
+
+    /**
+     * Returns whether {@code write} is one that this cluster has accepted before, and has lost. If its version may also be
+     * that of an unfinished import, or of a cancelled one whose command still runs, only its context shows that.
+     */
+    public boolean isReturnedWrite(Request.Write write) {
+        return isReturned(write.version())
+                && (write.context().getTimestamp() == PurgeHold.RETURNED_WRITE_CONTEXT.getTimestamp()
+                        || table.listRecentHolds().stream()
+                                .noneMatch(hold -> !hold.returnsLostWrites()
+                                        && !hold.isFinished()
+                                        && hold.includesVersion(write.version())));
     }
 
     public void countWrite(Version version) {

@@ -32,6 +32,7 @@ public sealed interface LogRecord
                 LogRecord.GapClosed,
                 LogRecord.FenceAdvanced,
                 LogRecord.HoldChanged,
+                LogRecord.HoldPropagated,
                 LogRecord.ReplicaRestored {
     /** Raises the frontier, and the part of it up to which versions settle. */
     record FrontierAdvanced(Context frontier, Context settleFrontier) implements LogRecord {}
@@ -112,6 +113,19 @@ public sealed interface LogRecord
 
     /** Adds a purge hold, or merges it into the one with the same name. */
     record HoldChanged(PurgeHold hold) implements LogRecord {}
+
+    /**
+     * By {@code position}, every connected node knew the hold {@code name} with {@code maxTimestamp} and {@code
+     * keyspaceFilter}. It needs {@link #FEATURE_LEVEL}.
+     */
+    record HoldPropagated(String name, long maxTimestamp, long keyspaceFilter, long position) implements LogRecord {
+        public static final int FEATURE_LEVEL = 3;
+
+        /** Returns whether it applies to all versions of {@code hold} in the keyspaces of {@code keyspaceBits}. */
+        public boolean coversHold(PurgeHold hold, long keyspaceBits) {
+            return maxTimestamp == hold.maxTimestamp() && (keyspaceBits & ~keyspaceFilter) == 0;
+        }
+    }
 
     /** A replica in a checkpoint, with the entries that were logged under {@code transferId} 0. */
     record ReplicaRestored(ReplicaStatus status, List<SettledBound> bounds) implements LogRecord {}

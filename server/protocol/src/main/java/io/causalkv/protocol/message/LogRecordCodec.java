@@ -37,6 +37,7 @@ public final class LogRecordCodec {
     private static final int HORIZON_ADVANCED = 9;
     private static final int REPLICA_RESTORED = 10;
     private static final int HOLD_CHANGED = 20;
+    private static final int HOLD_PROPAGATED = 21;
     private static final int STORE_DAMAGED = 30;
     private static final int ROWS_OMITTED = 31;
     private static final int RANGES_RESTORED = 32;
@@ -133,6 +134,12 @@ public final class LogRecordCodec {
             case LogRecord.HorizonAdvanced advanced ->
                 output.writeByte(HORIZON_ADVANCED).writeInt(advanced.shardId()).writeLong(advanced.purgeHorizon());
             case LogRecord.HoldChanged changed -> PurgeHold.writeHold(output.writeByte(HOLD_CHANGED), changed.hold());
+            case LogRecord.HoldPropagated propagated -> {
+                Fields.writeString(output.writeByte(HOLD_PROPAGATED), propagated.name());
+                output.writeLong(propagated.maxTimestamp())
+                        .writeLong(propagated.keyspaceFilter())
+                        .writeLong(propagated.position());
+            }
             case LogRecord.ReplicaRestored restored -> {
                 writeReplicaStatus(output.writeByte(REPLICA_RESTORED), restored.status());
                 writeList(output, restored.bounds(), ReplicaFields::writeBound);
@@ -182,6 +189,9 @@ public final class LogRecordCodec {
             case LOSS_CHANGED -> new LogRecord.LossChanged(input.readInt(), readLoss(input));
             case HORIZON_ADVANCED -> new LogRecord.HorizonAdvanced(input.readInt(), input.readLong());
             case HOLD_CHANGED -> new LogRecord.HoldChanged(PurgeHold.readHold(input));
+            case HOLD_PROPAGATED ->
+                new LogRecord.HoldPropagated(
+                        Fields.readString(input), input.readLong(), input.readLong(), input.readLong());
             case REPLICA_RESTORED ->
                 new LogRecord.ReplicaRestored(
                         readReplicaStatus(input, List.of()), readList(input, ReplicaFields::readBound));

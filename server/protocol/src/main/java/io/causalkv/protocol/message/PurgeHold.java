@@ -2,6 +2,7 @@ package io.causalkv.protocol.message;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
+import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.Fields;
 import io.netty.buffer.ByteBuf;
 import java.util.BitSet;
@@ -39,6 +40,12 @@ public record PurgeHold(
 
     /** The {@code minTimestamp} of a hold under which the cluster's own lost writes return, with their versions. */
     public static final long OLDEST_TIMESTAMP = 1;
+
+    /**
+     * The limits of a returned write's context, which cover no write. They distinguish it from a write of an unfinished
+     * import, which may have the same version.
+     */
+    public static final Context RETURNED_WRITE_CONTEXT = Context.of(0, OLDEST_TIMESTAMP);
 
     public static final int MAX_PART_COUNT = 4096;
 
@@ -112,9 +119,18 @@ public record PurgeHold(
         return finishedParts.cardinality() == partCount;
     }
 
+    /** Returns whether the hold is one under which lost writes return. */
+    public boolean returnsLostWrites() {
+        return minTimestamp == OLDEST_TIMESTAMP;
+    }
+
     /** Returns whether the import may still write {@code version}. */
     public boolean admitsVersion(Version version) {
-        return isActive() && version.timestamp() >= minTimestamp && version.timestamp() <= maxTimestamp;
+        return isActive() && includesVersion(version);
+    }
+
+    public boolean includesVersion(Version version) {
+        return version.timestamp() >= minTimestamp && version.timestamp() <= maxTimestamp;
     }
 
     public PurgeHold withFinishedPart(int partIndex) {

@@ -63,7 +63,8 @@ public final class PartitionTombstones {
             writes.handleWrite(request, onReply);
             return;
         }
-        Context context = holds.isReturned(request.version()) ? Context.EMPTY : findCheckContext(request);
+        boolean isReturned = holds.isReturnedWrite(request);
+        Context context = isReturned ? Context.EMPTY : findCheckContext(request);
         if (context == null) {
             onReply.accept(new Reply.Failure(
                     request.id(),
@@ -77,7 +78,7 @@ public final class PartitionTombstones {
         gets.handleGet(get, reply -> {
             if (reply instanceof Reply.Failure failure && !isLost(key, failure)) {
                 onReply.accept(new Reply.Failure(request.id(), failure.code(), failure.message()));
-            } else if (reply instanceof Reply.Failure failure && !holds.isReturned(request.version())) {
+            } else if (reply instanceof Reply.Failure failure && !isReturned) {
                 onReply.accept(new Reply.Failure(
                         request.id(),
                         ErrorCode.RECOVERING,
@@ -97,8 +98,9 @@ public final class PartitionTombstones {
         }
         Context frontier = node.state().getFrontier();
         for (PurgeHold hold : holds.getActiveHolds()) {
-            long position = holds.findPropagatedPosition(hold);
+            long position = holds.findPropagatedPosition(hold, request.key());
             if (hold.admitsVersion(request.version())
+                    && !hold.returnsLostWrites()
                     && hold.includesKeyspace(request.key())
                     && frontier.getTimestamp() >= position
                     && !mayHideDeletion(replica, frontier, hold, position)) {

@@ -421,6 +421,7 @@ public final class DurableState {
                 }
             }
             case LogRecord.HoldChanged changed -> holds.mergeHold(changed.hold(), replicas);
+            case LogRecord.HoldPropagated propagated -> holds.addPropagation(propagated);
             case LogRecord.ReplicaRestored restored -> restoreReplica(restored);
         }
     }
@@ -438,6 +439,7 @@ public final class DurableState {
         records.add(new LogRecord.FrontierAdvanced(frontier, settleFrontier));
         records.addAll(pastsBySiteId.values());
         holds.listHolds().forEach(hold -> records.add(new LogRecord.HoldChanged(hold)));
+        holds.getActiveHolds().forEach(hold -> records.addAll(holds.listPropagations(hold.name())));
         for (Replica replica : replicas) {
             for (List<HeldEntry> batch : Batches.splitBySize(
                     replica.listEntries(_ -> 0), held -> held.entry().getByteCount(), Batches.RECORD_BYTES)) {

@@ -1,6 +1,7 @@
 package io.causalkv.protocol.state;
 
 import io.causalkv.core.Version;
+import io.causalkv.protocol.message.LogRecord.HoldPropagated;
 import io.causalkv.protocol.message.PurgeHold;
 import io.causalkv.protocol.message.Watermarks;
 import java.util.Collection;
@@ -8,6 +9,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,9 @@ public final class HoldTable {
 
     private final Map<String, PurgeHold> holdsByName = new TreeMap<>();
     private List<PurgeHold> activeHolds = List.of();
+
+    /** Only those of the active holds. */
+    private final Set<HoldPropagated> propagations = new LinkedHashSet<>();
 
     /** In the order of their end positions. */
     private List<PurgeHold> endedHolds = List.of();
@@ -47,6 +52,19 @@ public final class HoldTable {
 
     public @Nullable PurgeHold findHold(String name) {
         return holdsByName.get(name);
+    }
+
+    public List<HoldPropagated> listPropagations(String name) {
+        return propagations.stream()
+                .filter(propagation -> propagation.name().equals(name))
+                .toList();
+    }
+
+    void addPropagation(HoldPropagated propagation) {
+        PurgeHold hold = holdsByName.get(propagation.name());
+        if (hold != null && hold.isActive()) {
+            propagations.add(propagation);
+        }
     }
 
     /** Returns whether {@code version} belongs to an active import. */
@@ -115,6 +133,9 @@ public final class HoldTable {
             merged = merged.withEnd(findMaxReceived(replicas));
         }
         holdsByName.put(merged.name(), merged);
+        if (!merged.isActive()) {
+            propagations.removeIf(propagation -> propagation.name().equals(update.name()));
+        }
         activeHolds = holdsByName.values().stream().filter(PurgeHold::isActive).toList();
         endedHolds = holdsByName.values().stream()
                 .filter(hold -> !hold.isActive())

@@ -156,6 +156,7 @@ class CodecTest {
                 new LogRecord.LossChanged(1, LOSS),
                 new LogRecord.HorizonAdvanced(1, 2),
                 new LogRecord.HoldChanged(HOLD),
+                new LogRecord.HoldPropagated("catalog", 1, 2, 3),
                 new LogRecord.ReplicaRestored(STATUS, BOUNDS));
     }
 
