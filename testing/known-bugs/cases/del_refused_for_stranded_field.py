@@ -32,10 +32,10 @@ def write_field_and_kill_holders(cluster, key, is_replicated):
     time.sleep(2)
     if not is_replicated:
         cluster.isolate_sites(*HOLDER_SITES)
+        time.sleep(0.1)  # The nodes read the rules every 20 ms.
     reply, token = cluster.run_redis("site1", "", "HSET", key, "bicycle", "1")
     time.sleep(2 if is_replicated else 0)
     cluster.kill_nodes(*HOLDER_SITES)
-    cluster.heal_links()
     time.sleep(8)
     value, _ = cluster.run_redis("site3", token, "HGET", key, "bicycle")
     print_step(f"HSET {key}: {reply!r}; HGET after the failure: {value!r}")
@@ -50,6 +50,7 @@ def detect_violation(cluster, arguments):
             reply, _ = cluster.run_redis("site3", token, "DEL", key)
             print_step(f"DEL {key}: {reply!r}")
             return isinstance(reply, ErrorReply)
+        cluster.heal_links()
         cluster.start_nodes(*HOLDER_SITES)
         cluster.wait_until_ready()
     raise HarnessError(f"the field had the wrong replicas in MAX_ATTEMPTS={MAX_ATTEMPTS} attempts")
