@@ -312,6 +312,42 @@ class SiteSessionTest {
     }
 
     @Test
+    void refusesAfterAnImageWhoseVolumeIsNewerThanItsCounter() {
+        startSite(1);
+        cluster.runFor(2 * SECOND);
+        SimulatedNode node = cluster.getNode(FIRST_NODE);
+        node.takeBackup();
+        cluster.runFor(5 * SECOND);
+        assertThat(putValue(FIRST_NODE, LISTING)).isPresent();
+        cluster.runFor(SECOND);
+        node.retakeVolumeBackup();
+        readListingWithStrandedDependency();
+
+        node.killNode();
+        node.restoreBackup();
+        node.startNode();
+
+        assertMessageIsRefusedUntilTheHeal();
+    }
+
+    @Test
+    void refusesAfterAnImageThatWasTakenDuringAStallOfTheLog() {
+        startSite(1);
+        cluster.runFor(2 * SECOND);
+        SimulatedNode node = cluster.getNode(FIRST_NODE);
+        cluster.injectFault(NodeAction.DISK_STALL, 12 * SECOND, FIRST_NODE);
+        cluster.runFor(3 * SECOND);
+        node.takeBackupWithoutReboot();
+        readListingWithStrandedDependency();
+
+        node.killNode();
+        node.restoreBackup();
+        node.startNode();
+
+        assertMessageIsRefusedUntilTheHeal();
+    }
+
+    @Test
     void trustsARecordAgainThatWasRecoveredAfterAPowerLoss() {
         startSite(1);
         assertThat(putValue(FIRST_NODE, LISTING)).isPresent();

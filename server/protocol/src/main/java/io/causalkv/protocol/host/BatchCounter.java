@@ -8,7 +8,7 @@ import static io.causalkv.protocol.host.HostRecord.NO_DISK;
  *
  * @param sequence that of the last batch that the node may have applied from {@code diskId}
  * @param primarySequence the same for {@code primaryDiskId}, while the node runs with another disk
- * @param timeMicros the latest cluster time at which the node has applied a batch
+ * @param timeMicros the latest cluster time at which the node has saved the counter
  * @param unverifiedTimeMicros see {@code DiskTracker.getUnverifiedTimeMicros}. It is kept only in the machine's memory, with a copy of
  *     the other fields, and is {@link #UNVERIFIED} at a start at which that copy does not confirm the durable one
  */
@@ -21,6 +21,10 @@ public record BatchCounter(
         long unverifiedTimeMicros) {
     public static final long UNVERIFIED = Long.MAX_VALUE;
     public static final BatchCounter EMPTY = new BatchCounter(NO_DISK, 0, NO_DISK, 0, 0, UNVERIFIED);
+
+    public BatchCounter withTime(long value) {
+        return new BatchCounter(diskId, sequence, primaryDiskId, primarySequence, value, unverifiedTimeMicros);
+    }
 
     public BatchCounter withUnverifiedTime(long value) {
         return new BatchCounter(diskId, sequence, primaryDiskId, primarySequence, timeMicros, value);

@@ -19,7 +19,9 @@ import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.protocol.state.CommitQueue;
 import io.causalkv.protocol.state.DurableState;
 import io.causalkv.protocol.state.Replica;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.stream.Stream;
 
 /**
@@ -52,6 +54,9 @@ public final class DiskTracker {
     private NodeSet acknowledgedOriginIds;
     /** False until the log has what {@link #start} has concluded from the host record, and during a save. */
     private boolean canSave;
+
+    /** The callbacks of the requested saves of the counter. The first is in flight. */
+    private final Queue<Runnable> counterCallbacks = new ArrayDeque<>();
 
     DiskTracker(DurableState state, CommitQueue commits, ClusterClock clock, Host host, long incarnation) {
         this.state = state;
@@ -86,7 +91,8 @@ public final class DiskTracker {
             counter = counter.withUnverifiedTime(0);
         } else if ((isOldCopy && !store.isInitialCounterDurable())
                 || counter.unverifiedTimeMicros() == BatchCounter.UNVERIFIED) {
-            counter = counter.withUnverifiedTime(Math.max(counter.timeMicros(), state.getHighestOwnPosition()));
+            counter = counter.withUnverifiedTime(Math.max(
+                    Math.max(counter.timeMicros(), state.getHighestOwnPosition()), state.getMaxSitePastTimestamp()));
         }
         if (isReturning || isOldCopy) {
             NodeSet lackedIds = isPrimary && !isRolledBack ? acknowledgedOriginIds : NodeSet.EMPTY;
@@ -123,6 +129,20 @@ public final class DiskTracker {
      */
     public long getUnverifiedTimeMicros() {
         return counter.unverifiedTimeMicros();
+    }
+
+    /**
+     * Saves the counter without a batch, so that it exposes an image from before a record outside the log. It saves twice,
+     * since a start takes a counter that is one save behind for the result of a crash.
+     */
+    public void advanceCounter(Runnable onSaved) {
+        HostRecordStore store = host.records();
+        if (store == null) {
+            onSaved.run();
+            return;
+        }
+        counter = counter.withTime(Math.max(counter.timeMicros(), clock.getTimeMicros()));
+        saveCounter(store, () -> saveCounter(store, onSaved));
     }
 
     /** Returns whether this node may count as a copy of the writes of {@code originId}. */
@@ -255,7 +275,24 @@ public final class DiskTracker {
                     counter.getSequence(savedRecord.primaryDiskId()),
                     Math.max(counter.timeMicros(), clock.getTimeMicros()),
                     counter.unverifiedTimeMicros());
-            store.saveCounter(counter, onDurable);
+            saveCounter(store, onDurable);
+        });
+    }
+
+    private void saveCounter(HostRecordStore store, Runnable onFinished) {
+        counterCallbacks.add(onFinished);
+        if (counterCallbacks.size() == 1) {
+            startCounterSave(store);
+        }
+    }
+
+    private void startCounterSave(HostRecordStore store) {
+        store.saveCounter(counter, () -> {
+            Runnable onFinished = counterCallbacks.remove();
+            if (!counterCallbacks.isEmpty()) {
+                startCounterSave(store);
+            }
+            onFinished.run();
         });
     }
 

@@ -26,6 +26,7 @@ final class PastRecords {
         private final int siteId;
         private final Runnable onDurable;
         private boolean logged;
+        private boolean deferred;
         private boolean mirrored;
 
         Save(int siteId, Runnable onDurable) {
@@ -87,7 +88,7 @@ final class PastRecords {
         if (canBypassLog(save.siteId)) {
             // A record for each round would accumulate in memory for as long as the stall lasts.
             deferredRecordsBySiteId.put(save.siteId, record);
-            save.logged = true;
+            save.deferred = true;
         } else {
             deferredRecordsBySiteId.remove(save.siteId);
             node.commits().stageRecord(record);
@@ -128,8 +129,12 @@ final class PastRecords {
     }
 
     private void finishSave(Save save) {
-        if (save.mirrored && (save.logged || canBypassLog(save.siteId)) && pendingSaves.remove(save)) {
-            save.onDurable.run();
+        if (save.mirrored && (save.logged || save.deferred || canBypassLog(save.siteId)) && pendingSaves.remove(save)) {
+            if (save.logged) {
+                save.onDurable.run();
+            } else {
+                node.disk().advanceCounter(save.onDurable);
+            }
         }
     }
 

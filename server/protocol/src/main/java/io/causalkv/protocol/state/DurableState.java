@@ -157,6 +157,14 @@ public final class DurableState {
         return pastsBySiteId.get(siteId);
     }
 
+    /** Returns the highest timestamp of a logged past of a site, or 0. */
+    public long getMaxSitePastTimestamp() {
+        return pastsBySiteId.values().stream()
+                .mapToLong(record -> record.past().getTimestamp())
+                .max()
+                .orElse(0);
+    }
+
     /** Returns the positions below the frontier's limits that it does not cover. */
     public GapTable getGaps() {
         return gaps;

@@ -329,6 +329,11 @@ public final class SimulatedNode {
         hostImage = null;
     }
 
+    /** Replaces the data volume in the image from {@link #takeBackup}, as when two disks are imaged one after the other. */
+    public void retakeVolumeBackup() {
+        backup = disk.copyDisk();
+    }
+
     /** Calls {@link #takeBackup} or, less often, {@link #takeVolumeBackup}. */
     public void takeRandomBackup() {
         if (environment.random().drawChance(0.7)) {
