@@ -6,5 +6,5 @@
 - **Fix:** A write that can still be acknowledged is dated at most 0.5 s before the node read it. If its client may have left before that, it waits until the
   socket has been read to its end. If that does not decide, as for a half-closed client or a backlog, it waits for the frontier and reads its key first.
 - **Cost:** In the second after a pause, a write whose session has no recent past waits for up to the rest of that second. An abandoned write whose socket was not reset
-  now loses to the writes from during the pause by that read, and no longer by its version. It is refused if two of the key's replicas are unreachable.
+  now loses to the writes from during the pause by that read, and no longer by its version. It is refused if [unreachable replicas may have such a write](abandoned_write_beats_write_of_failed_origin.md).
 - **Test:** `ImportDuringPauseTest`, `ClientPresenceTest.datesAWriteAtMostHalfASecondBeforeItsArrivalWhileItCanBeAcknowledged`, `boundsTheBackdatingOfACommandFromABacklog`.

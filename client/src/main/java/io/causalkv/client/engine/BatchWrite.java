@@ -188,7 +188,7 @@ final class BatchWrite implements PolledTask {
         inFlightCount++;
         inFlightBytes += byteCount;
         SessionState writer = copySession(initial);
-        writer.setVersionTimeLimiter(session.getVersionTimeLimiter());
+        writer.setVersionTimeMapper(session.getVersionTimeMapper());
         Consumer<WriteOutcome> recorder = outcome -> {
             if (outcomes[index] == null) {
                 collectWrite(writer, outcome);

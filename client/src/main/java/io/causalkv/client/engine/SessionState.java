@@ -2,6 +2,7 @@ package io.causalkv.client.engine;
 
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
+import io.causalkv.core.wire.Request;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
@@ -24,7 +25,7 @@ public final class SessionState {
     /** What the operations of a stable session have written or read; null for any other session. */
     private @Nullable Context inherited;
 
-    private LongUnaryOperator versionTimeLimiter = LongUnaryOperator.identity();
+    private @Nullable LongUnaryOperator versionTimeMapper;
 
     public SessionState() {
         this(Context.EMPTY, 0);
@@ -37,7 +38,7 @@ public final class SessionState {
 
     /**
      * Returns the state for one command of a session that many clients share. Its reads are stable (see {@link
-     * io.causalkv.core.wire.Request.Get}). Only one thread may use it.
+     * Request.Get}). Only one thread may use it.
      */
     public static SessionState createStable(Context context, long versionFloor) {
         var session = new SessionState(context, versionFloor);
@@ -55,15 +56,27 @@ public final class SessionState {
     }
 
     /**
-     * Sets the function from cluster time to the time of the session's new versions, which still exceed its causal past.
-     * A proxy uses it to date a write at the time when its own client was last connected. Call it on the engine's thread.
+     * Replaces the rule for the timestamps of the session's new versions. A proxy uses it to date a write at the time when
+     * its own client was last connected. Call it on the engine's thread.
+     *
+     * @param mapper maps cluster time to a timestamp above every version of the written keys in the session's causal past.
+     *     Below {@link Request.Write#BACKDATING_FEATURE_LEVEL}, the timestamp is raised above the whole past. Null restores
+     *     the default
      */
-    public void setVersionTimeLimiter(LongUnaryOperator limiter) {
-        versionTimeLimiter = limiter;
+    public void setVersionTimeMapper(@Nullable LongUnaryOperator mapper) {
+        versionTimeMapper = mapper;
     }
 
-    LongUnaryOperator getVersionTimeLimiter() {
-        return versionTimeLimiter;
+    @Nullable
+    LongUnaryOperator getVersionTimeMapper() {
+        return versionTimeMapper;
+    }
+
+    /** Returns the timestamp of a version that is assigned at the cluster time {@code nowMicros}. */
+    long computeVersionTime(long nowMicros, Context sent, boolean allowsBackdating) {
+        long timeMicros = versionTimeMapper == null ? nowMicros : versionTimeMapper.applyAsLong(nowMicros);
+        long floor = versionTimeMapper != null && allowsBackdating ? 0 : sent.getMaxPosition();
+        return Math.max(timeMicros, Math.max(floor, versionFloor) + 1);
     }
 
     public Context getContext() {

@@ -97,13 +97,13 @@ final class WriteOperation extends Operation {
     Request createRequest(long id, boolean lastResort, long nowMicros) {
         if (version == null || !(isImport || isIndeterminate())) {
             context = session.getContext();
-            long floor = Math.max(context.getMaxPosition(), session.getVersionFloor());
-            long timeMicros = session.getVersionTimeLimiter().applyAsLong(dispatcher.view.getClusterTime(nowMicros));
-            version = new Version(
-                    Math.max(timeMicros, floor + 1), dispatcher.host.getRandom().nextLong());
+            long timeMicros = session.computeVersionTime(
+                    dispatcher.view.getClusterTime(nowMicros), context, dispatcher.allowsBackdating());
+            version = new Version(timeMicros, dispatcher.host.getRandom().nextLong());
         }
         dispatcher.recordValueSize(key.getLocator(), getValueSize());
-        return new Request.Write(id, key, value, version, context);
+        return new Request.Write(
+                id, key, value, version, context, !isImport && version.timestamp() <= context.getMaxPosition());
     }
 
     @Override

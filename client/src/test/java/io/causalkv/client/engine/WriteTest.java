@@ -14,6 +14,7 @@ import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.map.ClusterProperties;
 import io.causalkv.core.wire.Request;
 import java.util.List;
 import java.util.Objects;
@@ -29,6 +30,35 @@ class WriteTest extends EngineFixture {
         long aheadTime = startTime + 500_000;
         session.mergeState(new SessionState(Context.of(0, aheadTime), 0));
         assertThat(runPut().getResult().timestamp()).isEqualTo(aheadTime + 1);
+    }
+
+    @Test
+    void keepsAMappedVersionWhenTheCompactionBeforeABatchRaisesItsContext() {
+        long mappedTime = cluster.getClusterTime() - 2_000_000;
+        Dot[] dots = IntStream.rangeClosed(1, Limits.MAX_WRITE_DOTS + 1)
+                .mapToObj(index -> new Dot(0, mappedTime - index, index))
+                .toArray(Dot[]::new);
+        session.mergeState(new SessionState(Context.EMPTY.addDots(dots), 0));
+        session.setVersionTimeMapper(nowMicros -> mappedTime);
+
+        cluster.<List<WriteOutcome>>runOperation(
+                callback -> engine.writeBatch(session, List.of(new Mutation(KEY, VALUE)), callback));
+
+        assertThat(cluster.listRequests(Request.Write.class))
+                .isNotEmpty()
+                .allMatch(write -> write.backdated() && write.version().timestamp() == mappedTime);
+    }
+
+    @Test
+    void raisesAMappedVersionAboveTheContextAtFeatureLevel2() {
+        cluster.map = cluster.map.withProperties(ClusterProperties.INITIAL.withFeatureLevel(2));
+        restartEngine(CONFIG);
+        long pastTime = cluster.getClusterTime() - 1000;
+        session.mergeState(new SessionState(Context.of(0, pastTime), 0));
+        session.setVersionTimeMapper(nowMicros -> pastTime - 1000);
+
+        assertThat(runPut().getResult().timestamp()).isEqualTo(pastTime + 1);
+        assertThat(cluster.listRequests(Request.Write.class)).noneMatch(Request.Write::backdated);
     }
 
     @Test

@@ -88,8 +88,19 @@ public sealed interface Request {
     /**
      * A put, or a delete if {@code value} is null. Answered by {@link Reply.Done}. Every failure other than {@link
      * io.causalkv.core.ErrorCode#WRITE_ABORTED} means that this attempt stored nothing.
+     *
+     * @param backdated whether {@code version} may be at or below a position of {@code context}. The sender has then
+     *     verified that it exceeds every version of {@code key} in the session's causal past
      */
-    record Write(long id, Key key, byte @Nullable [] value, Version version, Context context) implements Request {}
+    record Write(long id, Key key, byte @Nullable [] value, Version version, Context context, boolean backdated)
+            implements Request {
+        /** From this feature level, every node accepts {@code backdated}. */
+        public static final int BACKDATING_FEATURE_LEVEL = 3;
+
+        public Write(long id, Key key, byte @Nullable [] value, Version version, Context context) {
+            this(id, key, value, version, context, false);
+        }
+    }
 
     /** Asks any node to replace the dots that its frontier covers. Answered by {@link Reply.Done}. */
     record Compact(long id, Context context) implements Request {}

@@ -57,6 +57,9 @@ public final class RequestCodec {
             writeNullableBytes(output, write.value());
             writeVersion(output, write.version());
             writeContext(output, write.context());
+            if (write.backdated()) {
+                output.writeBoolean(true);
+            }
         } else if (request instanceof Request.Scan scan) {
             Key end = scan.range().end();
             writeKey(writeHeader(output, SCAN, request), scan.range().start());
@@ -96,7 +99,13 @@ public final class RequestCodec {
         return switch (type) {
             case GET -> readGet(input, id);
             case WRITE ->
-                new Request.Write(id, readKey(input), readValue(input), readVersion(input), readClientContext(input));
+                new Request.Write(
+                        id,
+                        readKey(input),
+                        readValue(input),
+                        readVersion(input),
+                        readClientContext(input),
+                        input.isReadable() && input.readBoolean());
             case SCAN -> readScan(input, id);
             case COMPACT -> new Request.Compact(id, readClientContext(input));
             case HELLO -> readHello(input, id);

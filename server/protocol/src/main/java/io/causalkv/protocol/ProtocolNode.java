@@ -238,6 +238,11 @@ public final class ProtocolNode {
         return compactor.findCoveringFrontier(context, minTimestamp);
     }
 
+    /** Returns whether the nodes that do not report may be a working side of a partition. */
+    public boolean isQuorumUnreachable() {
+        return partitionTombstones.isQuorumUnreachable();
+    }
+
     /** Returns what a client of wire version 1 must receive instead of {@code reply}; see {@link LegacyReplies}. */
     public Reply adaptLegacyReply(Request request, Reply reply) {
         return LegacyReplies.keepGapDots(node.gaps().getTable(), request, reply);

@@ -25,9 +25,6 @@ final class ClientPresence {
     /** Allows for the longest short pause, the recovery of the site's session after it, and a probe. */
     private static final long MAX_UNDECIDED_NANOS = TimeUnit.SECONDS.toNanos(9);
 
-    /** The part of {@link #MAX_AGE_NANOS} in which writes wait for the frontier. The rest lets a long pipeline finish. */
-    private static final long FRONTIER_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
-
     /** Exceeds the round trip to a client, after which the reset for a reply has arrived. */
     private static final long PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -40,7 +37,7 @@ final class ClientPresence {
     /** For how long a reply stands for a connected client while the end of the input may be hidden. At most the shortest pause. */
     private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** Below this age of the contact time, a write that is dated at it loses only to concurrent ones. */
+    /** If the contact time precedes its arrival by less than this, a write that is dated at it loses only to concurrent ones. */
     private static final long RECENT_CONTACT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** Half of the second by which an import's versions precede its start. The rest is for clock error. */
@@ -82,7 +79,6 @@ final class ClientPresence {
     /** Whether the contact time is the start of a pause that most clients do not wait for. */
     private boolean afterLongPause;
 
-    private long firstWaitNanos = NONE;
     private long firstRefusalNanos = NONE;
     private boolean inputEnded;
     private boolean closed;
@@ -223,15 +219,12 @@ final class ClientPresence {
         return contactNanos != NONE && !inputEnded && !afterLongPause;
     }
 
-    /** Returns whether the contact time is recent, and a version with that time is above {@code minTimestamp}. */
-    boolean canDateWrite(long minTimestamp, long nowMicros) {
-        return minTimestamp < limitVersionTime(nowMicros) && clock.getAsLong() - contactNanos < RECENT_CONTACT_NANOS;
-    }
-
-    /** Returns whether a write may begin to wait for the frontier, and records the first that does. */
-    boolean tryBeginFrontierWait() {
-        firstWaitNanos = Math.min(firstWaitNanos, clock.getAsLong());
-        return clock.getAsLong() - firstWaitNanos < FRONTIER_WAIT_NANOS;
+    /**
+     * Returns whether a write that was read by {@code inputNanos} can have a version at the contact time that is above
+     * {@code minTimestamp}, and that loses only to concurrent and later writes.
+     */
+    boolean canDateWrite(long minTimestamp, long inputNanos, long nowMicros) {
+        return minTimestamp < limitVersionTime(nowMicros) && inputNanos - contactNanos < RECENT_CONTACT_NANOS;
     }
 
     /** Returns the contact time, or {@link Long#MAX_VALUE} while the client is connected. */
@@ -271,7 +264,12 @@ final class ClientPresence {
      * import that began before the write was sent. Returns 0 if the write can no longer be acknowledged.
      */
     long computeMinVersionTime(long inputNanos, long nowMicros) {
-        return closed ? 0 : nowMicros - (clock.getAsLong() - inputNanos + MAX_BACKDATING_NANOS) / 1000;
+        return computeArrivalTime(inputNanos - MAX_BACKDATING_NANOS, nowMicros);
+    }
+
+    /** Returns {@code inputNanos} as cluster time, or 0 if a write can no longer be acknowledged. */
+    long computeArrivalTime(long inputNanos, long nowMicros) {
+        return closed ? 0 : nowMicros - (clock.getAsLong() - inputNanos) / 1000;
     }
 
     /** Returns the function from cluster time to the version time of a write that was read by {@code inputNanos}. */
@@ -304,7 +302,6 @@ final class ClientPresence {
         contactNanos = newNanos;
         contactMicros = NONE;
         probeNanos = NONE;
-        firstWaitNanos = NONE;
         firstRefusalNanos = NONE;
         acceptsReplies = false;
         afterLongPause &= newNanos != NONE;

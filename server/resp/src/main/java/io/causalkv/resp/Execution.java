@@ -28,6 +28,7 @@ final class Execution {
     private final Principal principal;
     private final SessionState session;
     private final ReplyQueue.Slot slot;
+    private long inputNanos;
     private boolean mayHaveWritten;
 
     /** Null once the command has ended. */
@@ -46,6 +47,17 @@ final class Execution {
         this.session = session;
         this.slot = slot;
         this.onReply = onReply;
+        inputNanos = presence.getLastInputNanos();
+    }
+
+    /** Returns a time by which the node had read the command. */
+    long getInputNanos() {
+        return inputNanos;
+    }
+
+    /** Declares that the command was read as a part of {@code enclosing}. */
+    void inheritInputTime(Execution enclosing) {
+        inputNanos = enclosing.inputNanos;
     }
 
     ClientPresence getPresence() {
@@ -72,14 +84,15 @@ final class Execution {
         principal.checkRight(key, right);
     }
 
-    /** Returns the number of replicas of {@code key} whose latest writes {@code frontier} omits. */
-    long countUnreachableReplicas(Key key, Context frontier) {
+    /** Returns the limits in {@code frontier} of the replicas of {@code key} whose latest writes it omits. */
+    long[] listReplicaCaps(Key key, Context frontier) {
         Shard shard = Objects.requireNonNull(getEngine().getMap()).findShard(key.getLocator());
         return shard == null
-                ? 0
+                ? new long[0]
                 : shard.members().stream()
-                        .filter(member -> frontier.hasCap(member.nodeId()))
-                        .count();
+                        .mapToLong(member -> frontier.getLimit(member.nodeId()))
+                        .filter(limit -> limit < frontier.getTimestamp())
+                        .toArray();
     }
 
     /** Charges memory to the command until its reply is sent, or throws if there is none. */

@@ -209,7 +209,7 @@ final class KeyDeletion {
 
     /** Two replicas that the frontier omits may be cut off together, and commit imported fields without the tombstone. */
     private void checkReplicasReached(Key key, Context frontier) {
-        long cappedCount = execution.countUnreachableReplicas(key, frontier);
+        int cappedCount = execution.listReplicaCaps(key, frontier).length;
         if (cappedCount > 1) {
             throw new InvalidInputException(
                     ErrorCode.UNREACHABLE,

@@ -12,22 +12,22 @@ import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.server.security.Right;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends independent writes of a command in parallel, so that they lose to what its client writes after it has left.
  *
  * <p>Their versions are dated at the {@link ClientPresence contact time}. A version must also exceed its causal past.
- * If that is later, or the contact time is old, the keys are read first, and nothing is written if one has changed since
- * the contact time. For a version above the contact time, the read first waits until the frontier covers the writes with
- * lower versions, which may still be in flight. Only the first writes of a long pipeline have the time for that.
+ * If that is later, as in every pipeline, the keys are read first. Nothing is written if another connection has changed one
+ * since the contact time. Otherwise the versions only need to exceed those that were read, and stay at the contact time.
  *
- * <p>A write that may be acknowledged must also beat the imports that began before it was sent, so its version is at most
- * {@link ClientPresence#computeMinVersionTime a bounded time} before its arrival. If the contact time is earlier, the write
- * waits until the socket has been read to its end, or else checks its keys in the same way.
+ * <p>Some versions must be later: one that may be acknowledged is at most {@link ClientPresence#computeMinVersionTime a
+ * bounded time} before its arrival, and one that cannot be backdated exceeds the session's positions. The read then first
+ * waits until the frontier covers all writes of the keys with lower versions, which may be in flight or undecided.
  *
  * <p>Before it refuses a client that may still be connected, it waits until the socket shows that.
  */
@@ -43,6 +43,12 @@ final class MutationWriter {
     /** For queueing at a write's client and at its origin. */
     private static final long TRANSIT_MARGIN_MICROS = 20_000;
 
+    /** Lets consecutive writes of a key have ascending versions. Less than a client needs to leave and write elsewhere. */
+    private static final long VERSION_RANGE_MICROS = 1000;
+
+    /** For how long past its cap a replica that is cut off or lags may coordinate writes. */
+    private static final long MAX_CAP_DELAY_MICROS = 3_000_000;
+
     private static final Failure EXPIRED = new Failure(
             ErrorCode.TIMEOUT,
             "not written, because the client may have left more than " + ClientPresence.MAX_AGE_NANOS / 1_000_000
@@ -51,6 +57,9 @@ final class MutationWriter {
     private static final Failure UNVERIFIED = new Failure(
             ErrorCode.TIMEOUT,
             "not written, because the client may have left, and unreachable replicas may have a later write of the key");
+
+    /** @param frontier null if it has not reached the requested timestamp */
+    private record Coverage(@Nullable Context frontier, boolean isQuorumUnreachable) {}
 
     private final Execution execution;
     private final ClientEngine engine;
@@ -67,10 +76,18 @@ final class MutationWriter {
     /** The contact time at the start of the check. A later one makes its objection obsolete. */
     private long checkedContactNanos;
 
-    /** Whether only the bound for imports lifts the version above the contact time. No replica may then be omitted. */
-    private boolean requiresCompleteCheck;
+    /** Whether the reads show the versions to exceed. Otherwise those are bounded only by the session's positions. */
+    private boolean backdates;
 
-    private boolean awaitsFrontier;
+    /** The highest timestamp that the reads have returned, without those of later writes. */
+    private long storedTimestamp;
+
+    /** The reads show every later write that could lose to a timestamp up to this one. */
+    private long maxCheckedTimestamp;
+
+    /** Whether the last frontier omitted a replica that may have a later write. */
+    private boolean awaitsReplica;
+
     private int socketPollCount;
 
     private MutationWriter(Execution execution, List<Mutation> mutations, Runnable continuation) {
@@ -79,7 +96,8 @@ final class MutationWriter {
         this.continuation = continuation;
         engine = execution.getEngine();
         presence = execution.getPresence();
-        inputNanos = presence.getLastInputNanos();
+        inputNanos = execution.getInputNanos();
+        backdates = engine.allowsBackdating();
     }
 
     /** Runs {@code continuation} if all writes succeed, and otherwise ends the command with an error. */
@@ -94,26 +112,67 @@ final class MutationWriter {
         long nowMicros = engine.getClusterTimeMicros();
         long contactMicros = presence.limitVersionTime(nowMicros);
         long sessionFloor = execution.getSession().getMaxTimestamp();
-        long floor = Math.max(sessionFloor, presence.computeMinVersionTime(inputNanos, nowMicros));
-        requiresCompleteCheck = sessionFloor < contactMicros && floor >= contactMicros;
+        long minMicros = presence.computeMinVersionTime(inputNanos, nowMicros);
+        long floor = Math.max(computeVersionFloor(), minMicros);
         if (isExpired) {
             writeUnlessAbandoned();
-        } else if (!presence.mayHaveLeft() || presence.canDateWrite(floor, nowMicros)) {
-            sendWrites();
-        } else if (floor < contactMicros) {
+        } else if (!presence.mayHaveLeft()
+                || presence.canDateWrite(Math.max(sessionFloor, minMicros), inputNanos, nowMicros)) {
+            sendWrites(sessionFloor);
+        } else if (floor < contactMicros + VERSION_RANGE_MICROS) {
+            maxCheckedTimestamp = contactMicros + VERSION_RANGE_MICROS;
             checkKeys(Context.EMPTY);
-        } else if (floor > sessionFloor && presence.isDecidedByReading() && socketPollCount++ < MAX_SOCKET_POLLS) {
+        } else if (minMicros > sessionFloor && presence.isDecidedByReading() && socketPollCount++ < MAX_SOCKET_POLLS) {
             execution.scheduleStep(this::checkLaterWrites, POLL_MILLIS);
-        } else if (!(requiresCompleteCheck || awaitsFrontier || presence.tryBeginFrontierWait())) {
-            checkKeys(Context.EMPTY);
         } else {
-            awaitsFrontier = true;
-            long minTimestamp = floor + computeTransitMicros();
+            maxCheckedTimestamp = floor + VERSION_RANGE_MICROS;
+            long minTimestamp = maxCheckedTimestamp + computeTransitMicros();
             execution.queryProtocol(
-                    protocol -> Optional.ofNullable(protocol.findCoveringFrontier(Context.EMPTY, minTimestamp)),
-                    frontier -> frontier.ifPresentOrElse(
-                            this::checkKeys, () -> execution.scheduleStep(this::checkLaterWrites, POLL_MILLIS)));
+                    protocol -> {
+                        Context frontier = protocol.findCoveringFrontier(Context.EMPTY, minTimestamp);
+                        return new Coverage(
+                                frontier,
+                                frontier != null && frontier.getCapCount() > 0 && protocol.isQuorumUnreachable());
+                    },
+                    coverage -> checkCoverage(coverage, contactMicros));
         }
+    }
+
+    /**
+     * Returns the timestamp that the versions must exceed once the keys have been read. No read shows the session's
+     * indeterminate writes, so it includes the session's past up to the command's arrival.
+     */
+    private long computeVersionFloor() {
+        SessionState session = execution.getSession();
+        if (!backdates) {
+            return session.getMaxTimestamp();
+        }
+        long arrivalMicros = presence.computeArrivalTime(inputNanos, engine.getClusterTimeMicros());
+        return Math.max(
+                Math.max(storedTimestamp, session.getVersionFloor()),
+                Math.min(session.getMaxTimestamp(), arrivalMicros));
+    }
+
+    private void checkCoverage(Coverage coverage, long contactMicros) {
+        Context frontier = coverage.frontier();
+        awaitsReplica = frontier != null
+                && frontier.getCapCount() > 0
+                && mutations.stream()
+                        .anyMatch(mutation -> mayHideLaterWrite(
+                                execution.listReplicaCaps(mutation.key(), frontier),
+                                contactMicros,
+                                coverage.isQuorumUnreachable()));
+        if (frontier == null || awaitsReplica) {
+            execution.scheduleStep(this::checkLaterWrites, POLL_MILLIS);
+        } else {
+            checkKeys(frontier);
+        }
+    }
+
+    /** Returns whether the replicas with {@code caps} may have acknowledged a write after {@code contactMicros}. */
+    static boolean mayHideLaterWrite(long[] caps, long contactMicros, boolean isQuorumUnreachable) {
+        return (caps.length > 1 && isQuorumUnreachable)
+                || Arrays.stream(caps).anyMatch(cap -> cap + MAX_CAP_DELAY_MICROS >= contactMicros);
     }
 
     /** Returns the time from the assignment of a version at any site until a replica has admitted its write. */
@@ -126,32 +185,39 @@ final class MutationWriter {
     }
 
     private void checkKeys(Context frontier) {
-        if (requiresCompleteCheck
-                && mutations.stream()
-                        .anyMatch(mutation -> execution.countUnreachableReplicas(mutation.key(), frontier) > 1)) {
-            objection = UNVERIFIED;
-        }
         Context sitePast = Objects.requireNonNullElse(
                 execution.getServer().getSiteSession().findPast(), Context.EMPTY);
-        Context context = frontier.uniteWith(sitePast)
-                .uniteWith(execution.getSession().getContext().removeDots());
+        Context sessionPast = execution.getSession().getContext();
+        Context context = frontier.uniteWith(sitePast).uniteWith(backdates ? sessionPast : sessionPast.removeDots());
+        long checkedFloor = computeVersionFloor();
         execution.runInParallel(
                 mutations,
                 MAX_PARALLEL_READS,
-                (mutation, onDone) -> checkKey(mutation.key(), context, onDone),
-                this::writeUnlessAbandoned);
+                (mutation, onDone) -> checkKey(mutation.key(), context, frontier, onDone),
+                () -> {
+                    long floor = backdates
+                            ? Math.max(checkedFloor, storedTimestamp)
+                            : execution.getSession().getMaxTimestamp();
+                    if (hasObjection()) {
+                        writeUnlessAbandoned();
+                    } else if (floor >= maxCheckedTimestamp) {
+                        checkLaterWrites();
+                    } else {
+                        sendWrites(floor);
+                    }
+                });
     }
 
     /** The contact time can expire during any wait or read, so each step begins with this. */
     private boolean hasObjection() {
         if (objection == null && presence.hasExpired()) {
-            objection = EXPIRED;
+            objection = awaitsReplica ? UNVERIFIED : EXPIRED;
         }
         return objection != null;
     }
 
     /** A write that is unreachable or lost must not keep its key from being overwritten, so the read does without it. */
-    private void checkKey(Key key, Context context, Runnable onDone) {
+    private void checkKey(Key key, Context context, Context frontier, Runnable onDone) {
         if (hasObjection()) {
             onDone.run();
             return;
@@ -164,15 +230,17 @@ final class MutationWriter {
                                 ErrorCode.TIMEOUT,
                                 "not written, because the key has changed since the client closed its side of the"
                                         + " connection, or since the node was paused");
+                    } else if (version != null) {
+                        storedTimestamp = Math.max(storedTimestamp, version.timestamp());
                     }
                     onDone.run();
                 },
                 failure -> {
-                    if (requiresCompleteCheck
-                            || (failure.code() != ErrorCode.REPLICA_BEHIND && failure.code() != ErrorCode.DATA_LOST)) {
+                    backdates = false;
+                    if (!canOmitWrite(key, frontier, failure.code())) {
                         objection = failure;
                     } else if (!context.equals(Context.EMPTY)) {
-                        checkKey(key, Context.EMPTY, onDone);
+                        checkKey(key, Context.EMPTY, frontier, onDone);
                         return;
                     }
                     onDone.run();
@@ -180,23 +248,33 @@ final class MutationWriter {
         engine.getUncachedValue(new SessionState(context, 0), key, callback);
     }
 
+    /** Returns whether the write for which a read was refused with {@code code} cannot be a later one that would lose. */
+    private boolean canOmitWrite(Key key, Context frontier, ErrorCode code) {
+        return code == ErrorCode.DATA_LOST
+                || (code == ErrorCode.REPLICA_BEHIND
+                        && (frontier.equals(Context.EMPTY) || execution.listReplicaCaps(key, frontier).length > 1));
+    }
+
+    /** Handles an objection, which applies only to a client that may have left. */
     private void writeUnlessAbandoned() {
-        if (objection != null && presence.getContactNanos() > checkedContactNanos) {
+        if (presence.getContactNanos() > checkedContactNanos) {
             objection = null;
             checkLaterWrites();
-        } else if (hasObjection() && presence.isUndecided()) {
+        } else if (presence.isUndecided()) {
             execution.scheduleStep(this::writeUnlessAbandoned, POLL_MILLIS);
-        } else if (objection != null && presence.mayHaveLeft()) {
+        } else if (presence.mayHaveLeft()) {
             presence.recordRefusal();
-            execution.finishWithFailure(objection);
+            execution.finishWithFailure(Objects.requireNonNull(objection));
         } else {
-            sendWrites();
+            sendWrites(execution.getSession().getMaxTimestamp());
         }
     }
 
-    private void sendWrites() {
+    /** The versions exceed {@code floor}. A later compaction of the session does not raise them. */
+    private void sendWrites(long floor) {
         SessionState session = execution.getSession();
-        session.setVersionTimeLimiter(presence.createVersionTimeLimiter(inputNanos));
+        LongUnaryOperator limiter = presence.createVersionTimeLimiter(inputNanos);
+        session.setVersionTimeMapper(nowMicros -> Math.max(floor + 1, limiter.applyAsLong(nowMicros)));
         if (mutations.size() > 1) {
             engine.writeBatchWithoutDeadline(session, mutations, execution.handleWith(this::handleOutcomes));
             return;

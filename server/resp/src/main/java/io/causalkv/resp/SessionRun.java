@@ -88,6 +88,7 @@ final class SessionRun {
                 replies.add(reply);
                 run.runStep(() -> advanceRun(run, slot));
             });
+            execution.inheritInputTime(run);
             execution.runStep(() -> startCall(call, execution));
         }
         advancing = false;

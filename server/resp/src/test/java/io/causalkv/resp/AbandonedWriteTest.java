@@ -2,10 +2,17 @@ package io.causalkv.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.cluster.Fault;
+import io.causalkv.cluster.FaultAction;
 import io.causalkv.cluster.LocalCluster;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A command that its client has abandoned at site a, and the client's next write at the distant site c. */
+/** A command that its client has abandoned at one site, and the client's next write at a distant one. */
 class AbandonedWriteTest {
     private static final String TOPOLOGY = """
             name: test
@@ -15,6 +22,19 @@ class AbandonedWriteTest {
               a: {b: 40, c: 400}
               b: {c: 400}
             """;
+
+    private static final String FIVE_SITE_TOPOLOGY = """
+            name: test
+            sites: {a: {region: r}, b: {region: r}, c: {region: r}, d: {region: r}, e: {region: r}}
+            default_keyspace: {replicas: 3}
+            round_trip_ms:
+              a: {b: 300, c: 300, d: 300, e: 300}
+              b: {c: 300, d: 300, e: 40}
+              c: {d: 300, e: 40}
+              d: {e: 40}
+            """;
+
+    private static final int KEY_COUNT = 100;
 
     @Test
     void losesToALaterWriteThatIsStillBeingReplicated() throws Exception {
@@ -44,5 +64,107 @@ class AbandonedWriteTest {
                         .isEqualTo("current");
             }
         }
+    }
+
+    @Test
+    void losesToALaterWriteAtAnyIndexOfALongCommand() throws Exception {
+        try (LocalCluster cluster = LocalCluster.startTemporary(TestClusters.createSmallOptions(TOPOLOGY))) {
+            int port = TestClusters.getPort(cluster, "a");
+            int distantPort = TestClusters.getPort(cluster, "c");
+            TestClusters.runUntilSuccess(distantPort, "SET first 1");
+            TestClusters.runUntilSuccess(port, "SET first 1");
+            String token;
+            String laterToken;
+            try (var client = new RawClient(port)) {
+                client.sendText("SESSION RUN \"\"" + formatKeys(" 3 SET %s abandoned") + "\r\n");
+                client.shutdownOutput();
+                TestClusters.runUntilSuccess(port, "PING");
+                Thread.sleep(2500);
+                laterToken = TestClusters.runUntilSuccess(
+                        distantPort, "SESSION RESET", "MSET" + formatKeys(" %s current"), "SESSION EXPORT");
+                token = RawClient.getFirstElement(client.readReply());
+            }
+
+            assertThat(TestClusters.runUntilSuccess(
+                            distantPort,
+                            "SESSION IMPORT " + token,
+                            "SESSION IMPORT " + laterToken,
+                            "MGET" + formatKeys(" %s")))
+                    .isEqualTo(Collections.nCopies(KEY_COUNT, "current").toString());
+        }
+    }
+
+    /** The keys have no replica at site d, so its node sends the backdated versions to another. */
+    @Test
+    void keepsTheOrderOfItsOwnWritesOfOneKey() throws Exception {
+        try (LocalCluster cluster = LocalCluster.startTemporary(TestClusters.createOptions())) {
+            int port = TestClusters.getPort(cluster, "d");
+            List<String> keys = TestClusters.listKeysWithoutReplicaAt(cluster.getMap(), "d");
+            TestClusters.runUntilSuccess(port, "SET " + keys.getFirst() + " initial");
+            try (var client = new RawClient(port)) {
+                client.sendText("SESSION RUN \"\""
+                        + " 3 SET %1$s 1 3 SET %1$s 2 3 SET %1$s 3 2 GET %1$s\r\n".formatted(keys.getFirst()));
+                client.shutdownOutput();
+
+                assertThat(client.readReply()).endsWith("[+OK, +OK, +OK, 3]]");
+            }
+        }
+    }
+
+    /** The later write is undecided at the surviving replicas between the cap of its origin and its resubmission. */
+    @Test
+    void losesToALaterWriteWhoseOriginHasFailed() throws Exception {
+        try (LocalCluster cluster = LocalCluster.startTemporary(TestClusters.createSmallOptions(FIVE_SITE_TOPOLOGY))) {
+            int port = TestClusters.getPort(cluster, "e");
+            int originPort = TestClusters.getPort(cluster, "a");
+            var keys = new ArrayList<>(TestClusters.listKeysWithoutReplicaAt(cluster.getMap(), "e"));
+            keys.removeAll(TestClusters.listKeysWithoutReplicaAt(cluster.getMap(), "a"));
+            String key = keys.getFirst();
+            TestClusters.runUntilSuccess(port, "SET " + key + " initial");
+            TestClusters.runUntilSuccess(originPort, "SET first 1");
+            Fault pause = Fault.of(FaultAction.PAUSE, "site:e");
+            String token;
+            String laterToken;
+            try (var client = new RawClient(port)) {
+                assertThat(client.runCommand("PING")).isEqualTo("+PONG");
+                cluster.injectFaults(List.of(pause));
+                client.sendText("SESSION RUN \"\" 3 SET " + key + " abandoned\r\n");
+                client.shutdownOutput();
+                Thread.sleep(1500);
+                laterToken = TestClusters.runUntilSuccess(
+                        originPort, "SESSION RESET", "SET " + key + " current", "SESSION EXPORT");
+                cluster.injectFaults(List.of(Fault.of(FaultAction.KILL, "site:a")));
+                Thread.sleep(600);
+                cluster.healFaults(List.of(pause));
+                token = RawClient.getFirstElement(client.readReply());
+            }
+
+            assertThat(TestClusters.runUntilSuccess(
+                            port, "SESSION IMPORT " + token, "SESSION IMPORT " + laterToken, "GET " + key))
+                    .isEqualTo("current");
+        }
+    }
+
+    @Test
+    void trustsOnlyCapsFromLongBeforeTheContactTime() {
+        long contactMicros = 100_000_000;
+        long oldCap = contactMicros - 4_000_000;
+
+        assertThat(MutationWriter.mayHideLaterWrite(new long[] {contactMicros + 1}, contactMicros, false))
+                .isTrue();
+        assertThat(MutationWriter.mayHideLaterWrite(new long[] {oldCap, contactMicros - 1}, contactMicros, false))
+                .isTrue();
+        assertThat(MutationWriter.mayHideLaterWrite(new long[] {oldCap, oldCap}, contactMicros, true))
+                .isTrue();
+        assertThat(MutationWriter.mayHideLaterWrite(new long[] {oldCap, oldCap}, contactMicros, false))
+                .isFalse();
+        assertThat(MutationWriter.mayHideLaterWrite(new long[] {oldCap}, contactMicros, true))
+                .isFalse();
+    }
+
+    private static String formatKeys(String format) {
+        return IntStream.range(0, KEY_COUNT)
+                .mapToObj(index -> format.formatted("key" + index))
+                .collect(Collectors.joining());
     }
 }

@@ -260,6 +260,22 @@ class ClientPresenceTest {
     }
 
     @Test
+    void datesAWriteAtAnOldContactTimeOnlyIfItHadArrivedByThen() {
+        long inputNanos = presence.getLastInputNanos();
+        presence.recordReading(false);
+        presence.recordBacklog(true);
+        long contactMicros = getMicros();
+        runLoop(2000);
+
+        assertThat(presence.canDateWrite(contactMicros - 1, inputNanos, getMicros()))
+                .isTrue();
+        assertThat(presence.canDateWrite(contactMicros, inputNanos, getMicros()))
+                .isFalse();
+        assertThat(presence.canDateWrite(contactMicros - 1, nowNanos, getMicros()))
+                .isFalse();
+    }
+
+    @Test
     void distrustsInputAfterALongPauseUntilTheClientSendsANewCommand() {
         pauseLoop(6000);
         presence.recordInput(true);

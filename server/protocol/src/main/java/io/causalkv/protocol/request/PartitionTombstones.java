@@ -126,7 +126,8 @@ public final class PartitionTombstones {
                         || isQuorumUnreachable());
     }
 
-    private boolean isQuorumUnreachable() {
+    /** Returns whether the nodes that do not report may be a working side of a partition. */
+    public boolean isQuorumUnreachable() {
         List<Node> nodes = node.getMap().getNodes();
         return new GroupQuorum(node.getMap(), nodes.stream().mapToInt(Node::id))
                 .isMetBy(nodes.stream()
