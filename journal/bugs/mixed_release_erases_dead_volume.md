@@ -8,6 +8,7 @@
 - **Fix:** A node adds its own entry before it logs such a map (`DeadNodeList`): if it is a `DEAD` member anywhere, or if its last map was below feature level 3
   and it has lost all shards without having been seen to leave them. The entry is then in its log, so replay, `LostWriteReturner` and the deletion rule are unchanged.
 - **Cost:** Below level 3, a node that is removed in good order but misses the last maps keeps its rows, on a volume that is retired anyway.
-- **What remains:** A node that was `LEAVING` all its shards when it died deletes its rows if it gets a stripped map that has it in no shard but still lists it.
-  A live node in that state may join again, and must not bring old rows. This needs a node of the older release, and was not reproduced.
+- **A second case, from reading:** A node that died while it was `LEAVING` deleted its rows if the stripped map still listed it, or still had it in another shard. A live member is dropped only
+  after it has sealed its stream, which proves that the others have its writes. Below level 3, a node that loses a replica whose stream it has not sealed therefore adds its entry too,
+  and keeps it until it joins a shard. An old disk of a live node looks the same, and keeps the rows of that shard.
 - **Test:** `DeadNodeListTest`.

@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -42,14 +41,10 @@ public record RegistrarTerm(int siteId, int firstEpoch, List<Integer> nodeIds, N
 
     /** Returns the former registrars of {@code siteId} that were removed as dead, and may still serve its session. */
     public static NodeSet findUnconfirmedNodeIds(ClusterMap map, int siteId) {
-        List<RegistrarTerm> terms = listTerms(map, siteId);
-        // A node of an older release forwards the map without uninformedIds, which alone have kept such a term in it.
-        IntStream strippedIds =
-                terms.get(0).hasLeftMap(map) ? terms.get(0).nodeIds.stream().mapToInt(id -> id) : IntStream.empty();
-        return NodeSet.of(
-                IntStream.concat(strippedIds, terms.stream().flatMapToInt(term -> term.uninformedIds.stream()))
-                        .filter(id -> map.findNode(id) == null)
-                        .toArray());
+        return NodeSet.of(listTerms(map, siteId).stream()
+                .flatMapToInt(term -> term.uninformedIds.stream())
+                .filter(id -> map.findNode(id) == null)
+                .toArray());
     }
 
     /** Returns {@code map} in which the removed nodes {@code stoppedIds} are not uninformed, without the terms that this ends. */

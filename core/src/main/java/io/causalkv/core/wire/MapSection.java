@@ -6,6 +6,7 @@ import static io.causalkv.core.wire.Fields.writeList;
 import static io.causalkv.core.wire.Fields.writeVarLong;
 
 import io.causalkv.core.Limits;
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.ClusterProperties;
 import io.causalkv.core.map.ClusterProperties.ControlReset;
@@ -107,10 +108,23 @@ enum MapSection {
             return map.withSites(sites);
         }
     },
+    /**
+     * The uninformed members of a term follow it as a term of site {@link #UNINFORMED_SITE_ID}. A node that supports only
+     * feature level 2 ignores such a term but forwards it, whereas it drops a section that it does not know.
+     */
     REGISTRAR_TERMS(9) {
         @Override
         void writeFields(ByteBuf output, ClusterMap map) {
-            List<RegistrarTerm> terms = map.getProperties().registrarTerms();
+            List<RegistrarTerm> terms = new ArrayList<>();
+            for (RegistrarTerm term : map.getProperties().registrarTerms()) {
+                terms.add(term);
+                if (!term.uninformedIds().isEmpty()) {
+                    terms.add(new RegistrarTerm(
+                            UNINFORMED_SITE_ID,
+                            0,
+                            term.uninformedIds().stream().boxed().toList()));
+                }
+            }
             if (!terms.isEmpty()) {
                 writeList(output, terms, (buffer, term) -> {
                     writeVarLong(buffer, term.siteId());
@@ -122,12 +136,25 @@ enum MapSection {
 
         @Override
         ClusterMap readFields(ByteBuf input, ClusterMap map) {
-            List<RegistrarTerm> terms = readList(
+            List<RegistrarTerm> entries = readList(
                     input,
                     buffer -> new RegistrarTerm(
                             readVarInt(buffer),
                             readVarInt(buffer),
                             readList(buffer, element -> readVarInt(element, Limits.MAX_NODE_ID))));
+            List<RegistrarTerm> terms = new ArrayList<>();
+            for (RegistrarTerm entry : entries) {
+                if (entry.siteId() != UNINFORMED_SITE_ID) {
+                    terms.add(entry);
+                } else if (terms.isEmpty()) {
+                    throw Fields.createMalformed("the uninformed registrars " + entry.nodeIds() + " follow no term");
+                } else {
+                    int lastIndex = terms.size() - 1;
+                    NodeSet uninformedIds = NodeSet.of(
+                            entry.nodeIds().stream().mapToInt(id -> id).toArray());
+                    terms.set(lastIndex, terms.get(lastIndex).withUninformedIds(uninformedIds));
+                }
+            }
             return map.withProperties(map.getProperties().withRegistrarTerms(terms));
         }
     },
@@ -144,14 +171,10 @@ enum MapSection {
             return map.withProperties(map.getProperties().withDeadNodeIds(ContextCodec.readNodeSet(input)));
         }
     },
+    /** Only stored maps have this section. {@link #REGISTRAR_TERMS} now has its content. */
     UNINFORMED_REGISTRARS(11) {
         @Override
-        void writeFields(ByteBuf output, ClusterMap map) {
-            List<RegistrarTerm> terms = map.getProperties().registrarTerms();
-            if (terms.stream().anyMatch(term -> !term.uninformedIds().isEmpty())) {
-                terms.forEach(term -> ContextCodec.writeNodeSet(output, term.uninformedIds()));
-            }
-        }
+        void writeFields(ByteBuf output, ClusterMap map) {}
 
         @Override
         ClusterMap readFields(ByteBuf input, ClusterMap map) {
@@ -162,6 +185,8 @@ enum MapSection {
             return map.withProperties(map.getProperties().withRegistrarTerms(terms));
         }
     };
+
+    private static final int UNINFORMED_SITE_ID = Integer.MAX_VALUE;
 
     private final int tag;
 

@@ -17,6 +17,7 @@ import io.causalkv.topology.Topology;
 import io.causalkv.topology.placement.Placement;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A node that was replaced as dead gets a map that an earlier release has forwarded without the list of dead nodes. */
@@ -72,12 +73,63 @@ class DeadNodeListTest {
         }
     }
 
-    private static Shard removeMember(Shard shard, int nodeId, boolean keepsDeadMember) {
+    /** The node dies as a LEAVING member. With {@code keepsOtherShard}, its removal from another shard still waits. */
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void deletesTheRowsOfALeavingMemberOnlyIfItHasSealedItsStream(boolean isSealed, boolean keepsOtherShard) {
+        ClusterMap initial = ScriptedCluster.MAP.withProperties(
+                ScriptedCluster.MAP.getProperties().withFeatureLevel(2));
+        var cluster = ScriptedCluster.startCluster(initial, ProtocolConfig.DEFAULT);
+        int leavingId = 1;
+        SimulatedNode node = cluster.getNode(leavingId);
+        Version version = cluster.openSession(leavingId)
+                .putValue(ScriptedCluster.getKeys(0).getFirst());
+        cluster.awaitConvergence();
+        List<SimulatedNode> others = cluster.getCluster().getNodes().stream()
+                .filter(other -> other != node)
+                .toList();
+        if (!isSealed) {
+            others.forEach(SimulatedNode::cutPower);
+        }
+        ClusterMap leaving = initial.createSuccessor(initial.getShards().stream()
+                .map(shard -> changeRole(shard, leavingId, Role.LEAVING))
+                .toList());
+        cluster.getCluster().commitMap(leaving);
+        node.runAction(protocol -> protocol.installMap(leaving));
+        cluster.runFor(5 * SECOND);
+        others.forEach(SimulatedNode::cutPower);
+
+        List<Shard> shards = leaving.getShards().stream()
+                .map(shard -> keepsOtherShard && shard.id() == 1 ? shard : removeMember(shard, leavingId, false))
+                .toList();
+        ClusterMap dropped = leaving.createSuccessor(shards).createSuccessor(shards);
+        for (ClusterMap map : List.of(dropped, dropped.createSuccessor(shards))) {
+            node.runAction(protocol -> protocol.installMap(map));
+            cluster.runFor(SECOND);
+
+            assertThat(node.getProtocol().getMap().getEpoch()).isEqualTo(map.getEpoch());
+            assertThat(node.getRows().stream().anyMatch(row -> row.version().equals(version)))
+                    .isEqualTo(!isSealed);
+            assertThat(node.getProtocol().getMap().getProperties().deadNodeIds().contains(leavingId))
+                    .isEqualTo(!isSealed);
+        }
+    }
+
+    private static Shard changeRole(Shard shard, int nodeId, Role role) {
         List<Member> members = shard.members().stream()
-                .filter(member -> member.nodeId() != nodeId || keepsDeadMember)
                 .map(member -> member.nodeId() == nodeId
-                        ? new Member(nodeId, Role.DEAD, member.joinEpoch(), member.startPosition())
+                        ? new Member(nodeId, role, member.joinEpoch(), member.startPosition())
                         : member)
+                .toList();
+        return new Shard(shard.id(), shard.parentId(), shard.rangeEpoch(), members);
+    }
+
+    private static Shard removeMember(Shard shard, int nodeId, boolean keepsDeadMember) {
+        if (keepsDeadMember) {
+            return changeRole(shard, nodeId, Role.DEAD);
+        }
+        List<Member> members = shard.members().stream()
+                .filter(member -> member.nodeId() != nodeId)
                 .toList();
         return new Shard(shard.id(), shard.parentId(), shard.rangeEpoch(), members);
     }

@@ -3,6 +3,7 @@ package io.causalkv.simulator;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causalkv.client.engine.Callback;
 import io.causalkv.client.engine.EngineConfig;
@@ -24,6 +25,7 @@ import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.oracle.CheckedSession;
 import io.causalkv.simulator.oracle.CheckedSiteSession;
 import io.causalkv.simulator.oracle.OperationListener;
+import io.causalkv.simulator.oracle.Violation;
 import io.causalkv.simulator.runtime.Trace;
 import io.causalkv.simulator.scenario.Fault.ClockSkew;
 import io.causalkv.simulator.scenario.Fault.Direction;
@@ -473,7 +475,7 @@ class SiteSessionTest {
         if (isPaused) {
             cluster.injectFault(NodeAction.PAUSE, 12 * SECOND, FIRST_NODE);
         }
-        replaceFirstNodeAsDead();
+        installMap(createMapWithoutFirstNode());
         cluster.runFor(15 * SECOND);
 
         assertThat(putValue(SECOND_NODE, MESSAGE)).isEmpty();
@@ -483,6 +485,25 @@ class SiteSessionTest {
         installMap(RegistrarChanges.confirmStopped(cluster.getCluster().getMap(), NodeSet.of(FIRST_NODE)));
         cluster.runFor(SECOND);
         assertThat(putValue(SECOND_NODE, MESSAGE)).isPresent();
+    }
+
+    /** A known issue: journal/bugs/mixed_release_skips_stop_confirmation.md. With its fix, the write is refused. */
+    @Test
+    void isExpectedToFailToAwaitARemovedNodeIfALeaderOfFeatureLevel2HasDroppedItsTerm() {
+        startSite(1);
+        assertThat(putValue(FIRST_NODE, MESSAGE)).isPresent();
+        cluster.injectFault(
+                LinkAction.dropMessages(Scope.ofNodes(0, 1, 2, 3, 4, SECOND_NODE), Direction.BOTH),
+                90 * SECOND,
+                FIRST_NODE);
+        installMap(RegistrarTerm.recordStops(createMapWithoutFirstNode(), NodeSet.of(FIRST_NODE)));
+        cluster.runFor(15 * SECOND);
+        assertThat(putValue(SECOND_NODE, MESSAGE)).isPresent();
+
+        assertThatThrownBy(() -> getValue(FIRST_NODE, MESSAGE))
+                .isInstanceOfSatisfying(
+                        Violation.class,
+                        violation -> assertThat(violation.getKind()).isEqualTo(Violation.Kind.STALE_READ));
     }
 
     @Test
@@ -656,8 +677,8 @@ class SiteSessionTest {
         installMap(successor);
     }
 
-    /** Installs the map with which the production stepper replaces FIRST_NODE by SECOND_NODE. */
-    private void replaceFirstNodeAsDead() {
+    /** Returns the map with which the production stepper replaces FIRST_NODE, as dead, by SECOND_NODE. */
+    private ClusterMap createMapWithoutFirstNode() {
         ClusterMap grown = createMap(2);
         ClusterMap placement = grown.createSuccessor(
                 grown.getSites(),
@@ -669,7 +690,7 @@ class SiteSessionTest {
                 grown.getRings());
         var target = new Target(1, placement, SECOND_NODE + 1, Map.of(), List.of(), NodeSet.of(FIRST_NODE), false, 1);
         Step step = new ChangeStepper().computeStep(cluster.getCluster().getMap(), target, Map.of(), NodeSet.EMPTY, 0);
-        installMap(((Step.Install) step).map());
+        return ((Step.Install) step).map();
     }
 
     private void installMap(ClusterMap map) {

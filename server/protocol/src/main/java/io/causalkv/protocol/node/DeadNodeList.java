@@ -3,6 +3,9 @@ package io.causalkv.protocol.node;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
+import io.causalkv.protocol.message.Watermarks;
+import io.causalkv.protocol.state.OriginStream;
+import io.causalkv.protocol.state.Replica;
 import java.util.List;
 import java.util.Objects;
 
@@ -16,27 +19,53 @@ final class DeadNodeList {
 
     private DeadNodeList() {}
 
-    /** Returns {@code next}, with {@code nodeId} listed as dead if it may have lost a shard without a handover. */
-    static ClusterMap restoreEntry(int nodeId, ClusterMap current, ClusterMap next) {
-        return mayBeDead(nodeId, current, next)
+    /** Returns {@code next}, with {@code node} listed as dead if it may have lost a shard without a handover. */
+    static ClusterMap restoreEntry(LocalNode node, ClusterMap next) {
+        return mayBeDead(node, next)
                 ? next.withProperties(next.getProperties()
-                        .withDeadNodeIds(next.getProperties().deadNodeIds().uniteWith(NodeSet.of(nodeId))))
+                        .withDeadNodeIds(next.getProperties().deadNodeIds().uniteWith(NodeSet.of(node.id()))))
                 : next;
     }
 
-    private static boolean mayBeDead(int nodeId, ClusterMap current, ClusterMap next) {
-        List<Member> nextMemberships = listMemberships(next, nodeId);
-        if (!nextMemberships.isEmpty()) {
-            return !nextMemberships.stream().allMatch(Member::isParticipant);
-        }
-        if (current.getProperties().deadNodeIds().contains(nodeId)) {
+    private static boolean mayBeDead(LocalNode node, ClusterMap next) {
+        ClusterMap current = node.getMap();
+        List<Member> nextMemberships = listMemberships(next, node.id());
+        if (!nextMemberships.stream().allMatch(Member::isParticipant)) {
             return true;
         }
+        // No change adds a dead node to a shard.
+        if (nextMemberships.stream().anyMatch(member -> member.joinEpoch() > current.getEpoch())) {
+            return false;
+        }
+        if (current.getProperties().deadNodeIds().contains(node.id())) {
+            return nextMemberships.isEmpty() || mayLackList(next);
+        }
+        if (!mayLackList(current)) {
+            return false;
+        }
         // A node that is still in the map may join a shard again, so it must delete what it has handed over.
-        boolean isRemoved = next.findNode(nodeId) == null;
-        return current.getProperties().featureLevel() < FEATURE_LEVEL
-                && listMemberships(current, nodeId).stream()
-                        .anyMatch(member -> isRemoved || member.isActive() || !member.isParticipant());
+        boolean isRemoved = next.findNode(node.id()) == null;
+        return (nextMemberships.isEmpty()
+                        && listMemberships(current, node.id()).stream()
+                                .anyMatch(member -> isRemoved || member.isActive() || !member.isParticipant()))
+                || node.state().getReplicas().stream().anyMatch(replica -> isDroppedUnsealed(replica, next));
+    }
+
+    private static boolean mayLackList(ClusterMap map) {
+        return map.getProperties().featureLevel() < FEATURE_LEVEL;
+    }
+
+    /** A live member is dropped only after it has sealed its stream, which proves that the others have all its writes. */
+    private static boolean isDroppedUnsealed(Replica replica, ClusterMap next) {
+        int nodeId = replica.getSelf().nodeId();
+        OriginStream stream = replica.findStream(nodeId);
+        return stream != null
+                && stream.getComplete() != Watermarks.SEALED
+                && !replica.isCollecting()
+                && next.getShards().stream()
+                        .anyMatch(shard -> shard.findMember(nodeId) == null
+                                && next.isDescendant(
+                                        shard.id(), replica.getShard().id()));
     }
 
     private static List<Member> listMemberships(ClusterMap map, int nodeId) {

@@ -51,7 +51,7 @@ public final class MapExchange {
         ClusterMap map = pendingMap;
         if (map != null) {
             if (node.state().isMapLogged()) {
-                map = DeadNodeList.restoreEntry(node.id(), node.getMap(), map);
+                map = DeadNodeList.restoreEntry(node, map);
             }
             MapCompatibility.checkSuccession(node.id(), node.getMap(), map);
             pendingMap = null;

@@ -165,12 +165,6 @@ class ChangeStepperTest {
         assertThat(RegistrarTerm.findUnconfirmedNodeIds(decoded, 0)).isEqualTo(NodeSet.of(0));
         assertThat(RegistrarTerm.findUnconfirmedNodeIds(decoded, 1)).isEqualTo(NodeSet.EMPTY);
         assertThat(listTermNodeIds(0)).containsExactly(List.of(0), List.of(3));
-        ClusterMap forwardedByOlderRelease = decoded.withProperties(decoded.getProperties()
-                .withRegistrarTerms(decoded.getProperties().registrarTerms().stream()
-                        .map(term -> term.withUninformedIds(NodeSet.EMPTY))
-                        .toList()));
-        assertThat(RegistrarTerm.findUnconfirmedNodeIds(forwardedByOlderRelease, 0))
-                .isEqualTo(NodeSet.of(0));
 
         cluster.map = RegistrarChanges.confirmStopped(cluster.map, NodeSet.of(0));
         assertThat(RegistrarTerm.findUnconfirmedNodeIds(cluster.map, 0)).isEqualTo(NodeSet.EMPTY);
