@@ -10,9 +10,9 @@ import io.causalkv.cluster.LocalCluster;
 import io.causalkv.cluster.NodeInfo;
 import io.causalkv.core.map.Node;
 import io.causalkv.server.security.ClientCredentials;
+import io.causalkv.storage.io.TextFile;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -99,7 +99,7 @@ public final class ConnectionOptions {
         }
         String password = passwordFile == null
                 ? Objects.requireNonNullElse(System.getenv(PASSWORD_VARIABLE), "")
-                : Files.readString(passwordFile).strip();
+                : TextFile.readText(passwordFile).strip();
         return new ClientCredentials(sslContext, user, password);
     }
 

@@ -2,8 +2,8 @@ package io.causalkv.cli;
 
 import io.causalkv.client.token.TokenCodec;
 import io.causalkv.client.token.TokenContents;
+import io.causalkv.storage.io.TextFile;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +19,7 @@ final class TokenOptions {
         if (tokenText != null && tokenFile != null) {
             throw new IllegalArgumentException("give either a token or --token-file, not both");
         }
-        return Optional.ofNullable(tokenFile == null ? tokenText : Files.readString(tokenFile))
+        return Optional.ofNullable(tokenFile == null ? tokenText : TextFile.readText(tokenFile))
                 .map(text -> TokenCodec.inspectText(text.strip()));
     }
 }

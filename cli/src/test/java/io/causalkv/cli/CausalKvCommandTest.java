@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -32,6 +33,17 @@ class CausalKvCommandTest {
 
         assertThat(result.exitStatus()).isEqualTo(ExitStatus.BAD_INPUT);
         assertThat(result.output()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"get --seed 127.0.0.1:1 --user a k/a --password-file", "token decode --token-file"})
+    void namesTheEncodingOfAFileAsTheCause(String command) throws IOException {
+        Path file = Files.writeString(directory.resolve("input"), "text", StandardCharsets.UTF_16);
+
+        CommandResult result = runCommand((command + " " + file).split(" ", -1));
+
+        assertThat(result.exitStatus()).isEqualTo(ExitStatus.BAD_INPUT);
+        assertThat(result.errors()).contains(file + " is not UTF-8");
     }
 
     @Test

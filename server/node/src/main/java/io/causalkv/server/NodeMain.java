@@ -39,6 +39,7 @@ public final class NodeMain {
             LoggerFactory.getILoggerFactory();
             ProcessWarmUp.startTasks();
             NodeConfig config = readConfigForHost(configFile);
+            NodeConfigFile.checkPaths(configFile);
             prepareProcess();
             var supervisor = new NodeSupervisor(config, NodeMain::loadServices);
             Runtime.getRuntime()

@@ -1,10 +1,10 @@
 package io.causalkv.cluster;
 
 import io.causalkv.core.map.Site;
+import io.causalkv.storage.io.TextFile;
 import io.causalkv.topology.NodeAddress;
 import io.causalkv.topology.Topology;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,9 +38,9 @@ public final class HostList {
      */
     public static HostList readFile(Path file, Topology topology, int basePort) throws IOException {
         var hosts = new HostList(topology, basePort);
-        List<String> lines = Files.readAllLines(file);
+        List<String> lines = TextFile.readText(file).lines().toList();
         for (int index = 0; index < lines.size(); index++) {
-            String line = lines.get(index).replaceAll("^\uFEFF|#.*", "").strip();
+            String line = lines.get(index).replaceAll("#.*", "").strip();
             try {
                 if (!line.isEmpty()) {
                     hosts.addNode(line);

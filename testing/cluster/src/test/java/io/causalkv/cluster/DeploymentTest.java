@@ -9,6 +9,7 @@ import io.causalkv.cluster.Deployment.ConfiguredNode;
 import io.causalkv.topology.Topology;
 import io.causalkv.topology.TopologyReader;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,6 +74,16 @@ class DeploymentTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> configureHosts(lines.replace(';', '\n')))
                 .withMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UTF-16", "windows-1252"})
+    void namesTheEncodingOfAHostsFileAsTheCause(Charset charset) throws IOException {
+        Path file = Files.writeString(directory.resolve("hosts"), "# Zürich\na h1\nb h2\nc h3", charset);
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> HostList.readFile(file, TOPOLOGY, 7400))
+                .withMessageContaining(file + " is not UTF-8");
     }
 
     private List<ConfiguredNode> configureHosts(String hostsText) throws IOException {

@@ -39,24 +39,14 @@ public final class NodeConfigFile {
     /** As {@link #readConfig(Path)}, with other defaults for the settings that depend on the host. */
     public static NodeConfig readConfig(Path file, StorageConfig storageDefaults, long defaultMaxUnsettledBytes) {
         ProtocolConfig protocolDefaults = ProtocolConfig.DEFAULT.withMaxUnsettledBytes(defaultMaxUnsettledBytes);
-        YamlMapping root = YamlParser.readFile(file)
-                .asMapping(
-                        "node_id",
-                        "data_directory",
-                        "cluster_map_file",
-                        "listen_address",
-                        "security_directory",
-                        "insecure",
-                        "event_loop_cpu",
-                        "storage",
-                        "limits",
-                        "protocol",
-                        "emulation");
+        YamlMapping root = readRoot(file);
         return new NodeConfig(
                 root.getValue("node_id").asInt(0, Limits.MAX_NODE_ID),
                 parsePath(file, root.getValue("data_directory")),
                 parsePath(file, root.getValue("cluster_map_file")),
-                root.getString("listen_address", NodeConfig.DEFAULT_LISTEN_ADDRESS),
+                root.findValue("listen_address")
+                        .map(NodeConfigFile::parseListenAddress)
+                        .orElse(NodeConfig.DEFAULT_LISTEN_ADDRESS),
                 parseSecurity(file, root),
                 root.findValue("storage")
                         .map(value -> parseStorage(value, storageDefaults))
@@ -71,6 +61,22 @@ public final class NodeConfigFile {
                 root.findValue("event_loop_cpu")
                         .map(value -> value.asInt(0, LoopAffinity.MAX_CPU))
                         .orElse(null));
+    }
+
+    /** Checks the paths of a valid {@code file} against this host. Throws an {@link IllegalArgumentException} with the line of a wrong one. */
+    public static void checkPaths(Path file) {
+        YamlMapping root = readRoot(file);
+        YamlValue dataDirectory = root.getValue("data_directory");
+        for (Path path = parsePath(file, dataDirectory); path != null; path = path.getParent()) {
+            if (Files.exists(path) && !Files.isDirectory(path)) {
+                throw dataDirectory.createError(path + " is not a directory");
+            }
+        }
+        root.findValue("security_directory").ifPresent(value -> {
+            if (!Files.isDirectory(parsePath(file, value))) {
+                throw value.createError(parsePath(file, value) + " is not a directory");
+            }
+        });
     }
 
     /** Writes a file that omits the settings that have their default values, except the sizes of the caches. */
@@ -112,6 +118,30 @@ public final class NodeConfigFile {
         DumpSettings settings =
                 DumpSettings.builder().setDefaultFlowStyle(FlowStyle.BLOCK).build();
         Files.writeString(file, new Dump(settings).dumpToString(root));
+    }
+
+    private static YamlMapping readRoot(Path file) {
+        return YamlParser.readFile(file)
+                .asMapping(
+                        "node_id",
+                        "data_directory",
+                        "cluster_map_file",
+                        "listen_address",
+                        "security_directory",
+                        "insecure",
+                        "event_loop_cpu",
+                        "storage",
+                        "limits",
+                        "protocol",
+                        "emulation");
+    }
+
+    private static String parseListenAddress(YamlValue value) {
+        String address = value.asString();
+        if (address.matches("([^:]*|\\[.*]):\\d+")) {
+            throw value.createError("it must have no port, because the cluster map gives the ports");
+        }
+        return address;
     }
 
     /** The key {@code memory_bytes} sets the defaults of the others. */

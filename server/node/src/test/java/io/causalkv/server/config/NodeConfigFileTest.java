@@ -83,6 +83,8 @@ class NodeConfigFileTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             listen_adress: 0.0.0.0              | listen_adress
+            listen_address: 127.0.0.1:7400      | no port
+            listen_address: "[::1]:7400"        | no port
             protocol: {tick_micros: 0}          | tick_micros
             protocol: {tick_micros: 300000}     | tickMicros=300000
             protocol: {transfer_chunk_bytes: 20000000} | transferChunkBytes=20000000
@@ -94,6 +96,29 @@ class NodeConfigFileTest {
         assertThatThrownBy(() -> parseText(REQUIRED_KEYS + line))
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessageContainingAll("node.yaml:4", expectedCause);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "node.yaml, ., 1, data_directory",
+        "node.yaml/data, ., 1, data_directory",
+        "absent/data, absent, 2, security_directory"
+    })
+    void namesTheLineOfAPathThatIsNotADirectory(
+            String dataDirectory, String securityDirectory, int expectedLine, String expectedKey) throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("node.yaml"),
+                "data_directory: %s\nsecurity_directory: %s".formatted(dataDirectory, securityDirectory));
+
+        assertThatThrownBy(() -> NodeConfigFile.checkPaths(file))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContainingAll("node.yaml:" + expectedLine, expectedKey, "is not a directory");
+    }
+
+    @Test
+    void acceptsAnIpv6ListenAddress() throws IOException {
+        assertThat(parseText(REQUIRED_KEYS + "listen_address: '::1'").listenAddress())
+                .isEqualTo("::1");
     }
 
     @Test
