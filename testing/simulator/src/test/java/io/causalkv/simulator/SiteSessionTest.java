@@ -382,6 +382,28 @@ class SiteSessionTest {
         assertThat(maxRequestDotCount).isBetween(1, 32);
     }
 
+    /** The frontier passes through the positions of the gap, but no write was lost in it. */
+    @Test
+    void servesOnAStalledLogWhileAnOriginRestartsWithAGap() {
+        startSite(1);
+        assertThat(putValue(FIRST_NODE, MESSAGE)).isPresent();
+        cluster.injectFault(NodeAction.DISK_STALL, 60 * SECOND, FIRST_NODE);
+        cluster.injectFault(NodeAction.KILL, 60 * SECOND, 2);
+        cluster.runFor(4 * SECOND);
+        cluster.injectFault(NodeAction.KILL, 3 * SECOND, 0);
+        cluster.runFor(3 * SECOND);
+        for (int index = 0; index < 400; index++) {
+            startCommand(
+                    FIRST_NODE,
+                    (CheckedSession checked, Callback<Version> callback) -> checked.putValue(LISTING, 0, callback));
+            cluster.runFor(10 * MILLISECOND);
+        }
+        cluster.runFor(3 * SECOND);
+
+        assertThat(cluster.getCount("event.gap_opened")).isGreaterThan(cluster.getCount("event.gap_closed"));
+        assertThat(getValue(FIRST_NODE, MESSAGE)).isPresent();
+    }
+
     @Test
     void refusesAStrandedDependencyThatWasSharedDuringAStallOfTheLog() {
         startSite(1);

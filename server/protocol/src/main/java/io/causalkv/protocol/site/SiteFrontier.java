@@ -21,7 +21,10 @@ record SiteFrontier(LocalNode node, FrontierTracker tracker, ContextCompactor co
 
     Context getLimits() {
         Context logged = node.state().getFrontier();
-        return isLogStalled(node) ? logged.uniteWith(tracker.getHeardFrontier()) : logged;
+        return isLogStalled(node)
+                ? logged.uniteWith(
+                        node.gaps().getTable().getUnverifiedLimits().lowerFrontier(tracker.getHeardFrontier()))
+                : logged;
     }
 
     /** Returns the members of shards that do not bound the frontier, or none if this node is isolated. */
