@@ -17,5 +17,6 @@ After a reboot the stream still resumes with a gap that ends too low. Waiting fo
   offers them as a remounted volume does. This needs the log record `ReplicaReset`, and so feature level 3. Test: `RestartGapTest.regainsWriteAboveTheGapOfAnImageAfterClusterTimeIsReused`.
 - **A wrong first version** also took a gap from a run that the origin had lost for a fork, and reset two members at once (3 of 1,000 seeds of `HIDDEN_ROLLBACK`). It did the same for the gap on a remounted volume. Two members that
   both have a real fork still count as two lost copies, and the shard waits for `accept-loss`.
-- **Open: two windows of that loss.** The holder keeps the evidence in memory between learning of the gap from the frontier and the first status of a member, so a restart in between hides the fork. It also misses a fork in a shard that was split meanwhile, if the frontier's news comes first.
+- **Fixed: two windows of that loss,** found by reading. The holder kept in memory that it had passed a gap before the frontier announced it, so a restart before the first status hid the fork. It also kept nothing for a
+  shard that only a newer map had. The evidence is now part of the durable state (`UnseenGaps`), for every replica from which the shard may descend. Checkpoints have one more record type, at feature level 3. Test: `ReusedTimeTest`, which lost writes in both cases.
 - **Open: the stale read** until the holder has returned and offered its rows.

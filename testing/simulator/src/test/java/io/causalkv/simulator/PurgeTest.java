@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules that make purging tombstones safe. Random seeds rarely reach the states that need them. */
 class PurgeTest {
@@ -88,6 +90,39 @@ class PurgeTest {
         cluster.runUntil(() -> cluster.getNode(2).findRow(OTHER_KEY) != null, 20 * SECOND);
 
         assertThat(cluster.getNode(2).findRow(KEY)).isNull();
+    }
+
+    /** Node 1 copies the deleted row from the image of node 0. At first only one of them reaches node 2, which is intact. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void keepsAKeyDeletedThatAWipedReplicaHasCopiedFromAnImage(int cutNodeId) {
+        writer.putValue(KEY);
+        cluster.awaitConvergence();
+        // No frontier of the other nodes exposes the image.
+        cluster.injectFault(LinkAction.dropMessages(Scope.ofNodes(3, 4, 5), Direction.BOTH), 25 * SECOND, 0, 1, 2);
+        cluster.runFor(4 * SECOND);
+        cluster.getNode(0).takeBackup();
+        writer.deleteValue(KEY);
+        cluster.runFor(20 * SECOND);
+        assertThat(cluster.getNode(2).findRow(KEY)).isNull();
+        cluster.injectFault(NodeAction.KILL, 12 * SECOND, 2);
+        cluster.injectFault(NodeAction.KILL, 2 * SECOND, 0, 1);
+        cluster.getNode(0).restoreBackup();
+        cluster.getNode(1).wipeDisk();
+        cluster.runFor(11 * SECOND);
+        assertThat(cluster.getCount("event.gap_opened")).isOne();
+        assertThat(cluster.getNode(1).findRow(KEY)).isNotNull();
+        cluster.cutLinks(10 * SECOND, cutNodeId, 2);
+
+        cluster.runFor(20 * SECOND);
+
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            assertThat(cluster.getNode(nodeId).findRow(KEY))
+                    .as("the row of nodeId=%d", nodeId)
+                    .isNull();
+        }
+        assertThat(cluster.getCount("event.divergence_repaired")).isZero();
+        cluster.awaitConvergence();
     }
 
     private void waitUntilPurged() {

@@ -10,12 +10,14 @@ import io.causalkv.client.engine.EngineConfig;
 import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.Key;
+import io.causalkv.core.Locator;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
+import io.causalkv.core.map.Ring;
 import io.causalkv.core.map.Shard;
 import io.causalkv.core.map.Site;
 import io.causalkv.core.wire.Reply;
@@ -123,6 +125,23 @@ final class ScriptedCluster {
                 .toList();
         return MapGenerator.assembleMap(
                 new Topology("scripted", sites, List.of(new Keyspace("", 3, List.of()))), nodes, shards);
+    }
+
+    /** Returns the successor of {@code map}, which has two shards, in which shard 2 has half of the keys of shard 0. */
+    static ClusterMap splitFirstShard(ClusterMap map) {
+        Shard parent = map.getShards().getFirst();
+        List<Shard> shards = List.of(
+                new Shard(0, Shard.NO_PARENT, 1, parent.members()),
+                map.getShards().getLast(),
+                new Shard(2, 0, 1, parent.members()));
+        List<Ring.Slice> slices = List.of(
+                new Ring.Slice(0, 0),
+                new Ring.Slice(Locator.PARTITION_HASH_COUNT / 4, 2),
+                new Ring.Slice(Locator.PARTITION_HASH_COUNT / 2, 1));
+        List<Ring> rings = map.getRings().stream()
+                .map(ring -> new Ring(ring.keyspaceTag(), ring.homeTag(), slices))
+                .toList();
+        return map.createSuccessor(map.getSites(), map.getNodes(), map.getKeyspaces(), shards, rings);
     }
 
     static ProtocolConfig createConfig(long maxVersionAgeMicros, int transferChunkBytes, int transferWindowChunks) {

@@ -5,15 +5,11 @@ import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.Key;
-import io.causalkv.core.Locator;
 import io.causalkv.core.map.ClusterMap;
-import io.causalkv.core.map.Ring;
-import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.simulator.host.MessageFilter;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -35,7 +31,7 @@ class StreamGapTest {
             }
         });
 
-        ClusterMap split = splitFirstShard();
+        ClusterMap split = ScriptedCluster.splitFirstShard(ScriptedCluster.MAP);
         cluster.getCluster().commitMap(split);
         cluster.getNode(0).runAction(protocol -> protocol.installMap(split));
         cluster.runFor(2 * SECOND);
@@ -72,23 +68,6 @@ class StreamGapTest {
         cluster.runFor(3 * SECOND);
         assertThat(cluster.getNode(1).findRow(key)).isNull();
         cluster.awaitConvergence();
-    }
-
-    private static ClusterMap splitFirstShard() {
-        ClusterMap map = ScriptedCluster.MAP;
-        Shard parent = map.getShards().getFirst();
-        List<Shard> shards = List.of(
-                new Shard(0, Shard.NO_PARENT, 1, parent.members()),
-                map.getShards().getLast(),
-                new Shard(2, 0, 1, parent.members()));
-        List<Ring.Slice> slices = List.of(
-                new Ring.Slice(0, 0),
-                new Ring.Slice(Locator.PARTITION_HASH_COUNT / 4, 2),
-                new Ring.Slice(Locator.PARTITION_HASH_COUNT / 2, 1));
-        List<Ring> rings = map.getRings().stream()
-                .map(ring -> new Ring(ring.keyspaceTag(), ring.homeTag(), slices))
-                .toList();
-        return new ClusterMap(map.getClusterId(), 1, map.getSites(), map.getNodes(), map.getKeyspaces(), shards, rings);
     }
 
     /** Drops the appends of node 0 to one node, and lets node 1 request transfers only from {@link #sourceId}. */

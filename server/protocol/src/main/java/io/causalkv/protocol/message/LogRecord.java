@@ -30,6 +30,7 @@ public sealed interface LogRecord
                 LogRecord.HorizonAdvanced,
                 LogRecord.GapsAdvanced,
                 LogRecord.GapClosed,
+                LogRecord.GapPassedUnseen,
                 LogRecord.FenceAdvanced,
                 LogRecord.HoldChanged,
                 LogRecord.HoldPropagated,
@@ -42,6 +43,11 @@ public sealed interface LogRecord
 
     /** Closes the {@link StreamGap} that ends at {@code end}. */
     record GapClosed(int shardId, int origin, long end) implements LogRecord {}
+
+    /** The replica was past {@code end} when the node learned of the gap that ends there. It needs {@link #FEATURE_LEVEL}. */
+    record GapPassedUnseen(int shardId, int origin, long end) implements LogRecord {
+        public static final int FEATURE_LEVEL = 3;
+    }
 
     /** Raises the fence of one stream. */
     record FenceAdvanced(int shardId, Fence change) implements LogRecord {}

@@ -54,6 +54,7 @@ public final class LogRecordCodec {
     private static final int GAPS_ADVANCED = 70;
     private static final int GAP_CLOSED = 71;
     private static final int FENCE_ADVANCED = 72;
+    private static final int GAP_PASSED_UNSEEN = 73;
 
     private LogRecordCodec() {}
 
@@ -79,6 +80,11 @@ public final class LogRecordCodec {
                         .writeInt(closed.shardId())
                         .writeShort(closed.origin())
                         .writeLong(closed.end());
+            case LogRecord.GapPassedUnseen passed ->
+                output.writeByte(GAP_PASSED_UNSEEN)
+                        .writeInt(passed.shardId())
+                        .writeShort(passed.origin())
+                        .writeLong(passed.end());
             case LogRecord.RowsReceived received -> {
                 writeSettledRows(
                         output.writeByte(ROWS_RECEIVED)
@@ -158,6 +164,8 @@ public final class LogRecordCodec {
             case FENCE_ADVANCED -> new LogRecord.FenceAdvanced(input.readInt(), ReplicaFields.readFence(input));
             case GAPS_ADVANCED -> new LogRecord.GapsAdvanced(GapFields.readTable(input));
             case GAP_CLOSED -> new LogRecord.GapClosed(input.readInt(), input.readUnsignedShort(), input.readLong());
+            case GAP_PASSED_UNSEEN ->
+                new LogRecord.GapPassedUnseen(input.readInt(), input.readUnsignedShort(), input.readLong());
             case ROWS_RECEIVED ->
                 new LogRecord.RowsReceived(
                         input.readInt(), input.readInt(), readSettledRows(input), input.readBoolean());

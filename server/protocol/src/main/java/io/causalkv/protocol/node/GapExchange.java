@@ -6,14 +6,10 @@ import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.state.CommitQueue;
 import io.causalkv.protocol.state.DurableState;
-import io.causalkv.protocol.state.OriginStream;
-import io.causalkv.protocol.state.Replica;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 
 /**
  * Spreads the {@link GapTable} with the frontier: a node accepts limits from another only once it has that node's table.
@@ -23,16 +19,12 @@ import java.util.Set;
 public final class GapExchange {
     private static final long NO_VERSION = 0;
 
-    private record GapEnd(int origin, long end) {}
-
     private final DurableState state;
     private final CommitQueue commits;
     private final Map<Integer, Long> sentVersionByNodeId = new HashMap<>();
     private final Map<Integer, Long> receivedVersionByNodeId = new HashMap<>();
     /** The version that last changed each origin's gaps in this process. */
     private final Map<Integer, Long> versionByOrigin = new HashMap<>();
-    /** The open ranges that a replica had already passed when this process learned of them. */
-    private final Set<GapEnd> passedUnseen = new HashSet<>();
     /** The durable table and all staged additions. */
     private GapTable table = GapTable.EMPTY;
     /** Starts at a random positive number, so that no two processes use the same versions. */
@@ -62,18 +54,11 @@ public final class GapExchange {
                         .map(gaps -> gaps.markRollbacks(state.getFrontier().getLimit(gaps.origin())))
                         .toList();
         if (!changes.isEmpty()) {
-            changes.forEach(this::recordPassedRanges);
             table = table.uniteWith(changes);
-            passedUnseen.removeIf(gap -> !table.containsPosition(gap.origin, gap.end - 1));
             version++;
             changes.forEach(gaps -> versionByOrigin.put(gaps.origin(), version));
             commits.stageRecord(new LogRecord.GapsAdvanced(changes));
         }
-    }
-
-    /** Returns whether a replica that is past {@code end} got there before this node knew of the gap that ends there. */
-    public boolean wasPassedUnseen(int origin, long end) {
-        return !table.knowsGap(origin, end) || passedUnseen.contains(new GapEnd(origin, end));
     }
 
     public void addRange(int origin, GapTable.Range range) {
@@ -109,18 +94,6 @@ public final class GapExchange {
                 ? Objects.requireNonNullElse(sentVersionByNodeId.put(nodeId, version), NO_VERSION)
                 : NO_VERSION;
         return new PeerMessage.GapEnvelope(baseVersion, version, listChangesSince(baseVersion), message);
-    }
-
-    private void recordPassedRanges(GapTable.OriginGaps gaps) {
-        for (GapTable.Range range : gaps.openRanges()) {
-            Replica replica = state.findReplica(range.shardId());
-            OriginStream stream = replica == null ? null : replica.findStream(gaps.origin());
-            if (stream != null
-                    && !table.knowsGap(gaps.origin(), range.end())
-                    && stream.hasPassedWithoutGap(range.end())) {
-                passedUnseen.add(new GapEnd(gaps.origin(), range.end()));
-            }
-        }
     }
 
     private List<GapTable.OriginGaps> listChangesSince(long baseVersion) {

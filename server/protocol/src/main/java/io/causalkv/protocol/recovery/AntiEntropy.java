@@ -93,6 +93,8 @@ public final class AntiEntropy {
     public void handleRequest(Replica replica, int senderId, PeerMessage.DigestRequest request) {
         if (!replica.isInitialized()
                 || !replica.hasAllRows()
+                // An old disk, or a copy of one, may have a row whose delete the sender has purged.
+                || replica.getMinComplete() < request.range().maxTimestamp()
                 || responseCount >= MAX_CONCURRENT_RESPONSES
                 || request.digests().size() != RowSample.BUCKET_COUNT) {
             return;

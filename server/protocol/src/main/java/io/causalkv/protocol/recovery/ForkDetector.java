@@ -1,6 +1,5 @@
 package io.causalkv.protocol.recovery;
 
-import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.StreamGap;
 import io.causalkv.protocol.message.Watermarks;
@@ -28,8 +27,8 @@ final class ForkDetector {
         this.peers = peers;
     }
 
-    /** Returns true once for each gap in {@code theirs}, a part of {@code status}, that ends below the replica's entries. */
-    boolean detectFork(Replica replica, ReplicaStatus theirs, PeerMessage.Status status) {
+    /** Returns true once for each gap in {@code theirs}, sent under {@code timeOriginMicros}, that ends below the replica's entries. */
+    boolean detectFork(Replica replica, ReplicaStatus theirs, long timeOriginMicros) {
         boolean isForked = false;
         for (Watermarks watermarks : theirs.streams()) {
             for (StreamGap gap : watermarks.gaps()) {
@@ -40,9 +39,9 @@ final class ForkDetector {
                         && theirs.initialized()
                         && watermarks.origin() != node.id()
                         && gap.unansweredIds().contains(node.id())
-                        && status.timeOriginMicros() > gap.start()
+                        && timeOriginMicros > gap.start()
                         && stream.hasPassedWithoutGap(gap.end())
-                        && node.gaps().wasPassedUnseen(watermarks.origin(), gap.end())
+                        && node.state().getUnseenGaps().wasPassedUnseen(replica, watermarks.origin(), gap.end())
                         && !hasOriginLostGap(replica, watermarks.origin(), gap)
                         && detectedGaps.add(new GapId(theirs.shardId(), watermarks.origin(), gap.end()));
             }

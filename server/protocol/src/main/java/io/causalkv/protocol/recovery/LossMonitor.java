@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -55,19 +56,24 @@ public final class LossMonitor {
                 watchedShardIds.set(theirs.shardId());
                 incarnationByPeerId.put(senderId, status.incarnation());
             }
-            if (replica != null
-                    && node.getMap().getProperties().featureLevel() >= LogRecord.ReplicaReset.FEATURE_LEVEL
-                    && forks.detectFork(replica, theirs, status)) {
-                stageReset(replica);
+            if (replica != null) {
+                resetIfForked(replica, theirs, status.timeOriginMicros());
             }
         }
     }
 
     /** Call it at the start, and in the event that applies a map, which may have marked members as dead. */
     public void handleReplicasChanged() {
-        node.state()
-                .getReplicas()
-                .forEach(replica -> watchedShardIds.set(replica.getShard().id()));
+        for (Replica replica : node.state().getReplicas()) {
+            watchedShardIds.set(replica.getShard().id());
+            // A reset that follows a split in the log misses the new shard, and the next status lets the peers close
+            // its gap.
+            replica.listPeers().stream()
+                    .map(peer -> peers.findLatestStatus(peer.nodeId(), replica))
+                    .filter(Objects::nonNull)
+                    .forEach(theirs ->
+                            resetIfForked(replica, theirs, node.clock().getOriginMicros()));
+        }
     }
 
     /** Must run after a commit, so that the records of its previous run have been applied. */
@@ -128,7 +134,11 @@ public final class LossMonitor {
     }
 
     /** Makes the replica copy the shard again, and then offer its own rows and writes, as a remounted one does. */
-    private void stageReset(Replica replica) {
+    private void resetIfForked(Replica replica, ReplicaStatus theirs, long timeOriginMicros) {
+        if (node.getMap().getProperties().featureLevel() < LogRecord.ReplicaReset.FEATURE_LEVEL
+                || !forks.detectFork(replica, theirs, timeOriginMicros)) {
+            return;
+        }
         int shardId = replica.getShard().id();
         ShardLoss loss = replica.getLoss();
         node.commits()

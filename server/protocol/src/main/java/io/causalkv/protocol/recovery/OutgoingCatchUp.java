@@ -53,9 +53,9 @@ final class OutgoingCatchUp extends OutgoingTransfer {
                 .collect(Collectors.toMap(Watermarks::origin, Watermarks::complete, Math::min));
         end = new TransferEnd(
                 merge.endWatermarks(), replica.isInitialized(), replica.getPurgeHorizon(), replica.getLoss());
-        // A peer below the purge horizon has missed deletes of which no tombstone is left.
+        // A peer below the purge horizon has missed deletes of which no tombstone is left, even if only inside a gap.
         needsWholeCopy = (replica.isInitialized() && !request.initialized())
-                || request.watermarks().stream().anyMatch(watermarks -> watermarks.complete() < end.purgeHorizon());
+                || completeByOrigin.values().stream().anyMatch(complete -> complete < end.purgeHorizon());
         // A repair that ends during the transfer is not in its snapshot.
         omitted = findOmittedRows().uniteWith(deferred);
         damageCount = node.state().getDamageCount();

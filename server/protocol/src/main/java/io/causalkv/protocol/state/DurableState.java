@@ -57,6 +57,7 @@ public final class DurableState {
     private final HoldTable holds = new HoldTable();
 
     private final LogSalvage salvage;
+    private final UnseenGaps unseenGaps = new UnseenGaps(this);
     private final RowWatchers rowWatchers = new RowWatchers();
     private final List<LongSupplier> bufferSizes = new ArrayList<>();
     private ClusterMap map;
@@ -168,6 +169,10 @@ public final class DurableState {
     /** Returns the positions below the frontier's limits that it does not cover. */
     public GapTable getGaps() {
         return gaps;
+    }
+
+    public UnseenGaps getUnseenGaps() {
+        return unseenGaps;
     }
 
     /** See {@link UnverifiedLimits#addGapDots}. */
@@ -341,7 +346,11 @@ public final class DurableState {
             case PeerMessage.MapUpdate update -> applyMap(update.map());
             case LogRecord.FrontierAdvanced advanced -> raiseFrontiers(advanced.frontier(), advanced.settleFrontier());
             case LogRecord.SitePastAdvanced advanced -> pastsBySiteId.put(advanced.siteId(), advanced);
-            case LogRecord.GapsAdvanced advanced -> gaps = gaps.uniteWith(advanced.changes());
+            case LogRecord.GapsAdvanced advanced -> {
+                unseenGaps.recordChanges(advanced.changes());
+                gaps = gaps.uniteWith(advanced.changes());
+            }
+            case LogRecord.GapPassedUnseen passed -> unseenGaps.addRecord(passed);
             case LogRecord.FenceAdvanced advanced -> {
                 Replica replica = findReplica(advanced.shardId());
                 if (replica != null) {
@@ -443,6 +452,7 @@ public final class DurableState {
         records.add(diskHistory);
         if (!gaps.isEmpty()) {
             records.add(new LogRecord.GapsAdvanced(gaps.listOriginGaps()));
+            records.addAll(unseenGaps.listRecords());
         }
         records.add(new LogRecord.FrontierAdvanced(frontier, settleFrontier));
         records.addAll(pastsBySiteId.values());
@@ -494,10 +504,13 @@ public final class DurableState {
         replica.getMerger().raiseSettledBounds(settled.bounds());
         // The replica has already had the entries up to knownThrough, and may have purged a tombstone that deleted one.
         long knownThrough = replica.isInitialized() && !received.repair() ? replica.getMinComplete() : 0;
+        // An open gap holds knownThrough back although a whole copy has brought the deletes inside it.
+        long purgedThrough = knownThrough > 0 && replica.hasGap() ? replica.getPurgeHorizon() : -1;
         var storedRows = new ArrayList<Row>();
         for (Row row : settled.rows()) {
-            if (row.position() > knownThrough
-                    || row.version().timestamp() > knownThrough - config.maxVersionAgeMicros()) {
+            if (row.position() > purgedThrough
+                    && (row.position() > knownThrough
+                            || row.version().timestamp() > knownThrough - config.maxVersionAgeMicros())) {
                 mergeRow(row);
                 storedRows.add(row);
             }

@@ -1,0 +1,109 @@
+package io.causalkv.simulator;
+
+import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.core.Key;
+import io.causalkv.core.Version;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.Row;
+import io.causalkv.simulator.scenario.Fault;
+import io.causalkv.simulator.scenario.Fault.Direction;
+import io.causalkv.simulator.scenario.Fault.LinkAction;
+import io.causalkv.simulator.scenario.Fault.NodeAction;
+import io.causalkv.simulator.scenario.Scope;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Node 0 reboots from an image, and nodes 2, 3 and 4 restart with clocks that are 20 s behind. Only node 1 has the writes of
+ * that period. Shard 0 is on nodes 0, 1 and 2.
+ */
+class ReusedTimeTest {
+    private static final ClusterMap MAP = ScriptedCluster.createMap(List.of(List.of(0, 1, 2), List.of(0, 3, 4)));
+    private static final List<Key> LOST_KEYS = ScriptedCluster.getKeys(0).subList(0, 8);
+    private static final long HOLDER_DOWN_MICROS = 12 * SECOND;
+
+    private final ScriptedCluster cluster = ScriptedCluster.startCluster(MAP, ProtocolConfig.DEFAULT);
+    private final ScriptedCluster.Session writer = cluster.openSession(0);
+
+    /** The holder learns of the gap from the frontier, and restarts before a status arrives. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 10})
+    void regainsWritesIfTheirHolderRestartsBeforeItsFirstStatus(int runSeconds) {
+        List<Version> lost = loseWrites(HOLDER_DOWN_MICROS, () -> {});
+        isolateHolderFromPeers((4 + runSeconds) * SECOND);
+        cluster.runFor((2 + runSeconds) * SECOND);
+        assertThat(cluster.getCount("event.rollback_detected")).isZero();
+
+        cluster.injectFault(NodeAction.KILL, 2 * SECOND, 1);
+
+        assertRegained(lost);
+    }
+
+    /** The holder learns of the gaps from the frontier, before it has the map with the new shard. */
+    @Test
+    void regainsWritesOfAShardThatWasSplitWhileTheirHolderWasDown() {
+        ClusterMap split = ScriptedCluster.splitFirstShard(MAP);
+        List<Version> lost = loseWrites(HOLDER_DOWN_MICROS, () -> {
+            cluster.getCluster().commitMap(split);
+            cluster.getNode(2).runAction(protocol -> protocol.installMap(split));
+        });
+        assertThat(LOST_KEYS)
+                .extracting(key -> split.findShard(key.getLocator()))
+                .contains(split.getShards().getFirst(), split.getShards().getLast());
+        isolateHolderFromPeers(6 * SECOND);
+        cluster.injectFault(
+                LinkAction.dropMessages(Scope.EVERYTHING, Direction.INBOUND)
+                        .restrictToType(PeerMessage.MapUpdate.class),
+                4 * SECOND,
+                1);
+
+        assertRegained(lost);
+    }
+
+    /** Returns 11 s after the failure of node 1. {@code onRestart} runs when node 2 has just restarted. */
+    private List<Version> loseWrites(long holderDownMicros, Runnable onRestart) {
+        LOST_KEYS.forEach(writer::putValue);
+        cluster.runFor(SECOND);
+        List.of(2, 3, 4).forEach(nodeId -> cluster.getNode(nodeId).cutPower());
+        cluster.runFor(SECOND);
+        cluster.getNode(0).takeBackup();
+        cluster.runFor(19 * SECOND);
+        List<Version> lost = LOST_KEYS.stream().map(writer::putValue).toList();
+        cluster.runFor(SECOND);
+        cluster.injectFault(new Fault.ClockSkew(-20 * SECOND), 300 * SECOND, 0, 2, 3, 4);
+        cluster.injectFault(NodeAction.KILL, 30 * SECOND, 5);
+        cluster.injectFault(NodeAction.PAUSE, holderDownMicros, 1);
+        cluster.injectFault(NodeAction.OLD_DISK, SECOND, 0);
+        cluster.runFor(SECOND);
+        List.of(2, 3, 4).forEach(nodeId -> cluster.getNode(nodeId).startNode());
+        onRestart.run();
+        cluster.runFor(100 * MILLISECOND);
+        // The paused node must not find the statuses of this period in its queue.
+        isolateHolderFromPeers(10 * SECOND);
+        cluster.runFor(9900 * MILLISECOND);
+        return lost;
+    }
+
+    private void isolateHolderFromPeers(long durationMicros) {
+        cluster.cutLinks(durationMicros, 1, 0, 2);
+    }
+
+    private void assertRegained(List<Version> lost) {
+        cluster.runFor(30 * SECOND);
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            assertThat(LOST_KEYS.stream().map(cluster.getNode(nodeId)::findRow))
+                    .as("the rows of nodeId=%d", nodeId)
+                    .extracting(Row::version)
+                    .isEqualTo(lost);
+        }
+        assertThat(cluster.getCount("event.divergence_repaired")).isZero();
+        cluster.awaitConvergence();
+    }
+}
