@@ -13,6 +13,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -131,10 +132,16 @@ final class RespConnection extends ChannelInboundHandlerAdapter
         if (event instanceof ChannelInputShutdownEvent) {
             inputShutDown = true;
             context.pipeline().addFirst(new HalfClosedFlusher());
-            client.getPresence().recordEndOfInput();
-            input.endInput();
-            scheduleTurn();
+            handleEndOfInput();
+        } else if (event instanceof SslCloseCompletionEvent close && close.isSuccess()) {
+            handleEndOfInput();
         }
+    }
+
+    private void handleEndOfInput() {
+        client.getPresence().recordEndOfInput();
+        input.endInput();
+        scheduleTurn();
     }
 
     void handleClose() {

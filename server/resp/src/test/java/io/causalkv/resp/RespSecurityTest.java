@@ -87,6 +87,16 @@ class RespSecurityTest {
     }
 
     @Test
+    void answersAClientThatHasSentCloseNotify() throws IOException {
+        try (RawClient client = openClient("shop")) {
+            client.sendText("SET carts/half-closed 1\r\nGET carts/half-closed\r\n");
+            client.shutdownOutput();
+
+            assertThat(client.readToEnd()).isEqualTo("+OK\r\n$1\r\n1\r\n");
+        }
+    }
+
+    @Test
     void servesNothingWithoutTls() throws IOException {
         try (var client = new RawClient(port)) {
             assertThat(client.runCommand("AUTH", "shop", password)).isEqualTo("closed");

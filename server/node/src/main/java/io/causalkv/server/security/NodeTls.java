@@ -27,7 +27,7 @@ final class NodeTls {
      * The contexts of one version of the files.
      *
      * @param nativeServer asks for a certificate, which nodes present and clients do not
-     * @param passwordServer asks for no certificate
+     * @param passwordServer asks for no certificate. It uses the JDK's TLS, because BoringSSL's engine sends nothing after a client's half-close
      * @param nodeClient presents the node's certificate
      */
     record Contexts(TlsMaterial material, SslContext nativeServer, SslContext passwordServer, SslContext nodeClient) {}
@@ -99,19 +99,22 @@ final class NodeTls {
                 buildContext(
                         SslContextBuilder.forServer(key.privateKey(), key.chain())
                                 .clientAuth(ClientAuth.OPTIONAL),
+                        SslProvider.OPENSSL,
                         material),
-                buildContext(SslContextBuilder.forServer(key.privateKey(), key.chain()), material),
+                buildContext(SslContextBuilder.forServer(key.privateKey(), key.chain()), SslProvider.JDK, material),
                 // The authority signs only nodes, and a node's address may change, so host names are not checked.
                 buildContext(
                         SslContextBuilder.forClient()
                                 .keyManager(key.privateKey(), key.chain())
                                 .endpointIdentificationAlgorithm(null),
+                        SslProvider.OPENSSL,
                         material));
     }
 
-    private SslContext buildContext(SslContextBuilder builder, TlsMaterial material) throws SSLException {
+    private SslContext buildContext(SslContextBuilder builder, SslProvider provider, TlsMaterial material)
+            throws SSLException {
         SslContext context = builder.trustManager(material.getAuthorities().certificates())
-                .sslProvider(SslProvider.OPENSSL)
+                .sslProvider(provider)
                 .protocols("TLSv1.3", "TLSv1.2")
                 .build();
         return connections.trackConnections(context, material.getAuthorities());
