@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The memory and the time that scans of one wide partition take at node 0. */
@@ -184,6 +185,29 @@ final class ScanBoundsTest {
         assertThat(cluster.sendRequest(0, createRangeRead(Context.EMPTY, 1))).isInstanceOf(Reply.SnapshotPage.class);
 
         assertThat(((Reply.Failure) readItem(snapshotId, 9)).code()).isEqualTo(ErrorCode.SNAPSHOT_CONTENDED);
+    }
+
+    @Test
+    void servesAnotherPartitionWhileTheSnapshotOfOneExceedsTheMemory() {
+        Key otherStart = Key.of("k", "other");
+        List<Key> otherKeys = List.of(otherStart.withSortKey(new byte[] {1}), otherStart.withSortKey(new byte[] {2}));
+        cluster = ScriptedCluster.startCluster(
+                ScriptedCluster.createMap(List.of(List.of(0, 1, 2))),
+                SMALL_CONFIG,
+                Stream.concat(KEYS.stream(), otherKeys.stream()).toList());
+        settleWrites(KEYS.subList(0, 1500), false);
+        settleWrites(otherKeys, false);
+
+        List<Reply> replies = sendRequests(List.of(createRangeRead(Context.EMPTY, 1)));
+        Reply otherReply = cluster.sendRequest(
+                0,
+                new Request.Scan(
+                        0, new KeyRange(otherStart, null), 1, Context.EMPTY, true, false, Request.Scan.NEW_SNAPSHOT));
+
+        assertThat(getPage(otherReply).nextSortKey())
+                .isEqualTo(otherKeys.getLast().getSortKey());
+        assertThat(readItem(((Reply.SnapshotPage) replies.getFirst()).snapshotId(), 1))
+                .isInstanceOf(Reply.SnapshotPage.class);
     }
 
     private void startCluster(ProtocolConfig config) {

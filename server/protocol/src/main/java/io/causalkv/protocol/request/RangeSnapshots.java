@@ -3,6 +3,7 @@ package io.causalkv.protocol.request;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
+import io.causalkv.core.Locator;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.node.LocalNode;
@@ -16,15 +17,12 @@ import java.util.Map;
 import java.util.function.Predicate;
 
 /**
- * Holds the results of whole-range reads until their clients have fetched all pages, and bounds their memory together
- * with that of the reads in progress. When memory is short, the snapshots of slow clients are evicted.
+ * Holds the results of whole-range reads until their clients have fetched all pages. When {@link RangeMemory} is short,
+ * the snapshots of slow clients are evicted.
  */
 final class RangeSnapshots {
     /** For how many failure timeouts a snapshot waits for the request of its next page, for each MiB of the last one. */
     private static final int IDLE_TIMEOUTS = 5;
-
-    /** For how many failure timeouts a read in progress may keep its memory from other reads. */
-    private static final int MAX_CONTENDED_READ_TIMEOUTS = 30;
 
     /** Pages double up to this size, so that the largest range takes few round trips. One more value still fits a frame. */
     private static final int MAX_LATER_PAGE_BYTES = 8 << 20;
@@ -35,7 +33,7 @@ final class RangeSnapshots {
     private static final class Snapshot {
         private final Key start;
         private final Reply.Page result;
-        private final long byteCount;
+        private final RangeMemory.Reservation reservation;
 
         /** The number of leading items that have been sent or skipped. */
         private int sentCount;
@@ -46,38 +44,29 @@ final class RangeSnapshots {
         /** One failure timeout after the start, and one more for each {@link ScanService#MAX_PAGE_BYTES} of new items sent. */
         private long evictableAtMicros;
 
-        Snapshot(Key start, Reply.Page result, long byteCount) {
+        Snapshot(Key start, Reply.Page result, RangeMemory.Reservation reservation) {
             this.start = start;
             this.result = result;
-            this.byteCount = byteCount;
+            this.reservation = reservation;
         }
     }
 
     private final LocalNode node;
-    private long refusedAtMicros = Long.MIN_VALUE;
+    private final RangeMemory memory;
     private final Map<Long, Snapshot> snapshots = new LinkedHashMap<>();
 
-    /** The memory of the snapshots, and of the rows that reads in progress have collected. */
-    private long usedBytes;
-
-    RangeSnapshots(LocalNode node) {
+    RangeSnapshots(LocalNode node, RangeMemory memory) {
         this.node = node;
-        node.state().registerBuffer(this::getChargedBytes);
+        this.memory = memory;
     }
 
-    /** Changes the reservation of a read from {@code reservedBytes} to {@code byteCount}. The only read has no limit of its own. */
-    boolean tryReserve(long byteCount, long reservedBytes) {
-        if (byteCount > reservedBytes && !makeRoom(byteCount - reservedBytes, reservedBytes)) {
-            refusedAtMicros = node.getMonotonicMicros();
-            return false;
+    /** Resizes {@code reservation} to {@code byteCount}, and evicts snapshots if that is necessary. */
+    boolean tryReserve(RangeMemory.Reservation reservation, long byteCount) {
+        if (!reservation.canResize(byteCount)) {
+            removeSnapshots(snapshot ->
+                    snapshot.evictableAtMicros < node.getMonotonicMicros() && !reservation.canResize(byteCount));
         }
-        usedBytes += byteCount - reservedBytes;
-        return true;
-    }
-
-    /** Returns whether a read that began at {@code startMicros} is past its deadline, which applies only if others lack memory. */
-    boolean isReadOverdue(long startMicros) {
-        return refusedAtMicros > startMicros + MAX_CONTENDED_READ_TIMEOUTS * node.getTimeoutMicros();
+        return reservation.tryResize(byteCount);
     }
 
     /** Returns the first page of {@code result}, and keeps the rest. */
@@ -86,13 +75,15 @@ final class RangeSnapshots {
         if (byteCount > Limits.MAX_RANGE_BYTES) {
             return refuseForSize().toReply(request);
         }
+        RangeMemory.Reservation reservation = memory.createReservation(
+                Locator.toPartition(request.range().start().getLocator()));
         if ((byteCount > ScanService.MAX_PAGE_BYTES || result.items().size() > request.limit())
-                && !makeRoom(byteCount, 0)) {
+                && !tryReserve(reservation, byteCount)) {
             return refuseForMemory().toReply(request);
         }
         // A random id is not reused by another node, or after a restart.
         long snapshotId = node.host().random().nextLong(Request.Scan.NEW_SNAPSHOT + 1, Long.MAX_VALUE);
-        var snapshot = new Snapshot(request.range().start(), result, byteCount);
+        var snapshot = new Snapshot(request.range().start(), result, reservation);
         snapshot.evictableAtMicros = node.getMonotonicMicros() + node.getTimeoutMicros();
         return takePage(request, snapshotId, snapshot, 0);
     }
@@ -106,7 +97,6 @@ final class RangeSnapshots {
                     .toReply(request);
         }
         snapshots.remove(request.snapshotId());
-        usedBytes -= snapshot.byteCount;
         Reply.Item first = snapshot.result.items().getFirst();
         int index = Collections.binarySearch(
                 snapshot.result.items(),
@@ -133,33 +123,14 @@ final class RangeSnapshots {
                 "the range has more than " + Limits.MAX_RANGE_BYTES + " bytes; read it page by page");
     }
 
-    /** Evicts snapshots until {@code byteCount} more fits, and returns whether it does. */
-    private boolean makeRoom(long byteCount, long reservedBytes) {
-        if (!hasMemoryFor(byteCount, reservedBytes)) {
-            removeSnapshots(snapshot ->
-                    snapshot.evictableAtMicros < node.getMonotonicMicros() && !hasMemoryFor(byteCount, reservedBytes));
-        }
-        return hasMemoryFor(byteCount, reservedBytes);
-    }
-
     private void removeSnapshots(Predicate<Snapshot> filter) {
         for (Iterator<Snapshot> iterator = snapshots.values().iterator(); iterator.hasNext(); ) {
             Snapshot snapshot = iterator.next();
             if (filter.test(snapshot)) {
                 iterator.remove();
-                usedBytes -= snapshot.byteCount;
+                snapshot.reservation.shrinkTo(0);
             }
         }
-    }
-
-    /** Leaves {@code maxUnsettledBytes} of the replication limit to writes, so that no reader stops them. */
-    private long getChargedBytes() {
-        return Math.min(usedBytes, node.config().maxUnsettledBytes() * 3 / 2);
-    }
-
-    private boolean hasMemoryFor(long byteCount, long reservedBytes) {
-        return usedBytes + byteCount <= node.config().maxUnsettledBytes() / 2
-                || (usedBytes == reservedBytes && !node.state().isHeapCritical());
     }
 
     private static long countBytes(List<Reply.Item> items) {
@@ -196,7 +167,8 @@ final class RangeSnapshots {
         }
         if (endIndex < items.size()) {
             snapshots.put(snapshotId, snapshot);
-            usedBytes += snapshot.byteCount;
+        } else {
+            snapshot.reservation.shrinkTo(0);
         }
         return new Reply.SnapshotPage(
                 snapshotId,

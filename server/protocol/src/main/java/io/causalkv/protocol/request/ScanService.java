@@ -57,6 +57,7 @@ public final class ScanService {
     private final LocalNode node;
     private final ReadAdmission admission;
     private final ContextCompactor compactor;
+    private final RangeMemory memory;
     private final RangeSnapshots snapshots;
     private long tickCost;
 
@@ -64,7 +65,8 @@ public final class ScanService {
         this.node = node;
         this.admission = admission;
         this.compactor = compactor;
-        snapshots = new RangeSnapshots(node);
+        memory = new RangeMemory(node);
+        snapshots = new RangeSnapshots(node, memory);
     }
 
     public void handleScan(Request.Scan request, Consumer<Reply> onReply) {
@@ -93,12 +95,11 @@ public final class ScanService {
         private final long partition;
         private final boolean wholeRange;
         private final long deadlineMicros = admission.computeDeadline();
-        private final long startMicros = node.getMonotonicMicros();
+        private final RangeMemory.Reservation reservation;
         private Context context;
         private long damageCount;
         private int round;
         private int rereadCount;
-        private long reservedBytes;
 
         /** The stored keys of missing writes. They are read only if the range does not account for such a write. */
         private final List<Key> partitionKeys = new ArrayList<>();
@@ -108,11 +109,12 @@ public final class ScanService {
 
         Attempt(Request.Scan request, Consumer<Reply> onReply) {
             this.request = request;
+            partition = Locator.toPartition(request.range().start().getLocator());
+            reservation = memory.createReservation(partition);
             this.onReply = reply -> {
-                tryReserve(0);
+                reservation.shrinkTo(0);
                 onReply.accept(reply);
             };
-            partition = Locator.toPartition(request.range().start().getLocator());
             wholeRange = request.snapshotId() == Request.Scan.NEW_SNAPSHOT;
             context = request.context();
         }
@@ -162,6 +164,7 @@ public final class ScanService {
             // The last page is released within this event, so a range of one page never lacks memory.
             stored.addPage(page, wholeRange && page.nextKey() != null ? createDiscardFilter(replica) : _ -> false);
             if (wholeRange && stored.findPageStart() != null) {
+                reservation.recordPage();
                 readPage(replica, stored);
             } else {
                 takeSnapshot(replica, stored);
@@ -193,21 +196,15 @@ public final class ScanService {
                                 true);
             }
             return stored.getMetadataBytes() <= MAX_METADATA_BYTES
-                            && !snapshots.isReadOverdue(startMicros)
-                            && tryReserve(partitionKeyBytes + stored.getHeapBytes())
+                            && !reservation.mustYield()
+                            && snapshots.tryReserve(reservation, partitionKeyBytes + stored.getHeapBytes())
                     ? null
                     : snapshots.refuseForMemory();
         }
 
-        private boolean tryReserve(long byteCount) {
-            boolean reserved = snapshots.tryReserve(byteCount, reservedBytes);
-            reservedBytes = reserved ? byteCount : reservedBytes;
-            return reserved;
-        }
-
         private void endRead(StoredRange stored) {
             node.state().getRowWatchers().removeWatcher(stored);
-            tryReserve(partitionKeyBytes);
+            reservation.shrinkTo(partitionKeyBytes);
         }
 
         private void refuseRead(StoredRange stored, Refusal refusal) {
@@ -275,7 +272,8 @@ public final class ScanService {
             node.host().store().scanRows(range, maxKeyCount, page -> {
                 for (Row row : page.rows()) {
                     int keyBytes = StoredRange.ENTRY_BYTES + row.key().getEncoded().length;
-                    if (missing.removeKey(row.key()) && tryReserve(partitionKeyBytes + keyBytes)) {
+                    if (missing.removeKey(row.key())
+                            && snapshots.tryReserve(reservation, partitionKeyBytes + keyBytes)) {
                         partitionKeys.add(row.key());
                         partitionKeyBytes += keyBytes;
                     }
@@ -380,7 +378,7 @@ public final class ScanService {
                     .toValidity(context.addDots(merger.getShownDots().toArray(Dot[]::new)));
             if (validity.holdsUnder(united, locator -> Locator.toPartition(locator) == partition)) {
                 node.state().getRowWatchers().removeWatcher(stored);
-                tryReserve(0);
+                reservation.shrinkTo(0);
                 var page = new Reply.Page(
                         request.id(), united, merger.getItems(), nextSortKey, result.toInherited(compactor));
                 onReply.accept(wholeRange ? snapshots.openSnapshot(request, page) : page);
