@@ -20,7 +20,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -158,25 +158,25 @@ public final class ClientEngine {
     public void getRange(SessionState session, KeyRange range, Callback<List<ReadResult>> callback) {
         if (checkSession(session, range.start(), callback)) {
             long deadlineMicros = dispatcher.host.getMonotonicMicros() + dispatcher.config.timeoutMicros();
-            new RangeRead(dispatcher, session, range, Limits.MAX_SCAN_ITEMS, deadlineMicros, page -> {}, callback)
+            new RangeRead<>(dispatcher, session, range, Limits.MAX_SCAN_ITEMS, deadlineMicros, page -> page, callback)
                     .startSnapshot();
         }
     }
 
     /**
-     * As {@link #getRange}, but the timeout applies to each page.
+     * As {@link #getRange}, but the timeout applies to each page. The first may take 25 s more at a responsive replica.
      *
      * @param pageLimit the most items that one reply carries
-     * @param pageListener sees each page as it arrives, and may end the read with an {@link InvalidInputException}
+     * @param pageConverter returns what the result keeps of each page, and may end the read with an {@link InvalidInputException}
      */
-    public void readRange(
+    public <T> void readRange(
             SessionState session,
             KeyRange range,
             int pageLimit,
-            Consumer<List<ReadResult>> pageListener,
-            Callback<List<ReadResult>> callback) {
+            Function<List<ReadResult>, List<T>> pageConverter,
+            Callback<List<T>> callback) {
         if (checkSession(session, range.start(), callback)) {
-            new RangeRead(dispatcher, session, range, pageLimit, Long.MAX_VALUE, pageListener, callback)
+            new RangeRead<>(dispatcher, session, range, pageLimit, RangeRead.NO_DEADLINE, pageConverter, callback)
                     .startSnapshot();
         }
     }

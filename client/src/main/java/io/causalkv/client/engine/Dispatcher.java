@@ -259,7 +259,8 @@ final class Dispatcher {
     }
 
     void registerAttempt(Attempt attempt) {
-        int slot = attempts.addElement(attempt, attempt.sentMicros + 2 * config.timeoutMicros());
+        int slot = attempts.addElement(
+                attempt, attempt.sentMicros + 2 * config.timeoutMicros() + attempt.operation.getGracePeriodMicros());
         attemptSequence = attemptSequence == Integer.MAX_VALUE ? 1 : attemptSequence + 1;
         attempt.id = (long) attemptSequence << 32 | slot;
         counters.attemptCount++;

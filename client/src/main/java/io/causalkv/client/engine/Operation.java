@@ -116,6 +116,11 @@ abstract class Operation {
         return 0;
     }
 
+    /** Returns how long past its deadline the operation awaits an attempt that is in flight at a responsive node. */
+    long getGracePeriodMicros() {
+        return 0;
+    }
+
     /** Called for each failed attempt; {@code mayHaveRun} is false if it certainly had no effect. */
     void recordAttemptFailure(ErrorCode code, boolean mayHaveRun) {}
 
@@ -156,7 +161,12 @@ abstract class Operation {
         if (queueLink != null) {
             QueuePolicy.handleTimer(this, queueLink, nowMicros);
         } else if (nowMicros >= deadlineMicros) {
-            failWithLastCause();
+            if (isInGracePeriod(nowMicros)) {
+                dispatcher.operations.setDueTime(slot, nowMicros + RECHECK_MICROS);
+                Objects.requireNonNull(latestAttempt).link.refreshState(nowMicros);
+            } else {
+                failWithLastCause();
+            }
         } else if (latestAttempt != null) {
             NodeLink link = latestAttempt.link;
             if (allowsHedging() && dispatcher.hedges.tryStartHedge(latestAttempt, nowMicros)) {
@@ -234,8 +244,10 @@ abstract class Operation {
         if (refusedPermanently && isWrite() && latestAttempt != null) {
             // Until the other attempts end, the write is indeterminate. No further one is sent.
             setTimer(deadlineMicros);
-        } else if (refusedPermanently || nowMicros >= deadlineMicros) {
+        } else if (refusedPermanently || (nowMicros >= deadlineMicros && !isInGracePeriod(nowMicros))) {
             failWithLastCause();
+        } else if (nowMicros >= deadlineMicros) {
+            setTimer(deadlineMicros);
         } else if (code == ErrorCode.TOO_MANY_DEPENDENCIES) {
             triedMask = 0;
             startBackoff(nowMicros);
@@ -306,6 +318,10 @@ abstract class Operation {
 
     final void setTimer(long dueMicros) {
         dispatcher.operations.setDueTime(slot, Math.min(dueMicros, deadlineMicros));
+    }
+
+    private boolean isInGracePeriod(long nowMicros) {
+        return nowMicros - deadlineMicros < getGracePeriodMicros() && isAwaitingResponsiveNode();
     }
 
     private int getMemberBit(NodeLink link) {

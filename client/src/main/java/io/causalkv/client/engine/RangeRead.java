@@ -12,13 +12,21 @@ import io.causalkv.core.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a whole range from one snapshot. One replica takes the snapshot and holds it while the pages are fetched. If it
  * fails meanwhile, the read starts again at another.
+ *
+ * @param <T> what the caller keeps of the items
  */
-final class RangeRead {
+final class RangeRead<T> {
+    static final long NO_DEADLINE = Long.MAX_VALUE;
+
+    /** A replica reads the whole range, with its tombstones, before it sends the first page. */
+    private static final long SNAPSHOT_GRACE_PERIOD_MICROS = 25_000_000;
+
     /** One for each replica that may fail, and one that succeeds. */
     private static final int MAX_SNAPSHOT_COUNT = 4;
 
@@ -27,10 +35,10 @@ final class RangeRead {
     private final Context context;
     private final KeyRange range;
     private final int pageLimit;
-    private final Consumer<List<ReadResult>> pageListener;
-    private final Callback<List<ReadResult>> callback;
+    private final Function<List<ReadResult>, List<T>> pageConverter;
+    private final Callback<List<T>> callback;
     private final long readDeadlineMicros;
-    private List<ReadResult> items = new ArrayList<>();
+    private List<T> items = new ArrayList<>();
     private int snapshotCount;
 
     RangeRead(
@@ -39,14 +47,14 @@ final class RangeRead {
             KeyRange range,
             int pageLimit,
             long readDeadlineMicros,
-            Consumer<List<ReadResult>> pageListener,
-            Callback<List<ReadResult>> callback) {
+            Function<List<ReadResult>, List<T>> pageConverter,
+            Callback<List<T>> callback) {
         this.dispatcher = dispatcher;
         this.session = session;
         this.range = range;
         this.pageLimit = pageLimit;
         this.readDeadlineMicros = readDeadlineMicros;
-        this.pageListener = pageListener;
+        this.pageConverter = pageConverter;
         this.callback = callback;
         context = session.getContext();
     }
@@ -57,9 +65,19 @@ final class RangeRead {
         new PageRead(range, Request.Scan.NEW_SNAPSHOT, Operation.NO_NODE).startRead();
     }
 
+    /**
+     * Returns the range of the next page, or null. A local replica answers that within this call stack, where a variable with
+     * the unconverted items would keep those of all pages reachable.
+     */
+    private @Nullable KeyRange addPage(Reply.Page received) {
+        ScanPage page = ScanOperation.convertPage(dispatcher, range, received);
+        items.addAll(pageConverter.apply(page.items()));
+        return page.remainingRange();
+    }
+
     /** Forgets the items, because an attempt that is still in flight keeps this object reachable. */
-    private List<ReadResult> takeItems() {
-        List<ReadResult> taken = items;
+    private List<T> takeItems() {
+        List<T> taken = items;
         items = new ArrayList<>();
         return taken;
     }
@@ -90,6 +108,13 @@ final class RangeRead {
             return new Request.Scan(id, remainingRange, pageLimit, context, lastResort, session.isStable(), snapshotId);
         }
 
+        @Override
+        long getGracePeriodMicros() {
+            return snapshotId == Request.Scan.NEW_SNAPSHOT && readDeadlineMicros == NO_DEADLINE
+                    ? SNAPSHOT_GRACE_PERIOD_MICROS
+                    : 0;
+        }
+
         /** No other replica has the snapshot, so a failure ends the page unless its holder may still answer. */
         @Override
         void recordAttemptFailure(ErrorCode code, boolean mayHaveRun) {
@@ -101,17 +126,16 @@ final class RangeRead {
         @Override
         void completeOperation(Reply reply) {
             var received = (Reply.SnapshotPage) reply;
-            ScanPage page = ScanOperation.convertPage(dispatcher, range, received.page());
+            KeyRange nextRange;
             try {
-                pageListener.accept(page.items());
+                nextRange = addPage(received.page());
             } catch (InvalidInputException e) {
                 takeItems();
                 callback.handleFailure(new Failure(e.getCode(), String.valueOf(e.getMessage())));
                 return;
             }
-            items.addAll(page.items());
-            if (page.remainingRange() != null) {
-                new PageRead(page.remainingRange(), received.snapshotId(), preferredNodeId).startRead();
+            if (nextRange != null) {
+                new PageRead(nextRange, received.snapshotId(), preferredNodeId).startRead();
             } else {
                 session.applyRead(
                         context, received.page().context(), received.page().inherited());

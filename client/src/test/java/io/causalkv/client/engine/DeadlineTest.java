@@ -36,6 +36,36 @@ class DeadlineTest extends EngineFixture {
     }
 
     @Test
+    void awaitsASlowSnapshotOfResponsiveReplicasAndKeepsOnlyTheConvertedPages() {
+        Outcome<List<Integer>> outcome = startSlowSnapshot(20_000_000);
+
+        cluster.runFor(21_000_000);
+
+        assertThat(outcome.getResult()).containsExactly(1);
+    }
+
+    @Test
+    void endsASlowSnapshotAfterItsGracePeriod() {
+        Outcome<List<Integer>> outcome = startSlowSnapshot(60_000_000);
+
+        cluster.runFor(30_100_000);
+
+        assertThat(outcome.getFailure().code()).isEqualTo(ErrorCode.TIMEOUT);
+    }
+
+    @Test
+    void endsASlowSnapshotOnceItsReplicasAreSilent() {
+        Outcome<List<Integer>> outcome = startSlowSnapshot(60_000_000);
+        cluster.runFor(6_000_000);
+        assertThat(outcome.isDone()).isFalse();
+
+        cluster.nodes.forEach(node -> node.mode = FakeCluster.Mode.STOPPED);
+        cluster.runFor(3_000_000);
+
+        assertThat(outcome.getFailure().code().isRetryable()).isTrue();
+    }
+
+    @Test
     void appliesOneTimeoutToAllWritesOfABatch() {
         restartEngine(CONFIG.withTimeoutMicros(1_000_000).withMaxOperations(2));
         cluster.nodes.forEach(node -> node.extraDelayMicros = 50_000);
@@ -121,6 +151,19 @@ class DeadlineTest extends EngineFixture {
         assertThatThrownBy(engine::handleTick).hasMessage("no resolver");
 
         assertThat(outcome.isDone()).isTrue();
+    }
+
+    private Outcome<List<Integer>> startSlowSnapshot(long delayMicros) {
+        var item = new Reply.Item(new byte[1], new Version(1, 0), VALUE);
+        cluster.nodes.forEach(node -> node.interceptor = request -> {
+            node.extraDelayMicros = request instanceof Request.Scan ? delayMicros : 0;
+            return request instanceof Request.Scan
+                    ? new Reply.SnapshotPage(2, new Reply.Page(request.id(), Context.EMPTY, List.of(item), null))
+                    : null;
+        });
+        var outcome = new Outcome<List<Integer>>();
+        engine.readRange(session, RANGE, Limits.MAX_SCAN_ITEMS, page -> List.of(page.size()), outcome);
+        return outcome;
     }
 
     private void serveEndlessRange() {

@@ -1,25 +1,16 @@
 package io.causalkv.resp;
 
 import io.causalkv.client.model.ReadResult;
-import io.causalkv.core.ErrorCode;
-import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Limits;
 import io.causalkv.server.security.Right;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The commands that read whole partitions. */
 final class ScanCommands {
-    /** How much of a range a command reads. All items of one range are read from one snapshot. */
-    enum Extent {
-        FIRST_ITEM,
-        ALL_ITEMS
-    }
-
     private ScanCommands() {}
 
     static void runExists(Execution execution, List<byte[]> arguments) {
@@ -42,19 +33,24 @@ final class ScanCommands {
     }
 
     static void runHgetall(Execution execution, List<byte[]> arguments) {
-        replyWithHash(execution, arguments, items -> RespValue.ofMap(listFields(items, true)));
+        replyWithHash(execution, arguments, page -> copyFields(execution, page, true), RespValue::ofMap);
     }
 
     static void runHkeys(Execution execution, List<byte[]> arguments) {
-        replyWithHash(execution, arguments, items -> RespValue.ofArray(listFields(items, false)));
+        replyWithHash(execution, arguments, page -> copyFields(execution, page, false), RespValue::ofArray);
     }
 
     static void runHvals(Execution execution, List<byte[]> arguments) {
-        replyWithHash(execution, arguments, ReadCommands::toValues);
+        replyWithHash(execution, arguments, page -> copyValues(execution, page), RespValue::ofArray);
     }
 
     static void runHlen(Execution execution, List<byte[]> arguments) {
-        replyWithHash(execution, arguments, items -> new RespValue.Numeric(items.size()));
+        replyWithHash(
+                execution,
+                arguments,
+                page -> List.of(page.size()),
+                itemCounts -> new RespValue.Numeric(
+                        itemCounts.stream().mapToLong(Integer::longValue).sum()));
     }
 
     /** Returns the whole partition of each argument after the command's name. */
@@ -62,13 +58,6 @@ final class ScanCommands {
         return ReadCommands.listStringKeys(arguments).stream()
                 .map(key -> new KeyRange(key, null))
                 .toList();
-    }
-
-    /** Reads the ranges in order, and passes the {@code extent} of each to {@code continuation}. */
-    static void collectItems(
-            Execution execution, List<KeyRange> ranges, Extent extent, Consumer<List<ReadResult>> continuation) {
-        ranges.forEach(range -> execution.checkRight(range.start(), Right.READ));
-        new Collector(execution, ranges.iterator(), extent, continuation).scanNextRange();
     }
 
     static List<RespValue> listFields(List<ReadResult> items, boolean withValues) {
@@ -82,59 +71,72 @@ final class ScanCommands {
         return elements;
     }
 
+    private static List<RespValue> copyFields(Execution execution, List<ReadResult> page, boolean withValues) {
+        return reserveElements(execution, listFields(page, withValues));
+    }
+
+    private static List<RespValue> copyValues(Execution execution, List<ReadResult> page) {
+        return reserveElements(
+                execution,
+                page.stream()
+                        .<RespValue>map(item -> new RespValue.Bulk(item.value()))
+                        .toList());
+    }
+
+    private static List<RespValue> reserveElements(Execution execution, List<RespValue> elements) {
+        execution.reserveMemory(
+                elements.stream().mapToLong(RespValue::getByteCount).sum());
+        return elements;
+    }
+
     private static void replyWithFirstItems(
             Execution execution, List<byte[]> arguments, Function<List<ReadResult>, RespValue> replyBuilder) {
-        collectItems(
-                execution,
-                listPartitions(arguments),
-                Extent.FIRST_ITEM,
-                items -> execution.finishWith(replyBuilder.apply(items)));
+        List<KeyRange> ranges = listPartitions(arguments);
+        ranges.forEach(range -> execution.checkRight(range.start(), Right.READ));
+        new FirstItemCollector(execution, ranges.iterator(), replyBuilder).scanNextRange();
     }
 
-    private static void replyWithHash(
-            Execution execution, List<byte[]> arguments, Function<List<ReadResult>, RespValue> replyBuilder) {
+    /** Reads all fields from one snapshot. Each item repeats the hash's key, so {@code pageConverter} must not keep it. */
+    private static <T> void replyWithHash(
+            Execution execution,
+            List<byte[]> arguments,
+            Function<List<ReadResult>, List<T>> pageConverter,
+            Function<List<T>, RespValue> replyBuilder) {
         execution.checkRight(RedisKeys.toStringKey(arguments.get(1)), Right.READ);
         KeyRange fields = RedisKeys.findFieldRange(arguments.get(1));
-        collectItems(
-                execution,
-                fields == null ? List.of() : List.of(fields),
-                Extent.ALL_ITEMS,
-                items -> execution.finishWith(replyBuilder.apply(items)));
+        if (fields == null) {
+            execution.finishWith(replyBuilder.apply(List.of()));
+        } else {
+            execution
+                    .getEngine()
+                    .readRange(
+                            execution.getSession(),
+                            fields,
+                            Limits.MAX_SCAN_ITEMS,
+                            pageConverter,
+                            execution.replyWith(replyBuilder));
+        }
     }
 
-    private static final class Collector {
+    /** Reads the first item of each range, in order. */
+    private static final class FirstItemCollector {
         private final Execution execution;
         private final Iterator<KeyRange> ranges;
-        private final Extent extent;
-        private final Consumer<List<ReadResult>> continuation;
+        private final Function<List<ReadResult>, RespValue> replyBuilder;
         private final List<ReadResult> items = new ArrayList<>();
-        private long byteCount;
 
-        Collector(
-                Execution execution,
-                Iterator<KeyRange> ranges,
-                Extent extent,
-                Consumer<List<ReadResult>> continuation) {
+        FirstItemCollector(
+                Execution execution, Iterator<KeyRange> ranges, Function<List<ReadResult>, RespValue> replyBuilder) {
             this.execution = execution;
             this.ranges = ranges;
-            this.extent = extent;
-            this.continuation = continuation;
+            this.replyBuilder = replyBuilder;
         }
 
         void scanNextRange() {
-            if (!ranges.hasNext()) {
-                continuation.accept(items);
-            } else if (extent == Extent.FIRST_ITEM) {
+            if (ranges.hasNext()) {
                 findFirstItem(ranges.next());
             } else {
-                execution
-                        .getEngine()
-                        .readRange(
-                                execution.getSession(),
-                                ranges.next(),
-                                Limits.MAX_SCAN_ITEMS,
-                                page -> execution.reserveMemory(countBytes(page)),
-                                execution.handleWith(this::finishRange));
+                execution.finishWith(replyBuilder.apply(items));
             }
         }
 
@@ -145,29 +147,10 @@ final class ScanCommands {
                     execution.submitStep(() -> findFirstItem(remainingRange));
                 } else {
                     // Only the key is needed, and the memory of the command's arguments covers it.
-                    finishRange(page.items().stream()
-                            .map(item -> new ReadResult(item.key(), item.version(), null))
-                            .toList());
+                    page.items().forEach(item -> items.add(new ReadResult(item.key(), item.version(), null)));
+                    execution.submitStep(this::scanNextRange);
                 }
             }));
-        }
-
-        private void finishRange(List<ReadResult> added) {
-            byteCount += countBytes(added);
-            if (byteCount > Limits.MAX_RANGE_BYTES) {
-                throw new InvalidInputException(
-                        ErrorCode.FRAME_TOO_LARGE, "the command reads more than " + Limits.MAX_RANGE_BYTES + " bytes");
-            }
-            items.addAll(added);
-            execution.submitStep(this::scanNextRange);
-        }
-
-        private static long countBytes(List<ReadResult> items) {
-            return ReadCommands.countValueBytes(items)
-                    + items.stream()
-                            .mapToLong(
-                                    item -> Limits.computeItemBytes(item.key().getEncoded().length, 0))
-                            .sum();
         }
     }
 }

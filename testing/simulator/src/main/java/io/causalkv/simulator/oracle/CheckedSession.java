@@ -112,7 +112,7 @@ public final class CheckedSession {
                         state,
                         range,
                         pageLimit,
-                        _ -> {},
+                        page -> page,
                         beginRead(
                                 "range",
                                 keys,

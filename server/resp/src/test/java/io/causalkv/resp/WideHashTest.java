@@ -1,0 +1,41 @@
+package io.causalkv.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.cluster.LocalCluster;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A hash whose key, if counted for each field, exceeds the limit of a range. */
+class WideHashTest {
+    private static final String KEY = "k".repeat(1000);
+    private static final int FIELD_COUNT = 64_000;
+    private static final int BATCH_FIELD_COUNT = 2000;
+
+    @Test
+    void readsAllFieldsUnderALongKey() throws Exception {
+        try (var cluster = LocalCluster.startTemporary(TestClusters.createThreeSiteOptions());
+                var client = new RawClient(TestClusters.getPort(cluster, "a"))) {
+            for (int start = 0; start < FIELD_COUNT; start += BATCH_FIELD_COUNT) {
+                Stream<String> fields = Stream.iterate(start, field -> field + 1)
+                        .limit(BATCH_FIELD_COUNT)
+                        .flatMap(field -> Stream.of(field.toString(), "v"));
+                String[] command = Stream.concat(Stream.of("HSET", KEY), fields).toArray(String[]::new);
+                TestClusters.waitUntil(() -> client.runCommand(command).startsWith(":"));
+            }
+
+            assertThat(runUntilDecided(client, "HLEN")).isEqualTo(":" + FIELD_COUNT);
+            assertThat(runUntilDecided(client, "HKEYS").split(", ").length).isEqualTo(FIELD_COUNT);
+        }
+    }
+
+    /** Returns the first reply that is not a retryable error. */
+    private static String runUntilDecided(RawClient client, String commandName) throws Exception {
+        var reply = new String[1];
+        TestClusters.waitUntil(() -> {
+            reply[0] = client.runCommand(commandName, KEY);
+            return !reply[0].contains("(retryable");
+        });
+        return reply[0];
+    }
+}
