@@ -1,10 +1,13 @@
-# A committed write stays hidden if all nodes restart and none has a running peer
+# A committed write stayed hidden if all nodes restarted and none had a running peer
 
-- **State:** open. No session that depends on the write reads an older value.
+- **Status:** fixed. No session that depended on the write read an older value.
 - **Found by:** an independent reviewer (a model), in seed 2334 of `VOLUME_FAULTS` at 5bb1cdc9. It was not shown on node processes.
 - **How it showed:** All nodes lost power just after a write and its dependency were acknowledged. Two groups stayed down, and every shard had one
-  running replica. 20 s later a new session still read the older value. Such a write is promised to be visible within about 3 s.
-- **Cause:** A node that hears no peer gets no cluster time and does not verify its disk. If that holds for every node, the frontier stays below
-  the dependency.
-- **Not tried:** Start the time from the wall clocks of nodes that share no shard. That makes a reuse of cluster time more likely.
-- **Test:** `SoleSurvivorVisibilityTest.isExpectedToFailToShowTheWriteIfNoRunningNodeHasARunningPeer`.
+  running replica. 20 s later a new session still read the older value, and absent keys were refused.
+- **Cause:** Two waits that nothing ended. Cluster time started only from a quorum of a node's peers. And a node without peers verifies its disk by a
+  recent frontier, which advanced only with the report of a verified node.
+- **Fix:** An aggregator that hears a quorum of the cluster's failure groups, but no quorum of its peers, starts the time from the wall clocks of the other
+  aggregators. While no node reports, an unverified node reports the time alone, as a node without replicas would. Every origin then keeps its limit as a cap.
+- **Cost:** No new message or record. Such a start is above the node's own log and batch counter only, so with clocks that are behind it can
+  [reuse a time](l1_reused_cluster_time.md) that only the missing nodes have logged. A sole survivor that took its time from the peers of another shard had that risk already.
+- **Test:** `SoleSurvivorVisibilityTest.showsTheWriteIfNoRunningNodeHasARunningPeer`, within 3 s of the start.

@@ -4,7 +4,6 @@ import static io.causalkv.protocol.frontier.RoundSchedule.STATUS_INTERVAL_TICKS;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
-import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.wire.Reply;
@@ -307,7 +306,7 @@ public final class ProtocolNode {
 
     /** Call every {@link ProtocolConfig#tickMicros()}. */
     public void handleTick() {
-        node.router().sendProbes(frontier.isConnected() ? frontier.getReportingNodes() : NodeSet.EMPTY);
+        node.router().sendProbes(frontier.getRunningNodes());
         siteSession.handleTick();
         scans.handleTick();
         parked.retryRequests();

@@ -1,13 +1,13 @@
 package io.causalkv.simulator;
 
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
-import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.simulator.host.SimulatedNode;
+import io.causalkv.simulator.oracle.LivenessChecker;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -18,10 +18,9 @@ class SoleSurvivorVisibilityTest {
         assertThat(isVisibleAfterRestart(List.of(1, 4, 5))).isTrue();
     }
 
-    /** A known issue: journal/bugs/write_hidden_at_restarted_sole_survivors.md. With its fix, the write is visible. */
     @Test
-    void isExpectedToFailToShowTheWriteIfNoRunningNodeHasARunningPeer() {
-        assertThat(isVisibleAfterRestart(List.of(1, 2, 5))).isFalse();
+    void showsTheWriteIfNoRunningNodeHasARunningPeer() {
+        assertThat(isVisibleAfterRestart(List.of(1, 2, 5))).isTrue();
     }
 
     private static boolean isVisibleAfterRestart(List<Integer> otherReplicaIds) {
@@ -38,7 +37,7 @@ class SoleSurvivorVisibilityTest {
         cluster.runFor(20 * MILLISECOND);
         cluster.getCluster().getNodes().forEach(SimulatedNode::cutPower);
         List.of(0, 3, 4, 5).forEach(nodeId -> cluster.getNode(nodeId).startNode());
-        cluster.runFor(20 * SECOND);
+        cluster.runFor(LivenessChecker.TRANSITION_MICROS);
 
         return version.equals(cluster.openSession(0).getValue(key).version());
     }

@@ -33,6 +33,7 @@ public final class FrontierTracker {
     private NodeStates states = NodeStates.NONE;
     private long statesHash = states.computeHash();
     private NodeSet liveNodes = NodeSet.EMPTY;
+    private NodeSet runningNodes = NodeSet.EMPTY;
     private NodeSet everReportingNodes = NodeSet.EMPTY;
     private long viewAtMicros;
     /** The time of {@link #takeoverClock} at which the first candidate takes over, unless another view arrives. */
@@ -84,6 +85,11 @@ public final class FrontierTracker {
     /** Returns the nodes whose reports bound the frontier. They serve reads. */
     public NodeSet getReportingNodes() {
         return states.reporting();
+    }
+
+    /** Returns the reporting nodes and those whose replicas the frontier has passed, or none while this node is not connected. */
+    public NodeSet getRunningNodes() {
+        return isConnected() ? runningNodes : NodeSet.EMPTY;
     }
 
     /** Returns the reporting nodes whose streams the frontier waits for. */
@@ -153,7 +159,8 @@ public final class FrontierTracker {
     /** Reports this node's durable watermarks. */
     public void sendReport(boolean diskVerified) {
         Holdings holdings = null;
-        if (diskVerified && !shuttingDown && isConnected() && node.clock().isEstablished()) {
+        boolean canReport = !shuttingDown && isConnected() && node.clock().isEstablished();
+        if (canReport && diskVerified) {
             holdings = reporter.createReport(
                     liveNodes,
                     frontier.uniteWith(node.state().getFrontier()),
@@ -161,6 +168,12 @@ public final class FrontierTracker {
                     schedule.isBusy());
         } else {
             reporter.withdrawReport();
+            // A node with no running peer verifies its disk by a recent frontier, which needs at least one report.
+            if (canReport
+                    && states.reporting().isEmpty()
+                    && frontier.uniteWith(node.state().getFrontier()).getTimestamp() > 0) {
+                holdings = reporter.createTimeReport();
+            }
         }
         var report = new PeerMessage.NodeReport(holdings, statesHash);
         if (aggregator != null) {
@@ -253,6 +266,7 @@ public final class FrontierTracker {
             states = adoptedStates;
             statesHash = states.computeHash();
             liveNodes = states.computeLiveNodes();
+            runningNodes = states.reporting().uniteWith(states.stopped());
             everReportingNodes = everReportingNodes.uniteWith(states.reporting());
         }
         raiseFrontier(adopted.frontier());

@@ -47,6 +47,11 @@ final class Reporter {
         setLive(false, "cause=not_reporting");
     }
 
+    /** Returns a report that bounds only the timestamp. {@link ShardBounds} then caps the origins that no replica reports. */
+    Holdings createTimeReport() {
+        return new Holdings(NodeStates.NONE, Context.of(0, node.clock().getTimeMicros()), List.of());
+    }
+
     Holdings createReport(NodeSet liveNodes, Context frontier, Context requestedLimits, boolean busy) {
         var draft = new Draft(liveNodes, frontier, requestedLimits);
         boolean hasReplica = false;
@@ -70,15 +75,15 @@ final class Reporter {
             updateLiveness(draft.nowMicros - ownComplete, frontier.hasCap(node.id()));
         }
         NodeSet self = NodeSet.of(node.id());
+        // A node whose replicas the frontier has passed still needs routes to its peers, and can hold hidden writes.
+        boolean isPassed = hasReplica && !hasBoundingReplica;
         Context hiddenLimits = node.state().getHiddenWrites().limits();
         return new Holdings(
-                hasReplica && !hasBoundingReplica
-                        ? NodeStates.NONE
-                        : new NodeStates(
-                                self,
-                                live ? NodeSet.EMPTY : self,
-                                busy,
-                                frontier.containsLimits(hiddenLimits) ? Context.EMPTY : hiddenLimits),
+                new NodeStates(
+                        isPassed ? NodeSet.EMPTY : self,
+                        live && !isPassed ? NodeSet.EMPTY : self,
+                        busy && !isPassed,
+                        frontier.containsLimits(hiddenLimits) ? Context.EMPTY : hiddenLimits),
                 Context.of(0, draft.timestamp, draft.caps),
                 List.copyOf(draft.lags.values()));
     }

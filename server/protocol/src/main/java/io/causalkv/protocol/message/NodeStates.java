@@ -8,7 +8,7 @@ import it.unimi.dsi.fastutil.HashCommon;
  * The nodes that take part in the frontier.
  *
  * @param reporting the nodes with a replica that bounds the frontier, or with no replica
- * @param stopped those of them whose own streams have stopped or are capped; the others are <em>live</em>
+ * @param stopped those of them whose own streams have stopped or are capped, and the running nodes whose replicas the frontier has all passed. The other reporting nodes are <em>live</em>
  * @param busy whether any of them needs the frontier to advance every tick
  * @param hiddenLimits limits above a cap that their hidden writes depend on, or an empty context
  */

@@ -38,6 +38,9 @@ public final class PeerMonitor {
     private Map<Integer, List<Replica>> replicasByPeer = Map.of();
     private long nextClockExchangeMicros;
 
+    /** Whether this node has no cluster time, and its site hears a quorum of the cluster while it hears no quorum of its peers. */
+    private boolean needsContactClocks;
+
     public PeerMonitor(LocalNode node) {
         this.node = node;
         synchronizer = new ClockSynchronizer(node);
@@ -83,7 +86,7 @@ public final class PeerMonitor {
 
     /** Handles a status with no replica, which only carries the clocks, or one from a node that is no peer. */
     public void handleNonPeerStatus(int senderId, PeerMessage.Status status) {
-        if (replicasByPeer.isEmpty()) {
+        if (replicasByPeer.isEmpty() || needsContactClocks) {
             addClockSample(senderId, status);
         } else {
             followClusterTime(status);
@@ -266,6 +269,7 @@ public final class PeerMonitor {
         synchronizer.applyWallClocks(
                 replicasByPeer.isEmpty() ? requestWallClocks() : replicasByPeer.keySet(), isConnected);
         boolean established = node.clock().isEstablished();
+        needsContactClocks = !established && isConnected && !hasResponsivePeerQuorum();
         if (established && node.getMonotonicMicros() < nextClockExchangeMicros) {
             return;
         }
@@ -279,6 +283,14 @@ public final class PeerMonitor {
         } else if (nodeIds.length > 0) {
             sendEmptyStatus(nodeIds[node.host().random().nextInt(nodeIds.length)], 0);
         }
+    }
+
+    private boolean hasResponsivePeerQuorum() {
+        int[] nodeIds = IntStream.concat(
+                        IntStream.of(node.id()), getPeerIds().stream().mapToInt(Integer::intValue))
+                .toArray();
+        return new GroupQuorum(node.getMap(), IntStream.of(nodeIds))
+                .isMetBy(IntStream.of(nodeIds).filter(nodeId -> nodeId == node.id() || isResponsive(nodeId)));
     }
 
     /** A node with no peer takes the wall clocks of the members of one shard. Returns their ids. */

@@ -246,8 +246,8 @@ public final class PeerRouter {
         return isCurrent;
     }
 
-    /** Call every tick. Probes the routes that are in doubt. {@code reportingNodes} are those that are known to be up. */
-    public void sendProbes(NodeSet reportingNodes) {
+    /** Call every tick. Probes the routes that are in doubt. {@code runningNodes} are those that are known to be up. */
+    public void sendProbes(NodeSet runningNodes) {
         clock.recordTick();
         if (++tickCount % PROBE_INTERVAL_TICKS != 0) {
             return;
@@ -257,8 +257,8 @@ public final class PeerRouter {
                     && getNowMicros() - route.probedAtMicros > config.failureTimeoutMicros()) {
                 setOutboundRelay(peerId, route, DIRECT);
             }
-            if (isProbeDue(peerId, route, reportingNodes)) {
-                sendProbe(peerId, route, reportingNodes);
+            if (isProbeDue(peerId, route, runningNodes)) {
+                sendProbe(peerId, route, runningNodes);
             }
         });
         routesByPeerId.entrySet().stream()
@@ -268,8 +268,8 @@ public final class PeerRouter {
                 .forEach(this::removeRoute);
     }
 
-    private boolean isProbeDue(int peerId, Route route, NodeSet reportingNodes) {
-        boolean isUp = reportingNodes.contains(peerId) || isRecent(route.heardAtMicros);
+    private boolean isProbeDue(int peerId, Route route, NodeSet runningNodes) {
+        boolean isUp = runningNodes.contains(peerId) || isRecent(route.heardAtMicros);
         boolean isInDoubt = route.outboundRelayId != DIRECT
                 || isRecent(route.inboundHeardAtMicros)
                 || (isUp && !isHeardDirectly(route));
@@ -344,7 +344,7 @@ public final class PeerRouter {
         return relayId >= 0 && !RelayCandidates.keepsResidency(mapSupplier.get(), nodeId, peerId, relayId);
     }
 
-    private void sendProbe(int peerId, Route route, NodeSet reportingNodes) {
+    private void sendProbe(int peerId, Route route, NodeSet runningNodes) {
         var probe = new PeerMessage.RouteProbe(tickCount, findInboundPath(route), route.nonce);
         sendEnvelope(peerId, route, peerId, probe);
         route.directSentAtMicros = getNowMicros();
@@ -356,13 +356,13 @@ public final class PeerRouter {
         if (isPathUnknown) {
             route.searchingSinceMicros = isRecent(route.searchedAtMicros) ? route.searchingSinceMicros : getNowMicros();
             route.searchedAtMicros = getNowMicros();
-            // A peer that is down has left reportingNodes by this time, so no connection is opened for it.
+            // A peer that is down has left runningNodes by this time, so no connection is opened for it.
             boolean mayConnect = getNowMicros() - route.searchingSinceMicros > config.failureTimeoutMicros();
             ClusterMap map = mapSupplier.get();
             if (route.candidates == null || route.candidates.getEpoch() != map.getEpoch()) {
                 route.candidates = new RelayCandidates(map, nodeId, peerId);
             }
-            List<Integer> candidateIds = route.candidates.listRelayIds(reportingNodes, mayConnect);
+            List<Integer> candidateIds = route.candidates.listRelayIds(runningNodes, mayConnect);
             for (int count = 0; count < Math.min(RELAYS_PER_PROBE, candidateIds.size()); count++) {
                 route.nextCandidateIndex %= candidateIds.size();
                 sendEnvelope(peerId, route, candidateIds.get(route.nextCandidateIndex++), probe);

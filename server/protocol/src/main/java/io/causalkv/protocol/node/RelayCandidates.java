@@ -60,13 +60,13 @@ public final class RelayCandidates {
     }
 
     /**
-     * Returns the candidates among {@code reportingNodes}, shortest path first: the other members of the shards of both
+     * Returns the candidates among {@code runningNodes}, shortest path first: the other members of the shards of both
      * ends, and one more node of each site.
      *
      * @param mayConnect whether to include nodes that need a new connection to the source or to the destination
      */
-    public List<Integer> listRelayIds(NodeSet reportingNodes, boolean mayConnect) {
-        NodeSet eligibleIds = reportingNodes.subtract(endpointIds);
+    public List<Integer> listRelayIds(NodeSet runningNodes, boolean mayConnect) {
+        NodeSet eligibleIds = runningNodes.subtract(endpointIds);
         BitSet relayIds = sharedMemberIds.intersectWith(eligibleIds).toBitSet();
         if (mayConnect || isFullMesh) {
             for (List<Integer> nodeIds : siteCandidateIds) {
