@@ -14,6 +14,7 @@ import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Shard;
 import io.causalkv.core.wire.Reply;
+import io.causalkv.protocol.backup.BackupSource;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 
 /** Takes one backup of a running cluster, from one replica of each shard. See {@code BackupSource} for the method. */
@@ -36,6 +38,12 @@ public final class BackupTaker {
     private static final int LEASE_RENEWAL_SECONDS = 5;
     private static final int MAX_PASSES_PER_CUT = 8;
     private static final int MAX_CUT_ATTEMPTS = 3;
+
+    /** A map can follow a change that is reported as complete, and reaches the nodes at different times. */
+    private static final int MAX_MAP_ATTEMPTS = 4;
+
+    private static final Duration MAP_PROPAGATION_DELAY = Duration.ofSeconds(1);
+
     /** After a pass this short, the final one will fit well within the hold. */
     private static final Duration SHORT_PASS = Duration.ofSeconds(2);
 
@@ -63,11 +71,28 @@ public final class BackupTaker {
 
     /**
      * Writes a backup into {@code directory}, which must be absent or empty. A failure deletes the files of this call.
+     * If the cluster map changes, the backup starts again, up to {@link #MAX_MAP_ATTEMPTS} times in all.
      *
      * @param seed an available node
      * @param connector opens connections with the admin right on all keyspaces
      */
     public static Manifest takeBackup(
+            NodeConnection seed, Function<Node, NodeConnection> connector, BackupDirectory directory, Progress progress)
+            throws IOException {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return takeBackupOnce(seed, connector, directory, progress);
+            } catch (IOException e) {
+                if (attempt == MAX_MAP_ATTEMPTS
+                        || !String.valueOf(e.getMessage()).endsWith(BackupSource.MAP_CHANGED_MESSAGE)) {
+                    throw e;
+                }
+                LockSupport.parkNanos(MAP_PROPAGATION_DELAY.toNanos());
+            }
+        }
+    }
+
+    private static Manifest takeBackupOnce(
             NodeConnection seed, Function<Node, NodeConnection> connector, BackupDirectory directory, Progress progress)
             throws IOException {
         ClusterMap map = seed.fetchMap().join();

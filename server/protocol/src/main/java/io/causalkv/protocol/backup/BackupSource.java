@@ -33,6 +33,9 @@ public final class BackupSource {
     /** Bounds the growth of the unsettled table. */
     private static final long MAX_HOLD_MICROS = 10_000_000;
 
+    /** Ends the message of the failure after which a backup starts again. */
+    public static final String MAP_CHANGED_MESSAGE = "the cluster map has changed";
+
     private static final int PAGE_BYTES = 1 << 20;
 
     private final LocalNode node;
@@ -69,7 +72,7 @@ public final class BackupSource {
     /** Extends the lease, and checks that the replicas are still those that the earlier passes read. */
     public void renewLease() {
         checkState(!closed, "the backup is closed, or its lease has expired");
-        checkState(node.getMap().getEpoch() == epoch, "the cluster map has changed");
+        checkState(node.getMap().getEpoch() == epoch, MAP_CHANGED_MESSAGE);
         checkState(replicas.stream().noneMatch(Replica::isReplaced), "it has begun to rebuild a replica");
         refuseDamage();
         for (Replica replica : replicas) {
