@@ -9,5 +9,5 @@
   [sent early](backlog_fails_session_runs.md). Writing without the evidence would lose acknowledged writes again.
 - **Fix:** No evidence is needed. A command that had arrived by the last reply is concurrent with every write since, so it is dated at that reply, does not
   read its key, and loses to the other write. Before, that rule applied only for 250 ms after the reply.
-- **Cost:** None known. A command that has itself read a write from after the last reply must win over it, and so still needs the evidence.
+- **Cost:** None known. A command that has itself read a write from after the last reply must win over it, and so [still needs the evidence](backlog_fails_del_of_changed_hash.md).
 - **Test:** `ClientPresenceTest.datesAWriteAtAnOldContactTimeOnlyIfItHadArrivedByThen`.

@@ -76,7 +76,10 @@ final class ClientPresence {
     /** Since when the socket has been read without interruption. */
     private long readingSinceNanos;
 
-    /** Whether the contact time is the start of a pause that most clients do not wait for. */
+    /** The connection was established at this time or later, which may be long before the node accepted it. */
+    private long connectedNanos = Long.MIN_VALUE;
+
+    /** Whether the contact time is the start of a pause that most clients do not wait for, and that the connection has seen. */
     private boolean afterLongPause;
 
     private long firstRefusalNanos = NONE;
@@ -92,6 +95,11 @@ final class ClientPresence {
         this.acknowledgmentCheck = acknowledgmentCheck;
         this.clock = clock;
         this.pauseFinder = pauseFinder;
+    }
+
+    /** Records that the connection was established {@code ageNanos} ago. */
+    void recordConnectionAge(long ageNanos) {
+        connectedNanos = clock.getAsLong() - ageNanos;
     }
 
     /** Records received bytes. {@code wasIdle} is true if all earlier commands have been answered. */
@@ -184,7 +192,9 @@ final class ClientPresence {
             long lastSeenNanos = Math.max(blindSinceNanos, evidenceNanos);
             if (nowNanos - lastSeenNanos >= MAX_SILENCE_NANOS) {
                 limitContactTime(lastSeenNanos);
-                afterLongPause |= pause != null && pause.durationNanos() > MAX_AGE_NANOS;
+                afterLongPause |= pause != null
+                        && pause.durationNanos() > MAX_AGE_NANOS
+                        && connectedNanos < pause.startNanos() + pause.durationNanos();
             }
         } else if (isOpenAfterShortPause() && nowNanos - readingSinceNanos >= READ_TO_END_NANOS) {
             setContactTime(NONE);
@@ -196,7 +206,7 @@ final class ClientPresence {
         detectPause();
         long nowNanos = clock.getAsLong();
         return isOpenAfterShortPause()
-                && (nowNanos - contactNanos < MAX_UNDECIDED_NANOS
+                && (nowNanos - Math.max(contactNanos, connectedNanos) < MAX_UNDECIDED_NANOS
                         || (firstRefusalNanos != NONE && nowNanos - firstRefusalNanos < 2 * PROBE_NANOS));
     }
 

@@ -2,6 +2,7 @@ package io.causalkv.resp;
 
 import io.causalkv.core.wire.Fields;
 import io.causalkv.server.admission.RequestScheduler;
+import io.causalkv.server.net.SocketStream;
 import io.causalkv.server.security.Principal;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -35,6 +36,13 @@ final class ClientState {
         RequestScheduler scheduler = server.getScheduler();
         presence = new ClientPresence(
                 scheduler::readTime, scheduler::findRecentPause, () -> areRepliesAcknowledged(channel));
+        if (scheduler.findRecentPause() != null) {
+            // A socket that has sent no data has been idle since its handshake.
+            long idleNanos = SocketStream.readSendIdleNanos(channel);
+            if (idleNanos != Long.MAX_VALUE) {
+                presence.recordConnectionAge(idleNanos);
+            }
+        }
         session = new ConnectionSession(server);
         resetState();
     }

@@ -8,6 +8,7 @@ import io.causalkv.cluster.LocalCluster;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -131,10 +132,15 @@ class AbandonedWriteTest {
                 client.sendText("SESSION RUN \"\" 3 SET " + key + " abandoned\r\n");
                 client.shutdownOutput();
                 Thread.sleep(1500);
-                laterToken = TestClusters.runUntilSuccess(
-                        originPort, "SESSION RESET", "SET " + key + " current", "SESSION EXPORT");
+                var laterWrite = new FutureTask<>(() -> TestClusters.runUntilSuccess(
+                        originPort, "SESSION RESET", "SET " + key + " current", "SESSION EXPORT"));
+                Thread.startVirtualThread(laterWrite);
+                // The origin has logged the write by then, and cannot log and send its decision.
+                Thread.sleep(100);
+                cluster.injectFaults(List.of(Fault.of(FaultAction.DISK_STALL, "site:a")));
+                laterToken = laterWrite.get();
                 cluster.injectFaults(List.of(Fault.of(FaultAction.KILL, "site:a")));
-                Thread.sleep(600);
+                Thread.sleep(400);
                 cluster.healFaults(List.of(pause));
                 token = RawClient.getFirstElement(client.readReply());
             }

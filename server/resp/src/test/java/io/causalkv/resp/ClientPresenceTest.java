@@ -287,6 +287,21 @@ class ClientPresenceTest {
         assertThat(presence.hasExpired()).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void trustsAConnectionFromAfterALongPauseOnceItHasBeenRead(boolean isFromPause) {
+        pauseLoop(20_000);
+        runLoop(200);
+        presence.recordConnectionAge(isFromPause ? 300_000_000 : 0);
+        presence.recordInput(true);
+        assertThat(presence.hasExpired()).isTrue();
+        assertThat(presence.isUndecided()).isEqualTo(!isFromPause);
+
+        runLoop(1000);
+
+        assertThat(presence.hasExpired()).isEqualTo(isFromPause);
+    }
+
     @Test
     void tellsLaterWritesFromEarlierAndOwnOnes() {
         var earlier = new Version(getMicros() - 1, 0);
