@@ -247,8 +247,14 @@ that cause is read from its dump or trace, since a seed does not repeat after a 
 | The client gives up at replicas outside the live set | 56319213, 56416460 | [fixed](bugs/write_fails_at_lagging_replicas.md) |
 | The oracle counts a member before its start | 57007409, 57044547 | [fixed](bugs/oracle_counts_member_before_its_start.md) |
 | `OVERLOADED` from a table of 16 KiB, which the oracle permits, but the client reports another replica's later `ORIGIN_CAPPED` | 56064380 | no fault of the product |
-| A shard dot, from an overflow limit lowered to 1 or 4, names a stream with an open gap or an undecided write | 56123151, 56361973, 56389142, 56464204 | open: a shard dot names no key |
-| A read needs a write that is undecided or inside an open gap, while a member is down | 56159275, 57006070, 57092952 | open |
-| The frontier passed a decision that no survivor has, after a replica restarted or lost its disk | 56315544, 56380388 | open |
-| Sole survivors restart, hear no peer, get no time, and refuse absent keys | 56167169 | open: a start from one wall clock would make a reuse of cluster time more likely |
-| Not traced to a rule | 56057175, 56087123 and 56424469, in which a member rebuilds its disk; 57018745, 57032417 and 57033551, during a topology change | open |
+| Sole survivors restart, hear no peer, get no time, and refuse absent keys | 56167169 | [fixed](bugs/write_hidden_at_restarted_sole_survivors.md) |
+| Two replicas that the frontier has passed search for no relay | 56087123, 56424469 | [fixed](bugs/passed_replicas_find_no_relay.md) |
+| A shard dot, from an overflow limit lowered to 1 or 4, names a stream with an open gap or an undecided write | 56123151, 56361973, 56389142, 56464204, 57092952 | open: a shard dot names no key, so it may stand for a write inside the gap |
+| A read covers an undecided write inside an open gap, which has no second copy that counts | 56159275, 57006070 | open: the replica cannot tell whether it was acknowledged |
+| The frontier passed a decision that no survivor has, after a replica restarted or lost its disk | 56315544, 56380388 | open: only a witness's list narrows the refusal to single keys |
+| Two returning replicas stay capped by the third, which no relay connects to them and which reports through another shard | 56057175 | open: only the stream of a live origin can be reported as a lag |
+| A site has no link to any other aggregator, although it reaches another node of their sites | 57032417 | open: only aggregators relay summaries |
+| The only peer with a stream returns for 2 s, in which the map changes three times | 57018745 | probably [the starved catch-up](bugs/catch_up_starves_during_map_changes.md); not confirmed |
+| An undecided write is resubmitted 1.3 s after a map has made its shard writable, but over 3 s after the fault | 57033551 | no stall: the oracle counts from the fault |
+
+`AvoidableRefusalTest` has an execution, which is expected to fail, for each of the five open refusals. No fix for them was tried.
