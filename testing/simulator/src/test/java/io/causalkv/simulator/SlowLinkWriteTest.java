@@ -68,6 +68,22 @@ final class SlowLinkWriteTest {
         assertThat(replies.getFirst()).isInstanceOf(Reply.Done.class);
     }
 
+    /** Each of the relay's two links takes {@code linkSeconds}, and neither end can see the other's. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4})
+    void commitsALargeValueThroughARelay(int linkSeconds) {
+        cluster.cutDirectLinks(60 * SECOND, 0, 1, 2);
+        cluster.runFor(3 * SECOND);
+        cluster.getCluster().getNetwork().setBandwidth(VALUE_BYTES / linkSeconds);
+
+        List<Reply> replies = sendLargeWrite();
+        cluster.runUntil(() -> !replies.isEmpty(), 10 * SECOND);
+
+        assertThat(replies.getFirst()).isInstanceOf(Reply.Done.class);
+        cluster.runFor(60 * SECOND);
+        cluster.awaitConvergence();
+    }
+
     @Test
     void abortsALargeValueAfterTheUsualTimeoutIfTheFollowersAreDown() {
         cluster.getNode(1).killNode();

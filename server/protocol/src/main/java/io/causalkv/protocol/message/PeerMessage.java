@@ -83,10 +83,18 @@ public sealed interface PeerMessage {
      *
      * @param sequence orders the probes of one start of the sender, which take different paths
      * @param inboundRelayId the node through which the sender hears the peer, {@link #DIRECT} or {@link #NO_PATH}
+     * @param hasSlowRelayLink whether a slow message occupies the sender's link to a relay of this route, which the peer cannot see
      */
-    record RouteProbe(long sequence, int inboundRelayId, long nonce) implements PeerMessage {
+    record RouteProbe(long sequence, int inboundRelayId, long nonce, boolean hasSlowRelayLink) implements PeerMessage {
         public static final int DIRECT = -1;
         public static final int NO_PATH = -2;
+
+        /** Below this level, {@code hasSlowRelayLink} must be false. */
+        public static final int SLOW_LINK_FEATURE_LEVEL = 3;
+
+        public RouteProbe(long sequence, int inboundRelayId, long nonce) {
+            this(sequence, inboundRelayId, nonce, false);
+        }
     }
 
     /** A message between the replicas of one shard. It is ignored unless both have the same {@code rangeEpoch}. */

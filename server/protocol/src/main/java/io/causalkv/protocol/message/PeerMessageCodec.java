@@ -42,6 +42,7 @@ public final class PeerMessageCodec {
     private static final int ROUTE_PROBE = 73;
     private static final int CHANGE_LIST = 74;
     private static final int CHANGE_LIST_REQUEST = 75;
+    private static final int SLOW_ROUTE_PROBE = 79;
     private static final int MAX_ENVELOPE_DEPTH = 2;
 
     private PeerMessageCodec() {}
@@ -140,7 +141,7 @@ public final class PeerMessageCodec {
                         output.writeLong(envelope.incarnation()).writeLong(envelope.echoedNonce()), envelope.content());
             }
             case PeerMessage.RouteProbe probe ->
-                output.writeByte(ROUTE_PROBE)
+                output.writeByte(probe.hasSlowRelayLink() ? SLOW_ROUTE_PROBE : ROUTE_PROBE)
                         .writeLong(probe.sequence())
                         .writeInt(probe.inboundRelayId())
                         .writeLong(probe.nonce());
@@ -237,7 +238,9 @@ public final class PeerMessageCodec {
                         input.readLong(),
                         input.readLong(),
                         readNestedMessage(input, depth + 1));
-            case ROUTE_PROBE -> new PeerMessage.RouteProbe(input.readLong(), input.readInt(), input.readLong());
+            case ROUTE_PROBE, SLOW_ROUTE_PROBE ->
+                new PeerMessage.RouteProbe(
+                        input.readLong(), input.readInt(), input.readLong(), type == SLOW_ROUTE_PROBE);
             default -> throw createMalformed("unknown peer message type " + type);
         };
     }

@@ -74,6 +74,7 @@ public final class PeerRouter {
         private long probeIncarnation;
         private long probeSequence;
         private long peerNonce;
+        private boolean peerHasSlowRelayLink;
 
         // Only for an on-demand route.
         private long messageSentAtMicros = NEVER;
@@ -132,6 +133,14 @@ public final class PeerRouter {
                         && route.inboundRelayId > DIRECT
                         && isHeardThroughRelay(route)
                         && host.network().isReceivingMessage(route.inboundRelayId, lane));
+    }
+
+    /** As {@link io.causalkv.protocol.host.PeerNetwork#hasSlowMessage} for replication, on any link of the route to {@code peerId}. */
+    public boolean hasSlowMessage(int peerId) {
+        Route route = routesByPeerId.get(peerId);
+        return hasSlowLink(peerId)
+                || (route != null
+                        && (hasSlowRelayLink(route) || (route.peerHasSlowRelayLink && isRecent(route.probedAtMicros))));
     }
 
     /** Call at each new map, with the nodes that share a shard with this one. Gives up the relays that the map excludes. */
@@ -231,6 +240,7 @@ public final class PeerRouter {
                 route.probeIncarnation = envelope.incarnation();
                 route.probeSequence = probe.sequence();
                 route.peerNonce = probe.nonce();
+                route.peerHasSlowRelayLink = probe.hasSlowRelayLink();
                 route.probedAtMicros = getNowMicros();
                 route.heardAtMicros = route.probedAtMicros;
                 setOutboundRelay(peerId, route, probe.inboundRelayId());
@@ -345,7 +355,13 @@ public final class PeerRouter {
     }
 
     private void sendProbe(int peerId, Route route, NodeSet runningNodes) {
-        var probe = new PeerMessage.RouteProbe(tickCount, findInboundPath(route), route.nonce);
+        var probe = new PeerMessage.RouteProbe(
+                tickCount,
+                findInboundPath(route),
+                route.nonce,
+                hasSlowRelayLink(route)
+                        && mapSupplier.get().getProperties().featureLevel()
+                                >= PeerMessage.RouteProbe.SLOW_LINK_FEATURE_LEVEL);
         sendEnvelope(peerId, route, peerId, probe);
         route.directSentAtMicros = getNowMicros();
         if (relayedPeerIds.get(peerId)) {
@@ -370,6 +386,15 @@ public final class PeerRouter {
         } else {
             route.nextCandidateIndex = 0;
         }
+    }
+
+    private boolean hasSlowRelayLink(Route route) {
+        return hasSlowLink(route.outboundRelayId) || hasSlowLink(findInboundPath(route));
+    }
+
+    /** {@code nextHopId} may also be {@code DIRECT} or {@code NO_PATH}, which name no link. */
+    private boolean hasSlowLink(int nextHopId) {
+        return nextHopId > DIRECT && host.network().hasSlowMessage(nextHopId, Lane.REPLICATION);
     }
 
     private int findInboundPath(Route route) {

@@ -6,7 +6,6 @@ import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.protocol.frontier.FrontierTracker;
-import io.causalkv.protocol.host.Lane;
 import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.Watermarks;
@@ -120,7 +119,7 @@ public final class Resubmitter {
                         || !frontier.hasCap(origin)
                         || tracker.getLiveNodes().contains(origin)
                         // The decision follows. A retry would only stall this node's stream in the same way.
-                        || node.host().network().hasSlowMessage(origin, Lane.REPLICATION)) {
+                        || node.router().hasSlowMessage(origin)) {
                     continue;
                 }
                 UnsettledWrite write = stream.findNextWrite(stream.getComplete());

@@ -2,7 +2,6 @@ package io.causalkv.protocol.outage;
 
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.map.Member;
-import io.causalkv.protocol.host.Lane;
 import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.Fence;
 import io.causalkv.protocol.message.GapTable;
@@ -79,7 +78,7 @@ public final class StreamFencer {
                         && stream.getOrigin() != node.id()
                         && replica.isInitialized()
                         // A fence would withhold the acknowledgment of the write that is arriving.
-                        && !node.host().network().hasSlowMessage(stream.getOrigin(), Lane.REPLICATION)) {
+                        && !node.router().hasSlowMessage(stream.getOrigin())) {
                     advanceFence(replica, stream, previous);
                 }
             }

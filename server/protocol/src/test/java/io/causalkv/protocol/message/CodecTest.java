@@ -127,6 +127,7 @@ class CodecTest {
                 new PeerMessage.RouteEnvelope(
                         1, 2, -3, 4, new PeerMessage.GapEnvelope(5, 5, List.of(), new PeerMessage.MapRequest())),
                 new PeerMessage.RouteProbe(1, PeerMessage.RouteProbe.NO_PATH, -2),
+                new PeerMessage.RouteProbe(1, 2, 3, true),
                 new PeerMessage.FrontierView(1, FRONTIER, HOLDINGS.nodes(), true, false, NodeSet.of(3)));
     }
 
