@@ -22,6 +22,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -181,11 +182,11 @@ public final class Engine implements AutoCloseable {
         }));
     }
 
-    /** Removes a bounded number of the tombstones that {@code policy} accepts. The next call continues from there. */
-    public void purgeTombstones(PurgePolicy policy) throws IOException {
+    /** Removes a bounded number of the tombstones that {@code policy} accepts, and fewer if {@code isThreadNeeded}. The next call continues from there. */
+    public void purgeTombstones(PurgePolicy policy, BooleanSupplier isThreadNeeded) throws IOException {
         database.runWrite(current -> {
             EngineMetadata next = database.getMetadata().applyRemoval();
-            OptionalInt removedCount = purger.purgeTombstones(current, policy, next);
+            OptionalInt removedCount = purger.purgeTombstones(current, policy, next, isThreadNeeded);
             metrics.addValue(StorageMetric.PURGED_TOMBSTONES, removedCount.orElse(0));
             return removedCount.isPresent() ? next : database.getMetadata();
         });

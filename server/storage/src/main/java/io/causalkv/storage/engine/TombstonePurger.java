@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.function.BooleanSupplier;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 
@@ -18,51 +19,74 @@ import org.rocksdb.RocksIterator;
  * so no write comes between the check of a row and its removal.
  *
  * <p>A pass streams its deletions into one table. It holds one batch of keys, and one bit for each copy that it visits.
+ * It ends early if other work waits for the thread, and leaves the rest of its budget to the next pass.
  */
 final class TombstonePurger {
     private static final EngineKeys.Range COPIES = EngineKeys.Range.TOMBSTONES;
     private static final int MIN_BUDGET = 20_000;
     private static final int MAX_BUDGET = 1_000_000;
 
+    /** A pass examines this many copies even if other work waits, so that purging always advances. */
+    private static final int MIN_PASS_COPY_COUNT = 1024;
+
     private byte[] resumeKey = COPIES.getSeekKey(0);
-    private long addedCount;
+    private long addedBudget;
 
     /** Raises the budget of the next pass, so that purging keeps up with deletes. */
     void addTombstoneCount(int tombstoneCount) {
-        addedCount += tombstoneCount;
+        addedBudget += 2L * tombstoneCount;
     }
 
     /** Returns the number of rows removed, or nothing if it has written no table. A table ends with {@code nextMetadata}. */
-    OptionalInt purgeTombstones(Database database, PurgePolicy policy, EngineMetadata nextMetadata) throws IOException {
-        long budget = Math.min(MIN_BUDGET + 2 * addedCount, MAX_BUDGET);
-        addedCount = 0;
+    OptionalInt purgeTombstones(
+            Database database, PurgePolicy policy, EngineMetadata nextMetadata, BooleanSupplier isThreadNeeded)
+            throws IOException {
+        long budget = Math.min(MIN_BUDGET + addedBudget, MAX_BUDGET);
+        addedBudget = 0;
         byte[] startKey = resumeKey;
-        BitSet candidates =
-                database.iterateKeys(COPIES.getEndKey(), iterator -> findCandidates(iterator, policy, budget));
+        StopCondition stopCondition = (index, iterator) -> {
+            boolean stops = index >= MIN_PASS_COPY_COUNT && isThreadNeeded.getAsBoolean();
+            if (stops) {
+                resumeKey = iterator.key();
+                addedBudget = Math.max(0, budget - index - MIN_BUDGET);
+            }
+            return stops;
+        };
+        BitSet candidates = database.iterateKeys(
+                COPIES.getEndKey(), iterator -> findCandidates(iterator, policy, budget, stopCondition));
         if (candidates.isEmpty()) {
             return OptionalInt.empty();
         }
         return database.ingestTable(table -> {
             var pass = new Pass(database, policy, table);
-            pass.visitCopies(startKey, candidates, pass::addCandidate);
+            pass.visitCopies(startKey, candidates, stopCondition, pass::addCandidate);
             pass.deleteBatchRows();
-            pass.visitCopies(startKey, pass.obsoleteCopies, (_, copyKey) -> table.deleteEntry(copyKey));
+            pass.visitCopies(
+                    startKey, pass.obsoleteCopies, (_, _) -> false, (_, copyKey) -> table.deleteEntry(copyKey));
             nextMetadata.writeTo(table);
             return OptionalInt.of(pass.removedRowCount);
         });
     }
 
     /** Returns the indexes, counted from {@link #resumeKey}, of the copies that {@code policy} accepts. */
-    private BitSet findCandidates(RocksIterator iterator, PurgePolicy policy, long budget) {
+    private BitSet findCandidates(
+            RocksIterator iterator, PurgePolicy policy, long budget, StopCondition stopCondition) {
         var candidates = new BitSet();
         iterator.seek(resumeKey);
-        for (int index = 0; index < budget && iterator.isValid(); index++, iterator.next()) {
+        for (int index = 0;
+                index < budget && iterator.isValid() && !stopCondition.stopsAt(index, iterator);
+                index++, iterator.next()) {
             if (policy.canPurge(RowCodec.readRow(COPIES.decodeKey(iterator.key()), iterator.value()))) {
                 candidates.set(index);
             }
         }
         resumeKey = iterator.isValid() ? iterator.key() : COPIES.getSeekKey(0);
         return candidates;
+    }
+
+    private interface StopCondition {
+        /** Returns whether the pass ends before the copy at which {@code iterator} is. */
+        boolean stopsAt(int index, RocksIterator iterator);
     }
 
     private interface CopyVisitor {
@@ -84,10 +108,13 @@ final class TombstonePurger {
             this.table = table;
         }
 
-        void visitCopies(byte[] startKey, BitSet indexes, CopyVisitor visitor) throws IOException {
+        void visitCopies(byte[] startKey, BitSet indexes, StopCondition stopCondition, CopyVisitor visitor)
+                throws IOException {
             database.iterateKeys(COPIES.getEndKey(), iterator -> {
                 iterator.seek(startKey);
-                for (int index = 0; index < indexes.length() && iterator.isValid(); index++, iterator.next()) {
+                for (int index = 0;
+                        index < indexes.length() && iterator.isValid() && !stopCondition.stopsAt(index, iterator);
+                        index++, iterator.next()) {
                     if (indexes.get(index)) {
                         visitor.visitCopy(index, iterator.key());
                     }

@@ -240,7 +240,7 @@ public final class CachedStore implements VersionStore, AutoCloseable {
             metrics.addValue(StorageMetric.FLUSHES, 1);
             if (policy != null) {
                 // A read in flight may hold a flushed row that only a tombstone in the engine hides.
-                reads.runAfterReads(() -> writer.submitTask(() -> engine.purgeTombstones(policy)));
+                reads.runAfterReads(() -> writer.submitTask(() -> engine.purgeTombstones(policy, this::isFlushUrgent)));
             }
             onDurable.run();
         });
