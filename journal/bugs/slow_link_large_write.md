@@ -7,6 +7,9 @@
   acknowledgments. The origin then waits up to ten timeouts, and peers neither fence nor resubmit. A timeout by size alone
   would have kept the origin capped for that long when its followers are dead.
 - **Cost:** The id of a transport acknowledgment has a new value, which older nodes ignore. An origin is capped while such a
-  write takes over 1.5 s. A relayed link is not covered: the simulator still aborts such a write. Waiting longer for relayed
-  followers was tried. It also needs the followers not to fence a relayed origin, which stops the fences of one with a stalled disk (`FenceTest`).
+  write takes over 1.5 s.
+- **Relayed routes:** Each end sees only its own link to the relay, and statuses wait behind the value. Route probes do not, so from feature level 3 a new type
+  of probe says that the sender's link is slow. Never fencing a relayed origin was tried first, and stopped the fences of one with a stalled disk (`FenceTest`).
+  The relay forwards only whole messages, so both links together must take under ten timeouts. Any slow message on those links, also of
+  another node, delays the fence and the resubmissions of a relayed origin.
 - **Test:** `SlowLinkWriteTest`, `InboundConnectionTest`.
