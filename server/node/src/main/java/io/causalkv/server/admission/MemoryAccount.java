@@ -19,7 +19,7 @@ public final class MemoryAccount {
     private static final int MIN_GUARANTEED_BYTES = 2 << 10;
     private static final int MAX_GUARANTEED_BYTES = 32 << 10;
 
-    /** Replaces the stall timeout while the account is exhausted. */
+    /** Replaces the stall timeout while the account is exhausted or refuses requests. */
     private static final long EVICTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** A connection that can hold memory. */
@@ -37,6 +37,9 @@ public final class MemoryAccount {
     private List<Charge> watchedCharges = new ArrayList<>();
 
     private long usedBytes;
+
+    /** Whether a request has lacked the memory of other connections since the last check. They may hold just under the limit. */
+    private boolean hasRefusedRequest;
 
     MemoryAccount(long limitBytes, long loneRequestBytes, long stallTimeoutNanos, ConnectionQuota connections) {
         this.limitBytes = limitBytes;
@@ -76,9 +79,13 @@ public final class MemoryAccount {
     public void closeStalledConnections() {
         List<Charge> charges = watchedCharges;
         watchedCharges = new ArrayList<>();
+        boolean isMemoryNeeded = hasRefusedRequest;
+        hasRefusedRequest = false;
         for (Charge charge : charges) {
             charge.holder.closeIfStalled(
-                    isExhausted() ? Math.min(EVICTION_TIMEOUT_NANOS, stallTimeoutNanos) : stallTimeoutNanos);
+                    isMemoryNeeded || isExhausted()
+                            ? Math.min(EVICTION_TIMEOUT_NANOS, stallTimeoutNanos)
+                            : stallTimeoutNanos);
             charge.watched = false;
             charge.watchIfPositive();
         }
@@ -99,9 +106,11 @@ public final class MemoryAccount {
             return usedBytes + additionalBytes <= limitBytes || byteCount + additionalBytes <= getGuaranteedBytes();
         }
 
-        /** Returns whether the connection's oldest request may hold {@code additionalBytes} more beyond the limit. */
+        /** Returns whether the connection's oldest request may hold {@code additionalBytes} more beyond the limit. If other connections prevent that, the next check closes the stalled ones. */
         public boolean canAddAlone(long additionalBytes) {
-            return usedBytes - byteCount <= limitBytes / 2 && byteCount + additionalBytes <= loneRequestBytes;
+            boolean isAlone = usedBytes - byteCount <= limitBytes / 2;
+            hasRefusedRequest |= !isAlone;
+            return isAlone && byteCount + additionalBytes <= loneRequestBytes;
         }
 
         public void addBytes(long additionalBytes) {

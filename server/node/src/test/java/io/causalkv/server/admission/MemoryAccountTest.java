@@ -58,6 +58,21 @@ class MemoryAccountTest {
     }
 
     @Test
+    void shortensTheStallTimeoutWhenConnectionsBelowTheLimitBlockARequest() {
+        var timeouts = new ArrayList<Long>();
+        MemoryAccount.Charge stalled = memory.createCharge(timeouts::add);
+        stalled.setBytes(LIMIT_BYTES - 1);
+        assertThat(stalled.canAddAlone(3 * LIMIT_BYTES)).isFalse();
+        memory.closeStalledConnections();
+
+        assertThat(memory.createCharge(_ -> {}).canAddAlone(4 << 20)).isFalse();
+        memory.closeStalledConnections();
+        memory.closeStalledConnections();
+
+        assertThat(timeouts).containsExactly(STALL_TIMEOUT_NANOS, TimeUnit.SECONDS.toNanos(1), STALL_TIMEOUT_NANOS);
+    }
+
+    @Test
     void checksOnlyConnectionsThatHoldMemory() {
         var timeouts = new ArrayList<Long>();
         MemoryAccount.Charge charge = memory.createCharge(timeouts::add);
