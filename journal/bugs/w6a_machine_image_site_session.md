@@ -5,7 +5,7 @@
 - **Cause:** `PastRecords.isIntact` trusted two copies that agree, and the image has both.
 - **Fix:** at feature level 3, a record is not intact if it is from before `DiskTracker.getUnverifiedTimeMicros`, which rises at a reboot and when `started` is proved old. The registrar
   recovers from the other registrars or from the frontier, at once after its start, and then saves a newer record. A restart of the process changes nothing.
-- **Cost:** if a majority of a site's registrars reboots while an outage has left a cap or a gap, the site refuses commands without a token until the missing nodes return or are removed. It used to continue.
+- **Cost:** if a majority of a site's registrars reboots while an outage has left a cap or a gap, the site refuses writes without a token, and [some reads](rebooted_site_refuses_session.md), until the missing nodes return or are removed. It used to continue.
   Speed was not measured.
 - **Tests:** `SiteSessionTest.refusesAfterAnImageOfTheWholeMachineEvenAfterAnotherCrash` and `trustsARecordAgainThatWasRecoveredAfterAPowerLoss`. The simulator's images now contain both copies.
 
@@ -18,5 +18,5 @@ Node X is its site's only registrar, and node Y is down at the end of both execu
 
 All running nodes have the same state and inputs, and the connection brings no token. In 2 a read of that key must be refused, and nobody knows the key.
 
-Refusing only the shards of the missing nodes would be narrower. But the site's writes would then have to depend on those whole shards, and their readers at all other sites would be refused them too.
+Reads are refused only in such shards. The site's writes would have to depend on those whole shards, and their readers at all other sites would be refused them too.
 A snapshot that includes the machine's memory remains undetectable.

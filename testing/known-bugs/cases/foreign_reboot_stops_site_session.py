@@ -1,5 +1,5 @@
 """One node of a two-node site is down, and one node of another site, its third registrar, reboots. The running node of the first
-site, which never restarted, must go on serving Redis commands without a token.
+site, which never restarted, must go on serving Redis writes without a token.
 --control restarts only the process of that registrar."""
 
 import time
@@ -29,9 +29,11 @@ def detect_violation(cluster, arguments):
         cluster.clear_memory(registrars[0])
     cluster.start_nodes(*registrars)
     time.sleep(10)
-    reply, _ = cluster.retry_redis(SURVIVOR, None, "GET", KEY, timeout_s=25)
-    print_step(f"{registrars[0]} has restarted; with a token: {cluster.run_redis(SURVIVOR, '', 'GET', KEY)[0]!r}; without: {reply}")
-    return isinstance(reply, ErrorReply)
+    read_reply, _ = cluster.retry_redis(SURVIVOR, None, "GET", KEY, timeout_s=25)
+    write_reply, _ = cluster.retry_redis(SURVIVOR, None, "SET", KEY, "next", timeout_s=12)
+    token_reply, _ = cluster.require_redis(SURVIVOR, "", "SET", KEY, "last")
+    print_step(f"{registrars[0]} has restarted; GET: {read_reply!r}; SET: {write_reply!r}; SET with a token: {token_reply!r}")
+    return isinstance(read_reply, ErrorReply) or isinstance(write_reply, ErrorReply)
 
 
 run_reproduction(detect_violation, list_independent_sites(4), nodes_per_site=2)

@@ -4,6 +4,7 @@ import io.causalkv.client.engine.SessionState;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.wire.Fields;
+import io.causalkv.protocol.site.SiteSession.Access;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -125,13 +126,16 @@ final class CommandRunner {
     private void startInSession(Call call, Command.InSession command, ReplyQueue.Slot slot) {
         ReadGrouper.Group group = command instanceof Command.Read ? readGrouper.collectGroup(call, slot) : null;
         if (group != null) {
-            runInSession(false, slot, group::startRead, group::splitIfFailed, group::repeatError);
+            runInSession(false, Access.READ, slot, group::startRead, group::splitIfFailed, group::repeatError);
         } else {
+            boolean writes = command instanceof Command.Write;
+            boolean exports = call.name().equals("SESSION|EXPORT");
             runInSession(
-                    command instanceof Command.Write,
+                    writes,
+                    writes || exports ? Access.WRITE : Access.READ,
                     slot,
                     execution -> command.startCommand(execution, call.arguments()),
-                    call.name().equals("SESSION|EXPORT") ? this::leaveSiteSession : UnaryOperator.identity(),
+                    exports ? this::leaveSiteSession : UnaryOperator.identity(),
                     UnaryOperator.identity());
         }
         if (command instanceof Command.Read) {
@@ -152,6 +156,7 @@ final class CommandRunner {
      */
     private void runInSession(
             boolean writes,
+            Access access,
             ReplyQueue.Slot slot,
             Consumer<Execution> body,
             UnaryOperator<RespValue> resultMapper,
@@ -160,6 +165,7 @@ final class CommandRunner {
         ConnectionSession session = client.getSession();
         session.runCommand(
                 writes,
+                access,
                 (state, onResult) -> {
                     var execution = new Execution(
                             client,

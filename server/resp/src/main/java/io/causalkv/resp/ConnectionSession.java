@@ -4,6 +4,7 @@ import io.causalkv.client.engine.SessionState;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.context.Context;
+import io.causalkv.protocol.site.SiteSession.Access;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -92,6 +93,7 @@ final class ConnectionSession {
      */
     void runCommand(
             boolean writes,
+            Access access,
             BiConsumer<SessionState, Consumer<RespValue>> body,
             Runnable onExecuted,
             Consumer<RespValue> onReply) {
@@ -108,11 +110,11 @@ final class ConnectionSession {
                     "not run, because the last SESSION IMPORT failed; import a valid token or send SESSION RESET"));
             return;
         }
-        Context sitePast = server.getSiteSession().findPast();
+        Context sitePast = server.getSiteSession().findPast(access);
         if (sitePast == null) {
-            server.getSiteSession().awaitLease(refusal -> {
+            server.getSiteSession().awaitLease(access, refusal -> {
                 if (refusal == null) {
-                    server.submitTask(() -> runCommand(writes, body, onExecuted, onReply));
+                    server.submitTask(() -> runCommand(writes, access, body, onExecuted, onReply));
                 } else {
                     replyAtOnce.accept(RespErrors.createError(refusal.code(), refusal.message()));
                 }

@@ -11,6 +11,7 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
+import io.causalkv.protocol.site.SiteSession;
 import io.causalkv.server.security.Right;
 import java.util.Arrays;
 import java.util.List;
@@ -186,7 +187,7 @@ final class MutationWriter {
 
     private void checkKeys(Context frontier) {
         Context sitePast = Objects.requireNonNullElse(
-                execution.getServer().getSiteSession().findPast(), Context.EMPTY);
+                execution.getServer().getSiteSession().findPast(SiteSession.Access.WRITE), Context.EMPTY);
         Context sessionPast = execution.getSession().getContext();
         Context context = frontier.uniteWith(sitePast).uniteWith(backdates ? sessionPast : sessionPast.removeDots());
         long checkedFloor = computeVersionFloor();

@@ -10,6 +10,7 @@ import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.protocol.request.Refusal;
+import io.causalkv.protocol.site.SiteSession;
 import io.causalkv.simulator.ScriptedCluster.Session;
 import io.causalkv.simulator.host.MessageFilter;
 import io.causalkv.simulator.scenario.Fault.Direction;
@@ -145,9 +146,11 @@ class OnDemandRouteTest {
         var refusals = new ArrayList<Refusal>();
         for (long elapsedMicros = 0; elapsedMicros < durationMicros; elapsedMicros += 100 * MILLISECOND) {
             cluster.getNode(HOLDER_ID).runAction(protocol -> {
-                if (protocol.getSiteSession().findPast() == null) {
+                if (protocol.getSiteSession().findPast(SiteSession.Access.WRITE) == null) {
                     protocol.getSiteSession()
-                            .awaitLease(refusal -> Optional.ofNullable(refusal).ifPresent(refusals::add));
+                            .awaitLease(
+                                    SiteSession.Access.WRITE,
+                                    refusal -> Optional.ofNullable(refusal).ifPresent(refusals::add));
                 }
             });
             cluster.runFor(100 * MILLISECOND);

@@ -19,6 +19,7 @@ import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.site.Registrars;
+import io.causalkv.protocol.site.SiteSession.Access;
 import io.causalkv.simulator.host.MessageFilter;
 import io.causalkv.simulator.host.SimulatedClient;
 import io.causalkv.simulator.host.SimulatedNode;
@@ -275,6 +276,128 @@ class SiteSessionTest {
         assertThat(getVersion(FIRST_NODE, LISTING)).isPresent();
     }
 
+    /** Of the replicas of LISTING, node 1 is down and fenced. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void refusesAStrandedDependencyAfterTheWholeSiteHasLostPower(int nodeCount) {
+        startSite(nodeCount);
+        readListingWithStrandedDependency();
+
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND, siteNodeIds);
+        cluster.runFor(5 * SECOND);
+
+        assertThat(getValue(FIRST_NODE, MESSAGE)).isEmpty();
+        assertThat(getVersion(FIRST_NODE, LISTING)).isPresent();
+    }
+
+    @Test
+    void addsNoBoundToThePastUnderALeaseForReads() {
+        startSite(1);
+        readListingWithStrandedDependency();
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND, FIRST_NODE);
+        cluster.runFor(5 * SECOND);
+
+        for (int index = 0; index < 30; index++) {
+            Key key = ScriptedCluster.getKeys(1).get(1);
+            Version written = cluster.openSession(3).putValue(key);
+            cluster.runFor(500 * MILLISECOND);
+            assertThat(getVersion(FIRST_NODE, key)).contains(written);
+        }
+
+        // The stranded dot, and a shard dot for each of the three streams of the nodes 0 and 1.
+        assertThat(maxRequestDotCount).isEqualTo(4);
+    }
+
+    /** A known issue: journal/bugs/rebooted_site_refuses_session.md. With its fix, the first write succeeds. */
+    @Test
+    void isExpectedToFailToWriteUntilTheHealAfterTheWholeSiteHasLostPower() {
+        startSite(1);
+        readListingWithStrandedDependency();
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND, FIRST_NODE);
+        cluster.runFor(5 * SECOND);
+
+        assertThat(putValue(FIRST_NODE, LISTING)).isEmpty();
+
+        cluster.runFor(40 * SECOND);
+        assertThat(putValue(FIRST_NODE, LISTING)).isPresent();
+    }
+
+    @Test
+    void readsWithOneNodeDownAfterTheRemoteRegistrarHasLostPowerAndWritesOnceTheNodeReturns() {
+        startSite(2);
+        Version written = putValue(FIRST_NODE, LISTING).orElseThrow();
+        // The nodes 1 and 2 leave a cap, and node 0 is the third registrar.
+        cluster.injectFault(NodeAction.POWER_LOSS, 90 * SECOND, 1, 2);
+        cluster.injectFault(NodeAction.KILL, 20 * SECOND, SECOND_NODE);
+        cluster.runFor(6 * SECOND);
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND, 0);
+        cluster.runFor(6 * SECOND);
+
+        assertThat(getVersion(FIRST_NODE, LISTING)).contains(written);
+
+        cluster.runFor(12 * SECOND);
+        assertThat(putValue(FIRST_NODE, LISTING)).isPresent();
+    }
+
+    /** Only the two read-only registrars confirm the read, and they restart before the third returns with its intact record. */
+    @Test
+    void keepsAStrandedDependencyThatWasReadUnderALeaseForReads() {
+        startSite(2);
+        assertThat(getValue(FIRST_NODE, LISTING)).isPresent();
+        cluster.injectFault(NodeAction.KILL, 25 * SECOND, SECOND_NODE);
+        ScriptedCluster.Session writer = cluster.openSession(3);
+        writer.getValue(MESSAGE);
+        cluster.cutLinks(60 * SECOND, 0, 1, 2);
+        cluster.runFor(3 * SECOND);
+        writer.putValue(MESSAGE);
+        cluster.injectFault(NodeAction.POWER_LOSS, 60 * SECOND, 1, 2);
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND, 0);
+        cluster.injectFault(NodeAction.KILL, SECOND, FIRST_NODE);
+        cluster.runFor(6 * SECOND);
+        Version listing = writer.putValue(LISTING);
+        cluster.runFor(6 * SECOND);
+        assertThat(getVersion(FIRST_NODE, LISTING)).contains(listing);
+
+        cluster.injectFault(NodeAction.KILL, SECOND, 0, FIRST_NODE);
+        cluster.runFor(15 * SECOND);
+
+        assertThat(getValue(SECOND_NODE, MESSAGE)).isEmpty();
+        assertThat(putValue(SECOND_NODE, LISTING)).isPresent();
+    }
+
+    @Test
+    void writesAfterTheNodesOfAnIdleSiteHaveLostPowerOneAtATimeInAnOutage() {
+        startSite(2);
+        assertThat(putValue(FIRST_NODE, LISTING)).isPresent();
+        cluster.injectFault(NodeAction.POWER_LOSS, 90 * SECOND, 1, 2);
+        cluster.runFor(8 * SECOND);
+
+        for (int nodeId : siteNodeIds) {
+            cluster.injectFault(NodeAction.POWER_LOSS, SECOND, nodeId);
+            cluster.runFor(6 * SECOND);
+        }
+
+        assertThat(putValue(FIRST_NODE, LISTING)).isPresent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void servesAfterARestartOnAStalledLog(boolean hasOutage) {
+        startSite(1);
+        Version written = putValue(FIRST_NODE, LISTING).orElseThrow();
+        if (hasOutage) {
+            cluster.injectFault(NodeAction.POWER_LOSS, 90 * SECOND, 1, 2);
+        }
+        cluster.injectFault(NodeAction.DISK_STALL, 90 * SECOND, FIRST_NODE);
+        cluster.runFor(3 * SECOND);
+
+        cluster.injectFault(NodeAction.KILL, SECOND, FIRST_NODE);
+        cluster.runFor(5 * SECOND);
+
+        assertThat(getVersion(FIRST_NODE, LISTING)).contains(written);
+        assertThat(putValue(FIRST_NODE, LISTING)).isPresent();
+    }
+
     @Test
     void refusesAStrandedDependencyAfterARollbackThatNoPeerExposes() {
         startSite(1);
@@ -395,6 +518,7 @@ class SiteSessionTest {
         for (int index = 0; index < 400; index++) {
             startCommand(
                     FIRST_NODE,
+                    Access.WRITE,
                     (CheckedSession checked, Callback<Version> callback) -> checked.putValue(LISTING, 0, callback));
             cluster.runFor(10 * MILLISECOND);
         }
@@ -643,7 +767,9 @@ class SiteSessionTest {
             for (int count = index < 100 ? 1 : 20; count > 0; count--) {
                 Key key = keys.get((index + count) % keys.size());
                 this.<Version>startCommand(
-                        FIRST_NODE + index % 2, (checked, callback) -> checked.putValue(key, 0, callback));
+                        FIRST_NODE + index % 2,
+                        Access.WRITE,
+                        (checked, callback) -> checked.putValue(key, 0, callback));
             }
             long latencyMicros =
                     measureMicros(() -> assertThat(getValue(7, LISTING)).isPresent());
@@ -743,7 +869,11 @@ class SiteSessionTest {
             }
         });
         session = new CheckedSiteSession(
-                cluster.getCluster(), cluster.testbed.ledger(), OperationListener.NONE, cluster.testbed.faults());
+                cluster.getCluster(),
+                cluster.testbed.ledger(),
+                OperationListener.NONE,
+                cluster.testbed.faults(),
+                SITE.id());
         client = new SimulatedClient(cluster.getCluster(), SITE, EngineConfig.DEFAULT.withRebindEnabled(false));
     }
 
@@ -761,7 +891,7 @@ class SiteSessionTest {
     }
 
     private Optional<Version> putValue(int nodeId, Key key) {
-        return runCommand(nodeId, (checked, callback) -> checked.putValue(key, 0, callback));
+        return runCommand(nodeId, Access.WRITE, (checked, callback) -> checked.putValue(key, 0, callback));
     }
 
     private Optional<Version> getVersion(int nodeId, Key key) {
@@ -769,32 +899,35 @@ class SiteSessionTest {
     }
 
     private Optional<ReadResult> getValue(int nodeId, Key key) {
-        return runCommand(nodeId, (checked, callback) -> checked.getValue(key, callback));
+        return runCommand(nodeId, Access.READ, (checked, callback) -> checked.getValue(key, callback));
     }
 
     /** Returns the result, or nothing if the command got an error. */
-    private <T> Optional<T> runCommand(int nodeId, BiConsumer<CheckedSession, Callback<T>> operation) {
-        List<Optional<T>> answers = startCommand(nodeId, operation);
+    private <T> Optional<T> runCommand(int nodeId, Access access, BiConsumer<CheckedSession, Callback<T>> operation) {
+        List<Optional<T>> answers = startCommand(nodeId, access, operation);
         cluster.runUntil(() -> !answers.isEmpty(), 20 * SECOND);
         return answers.getFirst();
     }
 
     /** Returns a list to which the answer will be added. */
-    private <T> List<Optional<T>> startCommand(int nodeId, BiConsumer<CheckedSession, Callback<T>> operation) {
+    private <T> List<Optional<T>> startCommand(
+            int nodeId, Access access, BiConsumer<CheckedSession, Callback<T>> operation) {
         var results = new ArrayList<T>();
         var answers = new ArrayList<Optional<T>>();
         session.runCommand(
                 cluster.getNode(nodeId),
                 client,
                 6 * SECOND,
-                (checked, onDone) -> operation.accept(
-                        checked,
-                        Callback.of(
-                                result -> {
-                                    results.add(result);
-                                    onDone.run();
-                                },
-                                _ -> onDone.run())),
+                () -> new CheckedSiteSession.Operation(
+                        access,
+                        (checked, onDone) -> operation.accept(
+                                checked,
+                                Callback.of(
+                                        result -> {
+                                            results.add(result);
+                                            onDone.run();
+                                        },
+                                        _ -> onDone.run()))),
                 refusal -> answers.add(refusal == null ? results.stream().findFirst() : Optional.empty()));
         return answers;
     }

@@ -6,6 +6,7 @@ import static io.causalkv.core.wire.ContextCodec.writeContext;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.Fields;
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
 
 /** A message between the lease holders and the registrars of one site's session. Any may be lost or overtaken. */
 public sealed interface SiteSessionMessage {
@@ -26,10 +27,18 @@ public sealed interface SiteSessionMessage {
      * @param incarnation a random number; within one incarnation, the past of a round covers those of earlier rounds
      * @param leaseStartMicros the {@code sentAtMicros} of the report from which the lease runs
      * @param confirmedSequence the newest report whose past is durable at the sender and known to all of its holders
-     * @param past covers everything that the sender has confirmed, or will confirm in {@code round}
+     * @param past covers everything that the sender has confirmed, or will confirm in {@code round}, apart from {@code lostPastBound}
+     * @param lostPastBound null, unless the sender has not recovered the past from before its start. It then covers all that
+     *     this past can have had, and the lease is for reads alone. It needs feature level 3
      */
     record Grant(
-            long leaseId, long leaseStartMicros, long confirmedSequence, long incarnation, long round, Context past)
+            long leaseId,
+            long leaseStartMicros,
+            long confirmedSequence,
+            long incarnation,
+            long round,
+            Context past,
+            @Nullable Context lostPastBound)
             implements SiteSessionMessage {}
 
     /** From a registrar that expects to grant the lease soon, after its recovery. */
@@ -59,15 +68,19 @@ public sealed interface SiteSessionMessage {
                                 .writeLong(report.sequence)
                                 .writeLong(report.acknowledgedRound),
                         report.past);
-            case Grant grant ->
+            case Grant grant -> {
                 writeContext(
-                        output.writeByte(2)
+                        output.writeByte(grant.lostPastBound == null ? 2 : 7)
                                 .writeLong(grant.leaseId)
                                 .writeLong(grant.leaseStartMicros)
                                 .writeLong(grant.confirmedSequence)
                                 .writeLong(grant.incarnation)
                                 .writeLong(grant.round),
                         grant.past);
+                if (grant.lostPastBound != null) {
+                    writeContext(output, grant.lostPastBound);
+                }
+            }
             case Release release -> output.writeByte(3).writeLong(release.leaseId);
             case Recovering _ -> output.writeByte(6);
             case PastRequest request -> output.writeByte(4).writeLong(request.requestId);
@@ -86,14 +99,15 @@ public sealed interface SiteSessionMessage {
         return switch (type) {
             case 1 ->
                 new Report(input.readLong(), input.readLong(), input.readLong(), input.readLong(), readContext(input));
-            case 2 ->
+            case 2, 7 ->
                 new Grant(
                         input.readLong(),
                         input.readLong(),
                         input.readLong(),
                         input.readLong(),
                         input.readLong(),
-                        readContext(input));
+                        readContext(input),
+                        type == 7 ? readContext(input) : null);
             case 3 -> new Release(input.readLong());
             case 4 -> new PastRequest(input.readLong());
             case 5 -> new PastReply(input.readLong(), input.readBoolean(), input.readInt(), readContext(input));

@@ -73,7 +73,7 @@ final class Guard {
             boolean matches = dot.isShardDot()
                     ? state.getMap().isDescendant(replica.getShard().id(), dot.getShardId())
                     : matchesLocator(dot, locator, locatorMask);
-            if (matches && !replica.holdsDot(dot)) {
+            if (matches && !replica.holdsDot(dot) && !isFenced(replica, dot)) {
                 missing = MissingWrites.addDot(missing, dot, true);
             }
         }
@@ -125,6 +125,15 @@ final class Guard {
             }
         }
         return extended;
+    }
+
+    /** Returns whether a fence proves that the replica has all writes for which {@code dot} stands, if that is a shard dot. */
+    private static boolean isFenced(Replica replica, Dot dot) {
+        OriginStream stream = replica.findStream(dot.origin());
+        return dot.isShardDot()
+                && stream != null
+                && stream.getGaps().isEmpty()
+                && dot.position() <= replica.getReadablePosition(stream);
     }
 
     private static boolean matchesLocator(Dot dot, long locator, long locatorMask) {

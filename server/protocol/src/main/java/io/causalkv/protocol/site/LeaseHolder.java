@@ -5,7 +5,10 @@ import static io.causalkv.core.Invariants.checkInvariant;
 import io.causalkv.core.context.Context;
 import io.causalkv.protocol.message.SiteSessionMessage;
 import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.site.SiteSession.Access;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A node's copy of its site's past, and its leases from one set of registrars. It exists while commands need it. */
 final class LeaseHolder {
@@ -32,6 +35,7 @@ final class LeaseHolder {
 
     // What a majority has granted.
     private long leaseEndMicros;
+    private long readLeaseEndMicros;
     private long confirmedSequence;
 
     LeaseHolder(SiteEnvironment environment, Registrars registrars, Context past) {
@@ -43,19 +47,38 @@ final class LeaseHolder {
         attemptStartMicros = node.getMonotonicMicros();
         registrarIds = registrars.nodeIds().stream().toArray();
         newestGrants = new SiteSessionMessage.Grant[registrarIds.length];
-        Arrays.fill(newestGrants, new SiteSessionMessage.Grant(leaseId, 0, 0, 0, 0, Context.EMPTY));
+        Arrays.fill(newestGrants, new SiteSessionMessage.Grant(leaseId, 0, 0, 0, 0, Context.EMPTY, null));
         leaseEndsMicros = new long[registrarIds.length];
         confirmedSequences = new long[registrarIds.length];
         sendRequiredReports();
     }
 
-    /** Returns the copy, which covers every answered command if {@link #hasLease}. */
+    /** Returns the copy, which covers every answered command under a lease for writes. */
     Context getPast() {
         return past;
     }
 
-    boolean hasLease() {
-        return node.getMonotonicMicros() < leaseEndMicros;
+    /** Returns a context that covers every answered command, or null without a lease for {@code access}. */
+    @Nullable
+    Context findPast(Access access) {
+        if (!hasLease(access)) {
+            return null;
+        }
+        if (hasLease(Access.WRITE)) {
+            return past;
+        }
+        Context bounded = environment.frontier().addGapDots(past);
+        for (int index = 0; index < registrarIds.length; index++) {
+            Context bound = newestGrants[index].lostPastBound();
+            if (bound != null && node.getMonotonicMicros() < leaseEndsMicros[index]) {
+                bounded = bounded.uniteWith(bound);
+            }
+        }
+        return bounded;
+    }
+
+    boolean hasLease(Access access) {
+        return node.getMonotonicMicros() < getLeaseEndMicros(access);
     }
 
     /** Counts the lease as missing only from now, because a registrar has returned and may soon grant it. */
@@ -64,8 +87,8 @@ final class LeaseHolder {
     }
 
     /** Returns since when a holder without a lease has tried to get one. */
-    long getLeaseMissingSinceMicros() {
-        return Math.max(attemptStartMicros, leaseEndMicros);
+    long getLeaseMissingSinceMicros(Access access) {
+        return Math.max(attemptStartMicros, getLeaseEndMicros(access));
     }
 
     long getConfirmedSequence() {
@@ -104,6 +127,9 @@ final class LeaseHolder {
             setPast(environment.applyChange(past, continues ? previous.past() : Context.EMPTY, grant.past()));
             newestGrants[index] = grant;
             sendReport(index);
+        } else if (grant.round() == previous.round()) {
+            // The bound shrinks as nodes return.
+            newestGrants[index] = grant;
         }
         if (!continues) {
             // A confirmation counts only under a lease of the same incarnation, since the next may have lost it.
@@ -113,13 +139,14 @@ final class LeaseHolder {
         leaseEndsMicros[index] =
                 Math.max(leaseEndsMicros[index], grant.leaseStartMicros() + environment.getLeaseMicros());
         confirmedSequences[index] = Math.max(confirmedSequences[index], grant.confirmedSequence());
-        leaseEndMicros = findMajorityValue(leaseEndsMicros);
+        readLeaseEndMicros = findMajorityValue(other -> leaseEndsMicros[other]);
+        leaseEndMicros =
+                findMajorityValue(other -> newestGrants[other].lostPastBound() == null ? leaseEndsMicros[other] : 0);
         node.host().clock().refreshMonotonicClock();
-        long[] validSequences = new long[registrarIds.length];
-        Arrays.setAll(
-                validSequences,
-                other -> node.getMonotonicMicros() < leaseEndsMicros[other] ? confirmedSequences[other] : 0);
-        confirmedSequence = Math.max(confirmedSequence, findMajorityValue(validSequences));
+        confirmedSequence = Math.max(
+                confirmedSequence,
+                findMajorityValue(
+                        other -> node.getMonotonicMicros() < leaseEndsMicros[other] ? confirmedSequences[other] : 0));
     }
 
     /** Begins a tick, before its proposals. */
@@ -131,7 +158,7 @@ final class LeaseHolder {
     void sendPeriodicReports() {
         tickReportCount = 0;
         sendRequiredReports();
-        long intervalMicros = hasLease() && confirmedSequence >= requiredSequence
+        long intervalMicros = hasLease(Access.READ) && confirmedSequence >= requiredSequence
                 ? environment.getRenewalIntervalMicros()
                 : environment.getResendIntervalMicros();
         if (node.getMonotonicMicros() - reportedAtMicros >= intervalMicros) {
@@ -144,6 +171,10 @@ final class LeaseHolder {
         for (int registrarId : registrarIds) {
             environment.sendMessage(registrarId, registrars, new SiteSessionMessage.Release(leaseId));
         }
+    }
+
+    private long getLeaseEndMicros(Access access) {
+        return access == Access.READ ? readLeaseEndMicros : leaseEndMicros;
     }
 
     private void setPast(Context newPast) {
@@ -170,9 +201,10 @@ final class LeaseHolder {
                         leaseId, node.getMonotonicMicros(), sequence, newestGrants[index].round(), past));
     }
 
-    /** Returns the highest value that a majority of {@code values} has reached. */
-    private long findMajorityValue(long[] values) {
-        long[] sorted = values.clone();
+    /** Returns the highest value that a majority of the registrars has reached. */
+    private long findMajorityValue(IntToLongFunction valueByIndex) {
+        long[] sorted = new long[registrarIds.length];
+        Arrays.setAll(sorted, valueByIndex);
         Arrays.sort(sorted);
         return sorted[sorted.length - registrars.getMajorityCount()];
     }

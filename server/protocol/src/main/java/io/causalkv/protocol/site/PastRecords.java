@@ -1,6 +1,7 @@
 package io.causalkv.protocol.site;
 
 import io.causalkv.core.context.Context;
+import io.causalkv.protocol.frontier.FrontierTracker;
 import io.causalkv.protocol.host.SitePastMirror;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.node.LocalNode;
@@ -21,7 +22,7 @@ final class PastRecords {
     /** At a lower level, each upgraded node would count as rebooted. */
     private static final int IMAGE_FEATURE_LEVEL = 3;
 
-    /** A call of {@link #savePast} that has not ended. */
+    /** A call of {@link #savePast} or {@link #savePartialPast} that has not ended. */
     private static final class Save {
         private final int siteId;
         private final Runnable onDurable;
@@ -37,6 +38,7 @@ final class PastRecords {
 
     private final LocalNode node;
     private final DiskVerifier verifier;
+    private final FrontierTracker tracker;
     /** The newest past that was handed to {@code mirror}, which may not be durable yet. */
     private final Map<Integer, Context> submittedPastsBySiteId = new HashMap<>();
 
@@ -46,7 +48,8 @@ final class PastRecords {
 
     private SitePastMirror mirror = SitePastMirror.NONE;
 
-    PastRecords(LocalNode node, DiskVerifier verifier) {
+    PastRecords(LocalNode node, DiskVerifier verifier, FrontierTracker tracker) {
+        this.tracker = tracker;
         this.node = node;
         this.verifier = verifier;
     }
@@ -66,7 +69,9 @@ final class PastRecords {
 
     /** Returns whether {@link #getPast} covers everything that this node has ever confirmed. */
     boolean isIntact(int siteId) {
-        return verifier.isVerified() && hasCurrentCopies(siteId);
+        // A stalled log cannot conclude the verification, but the peers' statuses still expose a rollback.
+        boolean isUnrefuted = SiteFrontier.isLogStalled(node) && tracker.isConnected() && verifier.allowsReads();
+        return (verifier.isVerified() || isUnrefuted) && hasCurrentCopies(siteId);
     }
 
     Context getPast(int siteId) {
@@ -103,10 +108,24 @@ final class PastRecords {
         });
     }
 
-    void handleTick() {
-        if (SiteFrontier.isLogStalled(node)) {
-            List.copyOf(pendingSaves).forEach(this::finishSave);
+    /**
+     * Saves what a registrar confirms before it has recovered. A record that is intact stays so, and no other becomes
+     * intact: the log is not written, and neither is a mirror that has no copy.
+     */
+    void savePartialPast(Registrars registrars, Context past, Runnable onDurable) {
+        var save = new Save(registrars.siteId(), onDurable);
+        save.deferred = true;
+        pendingSaves.add(save);
+        if (mirror.findPast(save.siteId) == null && !submittedPastsBySiteId.containsKey(save.siteId)) {
+            save.mirrored = true;
         } else {
+            mirrorPast(registrars, past, () -> save.mirrored = true);
+        }
+    }
+
+    void handleTick() {
+        List.copyOf(pendingSaves).forEach(this::finishSave);
+        if (!SiteFrontier.isLogStalled(node)) {
             deferredRecordsBySiteId.values().forEach(node.commits()::stageRecord);
             deferredRecordsBySiteId.clear();
         }
@@ -143,7 +162,7 @@ final class PastRecords {
     }
 
     /** A recovery adds a frontier to the past that is above every position from before the start. */
-    boolean mayBeFromImage(int siteId) {
+    private boolean mayBeFromImage(int siteId) {
         LogRecord.SitePastAdvanced logged = node.state().findSitePast(siteId);
         long unverifiedMicros = node.disk().getUnverifiedTimeMicros();
         return unverifiedMicros > 0

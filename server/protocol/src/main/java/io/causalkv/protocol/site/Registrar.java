@@ -5,7 +5,6 @@ import io.causalkv.protocol.message.SiteSessionMessage;
 import io.causalkv.protocol.node.LocalNode;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Records the session of one site, and grants leases on it.
@@ -50,14 +49,26 @@ final class Registrar {
         FINISHED
     }
 
+    private enum Phase {
+        RECOVERING,
+        /** The recovery lacks only the past. Rounds run, and their leases are for reads alone. */
+        READ_ONLY,
+        RECOVERED,
+        STOPPED
+    }
+
     private final SiteEnvironment environment;
     private final LocalNode node;
     private final Registrars registrars;
     private final long incarnation;
     private final Map<Long, Lease> leasesById = new TreeMap<>();
-    private @Nullable RegistrarRecovery recovery;
+    private final RegistrarRecovery recovery;
+    private Phase phase = Phase.RECOVERING;
     private Context past;
     private Context roundPast = Context.EMPTY;
+    /** Whether {@code roundPast} includes the recovered past. */
+    private boolean isRoundRecovered;
+
     private RoundState roundState = RoundState.FINISHED;
     /** Starts at the random {@code incarnation}, so that no acknowledgment to an earlier one counts. */
     private long round;
@@ -80,13 +91,17 @@ final class Registrar {
         return saved;
     }
 
-    private boolean isRecovered() {
-        return recovery == null;
+    private boolean isVoting() {
+        return phase == Phase.READ_ONLY || phase == Phase.RECOVERED;
+    }
+
+    private boolean isRecovering() {
+        return phase == Phase.RECOVERING || phase == Phase.READ_ONLY;
     }
 
     void handleReport(int holderId, SiteSessionMessage.Report report) {
         long nowMicros = node.getMonotonicMicros();
-        if (recovery != null && (!leasesById.containsKey(report.leaseId()) || recovery.isWithinNormalDuration())) {
+        if (isRecovering() && (!leasesById.containsKey(report.leaseId()) || recovery.isWithinNormalDuration())) {
             environment.sendMessage(holderId, registrars, new SiteSessionMessage.Recovering());
         }
         Lease lease = leasesById.computeIfAbsent(report.leaseId(), id -> new Lease(id, holderId));
@@ -106,7 +121,7 @@ final class Registrar {
             lease.startMicros = report.sentAtMicros();
             lease.endMicros = nowMicros + environment.getGrantedLeaseMicros();
         }
-        if (isRecovered() && past.equals(roundPast)) {
+        if (isVoting() && past.equals(roundPast)) {
             lease.roundSequence = report.sequence();
             if (roundState == RoundState.FINISHED) {
                 confirmRoundSequence(lease);
@@ -124,7 +139,7 @@ final class Registrar {
 
     void handlePastReply(int senderId, SiteSessionMessage.PastReply reply) {
         past = environment.unitePasts(past, reply.past());
-        if (recovery != null) {
+        if (isRecovering()) {
             recovery.handleReply(senderId, reply);
         }
         advanceRounds();
@@ -133,34 +148,46 @@ final class Registrar {
     /** Ends the registrar's part, at the end of its term. It confirms and logs nothing more. */
     void stopRegistrar() {
         leasesById.clear();
-        roundPast = past;
+        phase = Phase.STOPPED;
     }
 
     void handleTick() {
         tickRoundCount = 0;
-        if (recovery != null || !leasesById.isEmpty()) {
+        if (isRecovering() || !leasesById.isEmpty()) {
             long expiredBeforeMicros = node.getMonotonicMicros() - environment.getGrantedLeaseMicros();
             leasesById.values().removeIf(lease -> lease.reportedAtMicros < expiredBeforeMicros);
             advanceRounds();
         }
     }
 
+    private void advanceRecovery() {
+        recovery.sendDueRequests(!leasesById.isEmpty());
+        boolean isComplete = recovery.advanceRecovery();
+        // A past with a higher epoch shows that this node has forgotten a map, which may have ended the term.
+        if (past.getEpoch() > node.getMap().getEpoch()) {
+            return;
+        }
+        if (isComplete) {
+            phase = Phase.RECOVERED;
+            past = environment.unitePasts(past, environment.frontier().getLimits());
+        } else if (!leasesById.isEmpty() && recovery.canGrantReadLeases()) {
+            phase = Phase.READ_ONLY;
+        }
+    }
+
     private void advanceRounds() {
-        if (recovery != null) {
-            recovery.sendDueRequests(!leasesById.isEmpty());
-            // A past with a higher epoch shows that this node has forgotten a map, which may have ended the term.
-            if (!recovery.advanceRecovery() || past.getEpoch() > node.getMap().getEpoch()) {
-                return;
-            }
-            recovery = null;
-            past = environment.unitePasts(past, node.state().getFrontier());
+        if (isRecovering()) {
+            advanceRecovery();
+        }
+        if (!isVoting()) {
+            return;
         }
         boolean finishes = roundState == RoundState.AWAITING_HOLDERS && !isAwaitingHolder();
         if (finishes) {
             finishRound();
         }
         boolean starts = roundState == RoundState.FINISHED
-                && !past.equals(roundPast)
+                && (!past.equals(roundPast) || (phase == Phase.RECOVERED && !isRoundRecovered))
                 && tickRoundCount < registrars.getBroadcastsPerTick();
         if (starts) {
             startRound();
@@ -179,18 +206,25 @@ final class Registrar {
         round++;
         tickRoundCount++;
         roundPast = past;
+        isRoundRecovered = phase == Phase.RECOVERED;
         roundState = RoundState.LOGGING;
         for (Lease lease : leasesById.values()) {
             lease.awaitedUntilMicros = lease.endMicros;
             lease.roundSequence = lease.reportedSequence;
             lease.grantOutdated = true;
         }
-        environment.records().savePast(registrars, roundPast, () -> {
-            roundState = RoundState.AWAITING_HOLDERS;
-            saved = true;
-            advanceRounds();
-            environment.localDelivery().run();
-        });
+        if (isRoundRecovered) {
+            environment.records().savePast(registrars, roundPast, this::handleRoundSaved);
+        } else {
+            environment.records().savePartialPast(registrars, roundPast, this::handleRoundSaved);
+        }
+    }
+
+    private void handleRoundSaved() {
+        roundState = RoundState.AWAITING_HOLDERS;
+        saved = isRoundRecovered;
+        advanceRounds();
+        environment.localDelivery().run();
     }
 
     private void finishRound() {
@@ -207,14 +241,24 @@ final class Registrar {
     }
 
     private void sendOutdatedGrant(Lease lease) {
-        if (lease.grantOutdated && isRecovered()) {
+        if (!lease.grantOutdated || !isVoting()) {
+            return;
+        }
+        Context lostPastBound = isRoundRecovered ? null : recovery.findLostPastBound();
+        if (isRoundRecovered || lostPastBound != null) {
             lease.grantOutdated = false;
             lease.nextResendMicros = node.getMonotonicMicros() + environment.getResendIntervalMicros();
             environment.sendMessage(
                     lease.holderId,
                     registrars,
                     new SiteSessionMessage.Grant(
-                            lease.id, lease.startMicros, lease.confirmedSequence, incarnation, round, roundPast));
+                            lease.id,
+                            lease.startMicros,
+                            lease.confirmedSequence,
+                            incarnation,
+                            round,
+                            roundPast,
+                            lostPastBound));
         }
     }
 }

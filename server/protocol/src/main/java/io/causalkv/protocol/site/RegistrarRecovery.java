@@ -1,6 +1,7 @@
 package io.causalkv.protocol.site;
 
 import io.causalkv.core.context.Context;
+import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.RegistrarTerm;
 import io.causalkv.protocol.message.SiteSessionMessage;
@@ -8,6 +9,7 @@ import io.causalkv.protocol.node.LocalNode;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +21,15 @@ import org.jspecify.annotations.Nullable;
  *   <li>the frontier's timestamp has passed every position from before, and it has the newest map that it has heard of;
  *   <li>it has the past of an intact member of every majority, or else the frontier covers every earlier write.
  * </ul>
+ *
+ * <p>While only the past is missing, the registrar grants leases for reads, under {@link #findLostPastBound}.
  */
 final class RegistrarRecovery {
+    private static final int READ_LEASE_FEATURE_LEVEL = 3;
+
+    /** Every read under a bound carries its dots. */
+    private static final int MAX_BOUND_DOTS = 1024;
+
     private final SiteEnvironment environment;
     private final LocalNode node;
     private final Registrars registrars;
@@ -72,7 +81,10 @@ final class RegistrarRecovery {
      * leases, after which no holder completes a majority with a confirmation that this node has forgotten.
      */
     void sendDueRequests(boolean hasHolders) {
-        if (node.getMonotonicMicros() >= nextRequestMicros && (hasHolders || needsEarlierTerms())) {
+        // An idle site must ask too if the frontier does not suffice, or restarts of one node at a time would leave no
+        // intact record.
+        boolean needsRecords = hasHolders || needsEarlierTerms() || cappedOrigins != null;
+        if (node.getMonotonicMicros() >= nextRequestMicros && needsRecords) {
             nextRequestMicros = node.getMonotonicMicros() + environment.getResendIntervalMicros();
             listMemberIds()
                     .filter(id -> id != node.id())
@@ -83,11 +95,37 @@ final class RegistrarRecovery {
 
     /** Returns whether the recovery is complete. Call it in every tick. */
     boolean advanceRecovery() {
-        return haveEarlierTermsEnded()
-                && node.getMonotonicMicros() - startMicros >= environment.getGrantedLeaseMicros()
-                && node.state().getFrontier().getTimestamp() >= getMaxPositionAt(startMicros)
-                && environment.maps().hasNewestKnownMap()
-                && (hasPastOfEveryMajority() || isPastCoveredByFrontier());
+        return lacksOnlyPast() && (hasPastOfEveryMajority() || isPastCoveredByFrontier());
+    }
+
+    /** Returns whether the registrar should vote without the past, because the recovery may last as long as an outage. */
+    boolean canGrantReadLeases() {
+        return node.getMap().getProperties().featureLevel() >= READ_LEASE_FEATURE_LEVEL
+                && lacksOnlyPast()
+                && cappedOrigins != null
+                && !isWithinNormalDuration();
+    }
+
+    /**
+     * Returns a context that covers every write that the unrecovered past can have had, or null if it is unknown or too
+     * large. Only the replicas of shards whose streams have stopped, or have a gap, refuse it. A capped origin may have a gap that this node does not
+     * know yet, which a limit would pass and a shard dot does not.
+     */
+    @Nullable
+    Context findLostPastBound() {
+        NodeSet capped = cappedOrigins;
+        if (capped == null) {
+            return null;
+        }
+        long maxLostPosition = getMaxLostPosition();
+        Stream<Dot> cappedDots = node.getMap().getShards().stream()
+                .flatMap(shard -> shard.members().stream()
+                        .filter(member -> member.hasStream() && capped.contains(member.nodeId()))
+                        .map(member -> Dot.forShard(member.nodeId(), maxLostPosition, shard.id())));
+        Dot[] dots = Stream.concat(cappedDots, streamGapDots(maxLostPosition)).toArray(Dot[]::new);
+        return dots.length > MAX_BOUND_DOTS
+                ? null
+                : Context.of(node.getMap().getEpoch(), maxLostPosition).addDots(dots);
     }
 
     /** Returns whether the waits that a recovery has even in a healthy cluster are still running. */
@@ -96,6 +134,13 @@ final class RegistrarRecovery {
                 && !hasSilentRunningMajority()
                 && node.clock().getTimeMicros() - environment.getLeaseMicros() < getMaxLostPosition();
         return awaitsTime || node.getMonotonicMicros() < gapsDueMicros;
+    }
+
+    private boolean lacksOnlyPast() {
+        return haveEarlierTermsEnded()
+                && node.getMonotonicMicros() - startMicros >= environment.getGrantedLeaseMicros()
+                && environment.frontier().getLimits().getTimestamp() >= getMaxPositionAt(startMicros)
+                && environment.maps().hasNewestKnownMap();
     }
 
     private void dropTermsBefore(int termEpoch) {
@@ -163,7 +208,7 @@ final class RegistrarRecovery {
      * time below the positions on those disks. A gap may hide a write that only a lost dot named.
      */
     private boolean isPastCoveredByFrontier() {
-        Context frontier = node.state().getFrontier();
+        Context frontier = environment.frontier().getLimits();
         long maxLostPosition = getMaxLostPosition();
         if (frontier.getTimestamp() < maxLostPosition) {
             cappedOrigins = null;
@@ -176,9 +221,15 @@ final class RegistrarRecovery {
         cappedOrigins = cappedOrigins == null ? capped : cappedOrigins.intersectWith(capped);
         return cappedOrigins.isEmpty()
                 && frontier.containsLimits(Context.of(0, maxLostPosition))
-                && node.state().getGaps().listOriginGaps().stream()
-                        .flatMap(gaps -> gaps.openRanges().stream())
-                        .noneMatch(range -> range.start() < maxLostPosition);
+                && streamGapDots(maxLostPosition).findAny().isEmpty();
+    }
+
+    /** Returns a shard dot for each open gap that starts below {@code position}. */
+    private Stream<Dot> streamGapDots(long position) {
+        return environment.frontier().getGaps().listOriginGaps().stream()
+                .flatMap(gaps -> gaps.openRanges().stream()
+                        .filter(range -> range.start() < position)
+                        .map(range -> range.toShardDot(gaps.origin())));
     }
 
     /** Returns a bound on the positions in the past that this registrar must recover. */

@@ -8,11 +8,13 @@ import io.causalkv.core.map.RegistrarTerm;
 import io.causalkv.protocol.message.SiteSessionMessage;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.request.Refusal;
+import io.causalkv.protocol.site.SiteSession.Access;
 import io.causalkv.protocol.site.SiteSession.Listener;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +33,7 @@ final class SiteCommands {
     /** How many lease durations a command waits. A failure delays both leases and the frontier by less. */
     private static final int WAIT_LEASE_COUNT = 5;
 
-    private record LeaseWaiter(long startMicros, Listener listener) {}
+    private record LeaseWaiter(Access access, long startMicros, Listener listener) {}
 
     private record Result(Context context, long versionFloor, long deadlineMicros, Listener listener) {}
 
@@ -39,7 +41,8 @@ final class SiteCommands {
 
     private final SiteEnvironment environment;
     private final LocalNode node;
-    private final Queue<LeaseWaiter> leaseWaiters = new ArrayDeque<>();
+    private final Queue<LeaseWaiter> readWaiters = new ArrayDeque<>();
+    private final Queue<LeaseWaiter> writeWaiters = new ArrayDeque<>();
     private final Queue<Result> uncoveredResults = new ArrayDeque<>();
     private final Queue<Proposal> proposals = new ArrayDeque<>();
     /** The dots that this node has added to the past and that the frontier has yet to cover. */
@@ -68,9 +71,9 @@ final class SiteCommands {
     }
 
     @Nullable
-    Context findPast() {
+    Context findPast(Access access) {
         usedAtMicros = node.getMonotonicMicros();
-        return holder != null && holder.hasLease() ? holder.getPast() : null;
+        return holder == null ? null : holder.findPast(access);
     }
 
     private boolean isShared(Context context, long versionFloor) {
@@ -78,9 +81,10 @@ final class SiteCommands {
                 && confirmedPast.uniteWith(context).equals(confirmedPast);
     }
 
-    void awaitLease(Listener listener) {
+    void awaitLease(Access access, Listener listener) {
         useHolder();
-        leaseWaiters.add(new LeaseWaiter(node.getMonotonicMicros(), listener));
+        (access == Access.READ ? readWaiters : writeWaiters)
+                .add(new LeaseWaiter(access, node.getMonotonicMicros(), listener));
         finishCommands();
     }
 
@@ -126,7 +130,8 @@ final class SiteCommands {
 
     /** Fails all commands, because the node has left the map. */
     void failCommands(Refusal refusal) {
-        leaseWaiters.forEach(waiter -> waiter.listener.handleOutcome(refusal));
+        Stream.concat(readWaiters.stream(), writeWaiters.stream())
+                .forEach(waiter -> waiter.listener.handleOutcome(refusal));
         uncoveredResults.forEach(result -> result.listener.handleOutcome(refusal));
         proposals.forEach(proposal -> proposal.result.listener.handleOutcome(refusal));
     }
@@ -136,7 +141,7 @@ final class SiteCommands {
         if (current == null) {
             return;
         }
-        if (!(leaseWaiters.isEmpty() && uncoveredResults.isEmpty() && proposals.isEmpty())) {
+        if (!(readWaiters.isEmpty() && writeWaiters.isEmpty() && uncoveredResults.isEmpty() && proposals.isEmpty())) {
             usedAtMicros = node.getMonotonicMicros();
         } else if (node.getMonotonicMicros() - usedAtMicros > IDLE_LEASE_COUNT * environment.getLeaseMicros()) {
             current.releaseLeases();
@@ -196,15 +201,13 @@ final class SiteCommands {
 
     private void finishCommands() {
         LeaseHolder current = holder;
-        long nowMicros = node.getMonotonicMicros();
-        while (current != null && !leaseWaiters.isEmpty()) {
-            boolean leased = current.hasLease();
-            if (!leased && nowMicros < computeDeadline(leaseWaiters.element(), current)) {
-                break;
-            }
-            leaseWaiters.remove().listener.handleOutcome(leased ? null : refuseWithoutMajority());
+        if (current == null) {
+            return;
         }
-        while (current != null && !proposals.isEmpty()) {
+        finishWaiters(readWaiters, current);
+        finishWaiters(writeWaiters, current);
+        long nowMicros = node.getMonotonicMicros();
+        while (!proposals.isEmpty()) {
             Proposal proposal = proposals.element();
             boolean confirmed = proposal.sequence <= current.getConfirmedSequence();
             if (confirmed) {
@@ -216,10 +219,20 @@ final class SiteCommands {
         }
     }
 
+    private void finishWaiters(Queue<LeaseWaiter> waiters, LeaseHolder current) {
+        while (!waiters.isEmpty()) {
+            boolean leased = current.hasLease(waiters.element().access);
+            if (!leased && node.getMonotonicMicros() < computeDeadline(waiters.element(), current)) {
+                break;
+            }
+            waiters.remove().listener.handleOutcome(leased ? null : refuseWithoutMajority());
+        }
+    }
+
     /** Once a lease has been missing for the whole wait, a command fails after one more attempt to get it. */
     private long computeDeadline(LeaseWaiter waiter, LeaseHolder current) {
         return Math.max(
-                Math.min(current.getLeaseMissingSinceMicros(), waiter.startMicros) + getWaitMicros(),
+                Math.min(current.getLeaseMissingSinceMicros(waiter.access), waiter.startMicros) + getWaitMicros(),
                 waiter.startMicros + environment.getResendIntervalMicros());
     }
 

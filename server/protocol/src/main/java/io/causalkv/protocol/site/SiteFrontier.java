@@ -4,6 +4,7 @@ import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.protocol.frontier.FrontierTracker;
+import io.causalkv.protocol.message.GapTable;
 import io.causalkv.protocol.message.UnverifiedLimits;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.outage.ContextCompactor;
@@ -25,6 +26,11 @@ record SiteFrontier(LocalNode node, FrontierTracker tracker, ContextCompactor co
                 ? logged.uniteWith(
                         node.gaps().getTable().getUnverifiedLimits().lowerFrontier(tracker.getHeardFrontier()))
                 : logged;
+    }
+
+    /** Returns the gaps that belong to {@link #getLimits}. */
+    GapTable getGaps() {
+        return isLogStalled(node) ? node.gaps().getTable() : node.state().getGaps();
     }
 
     /** Returns the members of shards that do not bound the frontier, or none if this node is isolated. */

@@ -34,6 +34,14 @@ public final class SiteSession {
         void handleOutcome(@Nullable Refusal refusal);
     }
 
+    /** What a command does with the site's past. */
+    public enum Access {
+        /** It only reads under the past, so an upper bound suffices while the registrars cannot recover it. */
+        READ,
+        /** A write or a token depends on the past. A bound would hide such a write, and make its readers be refused whole shards. */
+        WRITE
+    }
+
     /** The current registrars of a site, which this node has known since {@code adoptedAtMicros}. */
     private record Term(Registrars registrars, long adoptedAtMicros) {}
 
@@ -55,7 +63,7 @@ public final class SiteSession {
             MapExchange maps,
             FrontierTracker tracker) {
         this.node = node;
-        records = new PastRecords(node, verifier);
+        records = new PastRecords(node, verifier, tracker);
         environment = new SiteEnvironment(
                 node,
                 new SiteFrontier(node, tracker, compactor, coverage),
@@ -71,19 +79,19 @@ public final class SiteSession {
     }
 
     /**
-     * Returns a context that covers every command that the site has answered, or null if the node has no lease. The
+     * Returns a context that covers every command that the site has answered, or null if the node has no lease for {@code access}. The
      * host's monotonic time must have been read after the command arrived.
      */
-    public @Nullable Context findPast() {
-        return commands == null ? null : commands.findPast();
+    public @Nullable Context findPast(Access access) {
+        return commands == null ? null : commands.findPast(access);
     }
 
     /** Reports when {@link #findPast} should be tried again. */
-    public void awaitLease(Listener listener) {
+    public void awaitLease(Access access, Listener listener) {
         if (commands == null) {
             listener.handleOutcome(refuseOutsideMap());
         } else {
-            commands.awaitLease(listener);
+            commands.awaitLease(access, listener);
             deliverLocalMessages();
         }
     }
@@ -99,14 +107,6 @@ public final class SiteSession {
             commands.shareResult(context, versionFloor, listener);
             deliverLocalMessages();
         }
-    }
-
-    /** Returns whether this node's record of the site is from before a reboot, and a cap or a gap keeps the frontier from replacing it. */
-    public boolean isRecordUnverifiable(int siteId) {
-        return records.mayBeFromImage(siteId)
-                && (node.state().getFrontier().getCapCount() > 0
-                        || node.state().getGaps().listOriginGaps().stream()
-                                .anyMatch(gaps -> !gaps.openRanges().isEmpty()));
     }
 
     public void handleMessage(int senderId, PeerMessage.SiteSession message) {

@@ -61,6 +61,7 @@ public final class SimulatedNode {
     private @Nullable NodeProcess process;
     private int stopCount = 1;
     private int startCount;
+    private int rebootCount;
     private int pauseCount;
     private long sentMessageCount;
     private long minCompletePosition;
@@ -165,6 +166,12 @@ public final class SimulatedNode {
     /** Discards what the stopped node has left in the machine's memory, as a reboot does. */
     public void clearMemory() {
         volatileCounter = null;
+        rebootCount++;
+    }
+
+    /** Returns how often the machine has lost its memory, or has been restored from an image. */
+    public int getRebootCount() {
+        return rebootCount;
     }
 
     /** Undoes one {@link #killNode} or {@link #cutPower}. */
@@ -360,6 +367,7 @@ public final class SimulatedNode {
     public void restoreBackupWithoutReboot() {
         replaceDisk(Objects.requireNonNull(backup, "backup").copyDisk());
         if (hostImage != null) {
+            rebootCount++;
             hostRecord = hostImage.record();
             batchCounter = hostImage.counter();
             mirroredPasts.clear();

@@ -5,11 +5,11 @@ import io.causalkv.client.model.Failure;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
-import io.causalkv.core.context.NodeSet;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.request.Refusal;
 import io.causalkv.protocol.site.Registrars;
 import io.causalkv.protocol.site.SiteSession;
+import io.causalkv.protocol.site.SiteSession.Access;
 import io.causalkv.simulator.host.SimulatedClient;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
@@ -17,6 +17,7 @@ import io.causalkv.simulator.runtime.Environment;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * the steps of {@link SiteSession} at one node, and is checked against the past at the time when its client sent it.
  */
 public final class CheckedSiteSession {
+    /** What a command does. {@code body} starts it, and calls its second argument at the end. */
+    public record Operation(Access access, BiConsumer<CheckedSession, Runnable> body) {}
+
     private static final Refusal NO_ANSWER = new Refusal(ErrorCode.UNREACHABLE, "the node has not answered", false);
 
     private final SimulatedCluster cluster;
@@ -32,11 +36,13 @@ public final class CheckedSiteSession {
     private final OperationListener listener;
     private final FaultHistory faults;
     private final CausalPast sitePast;
+    private final RebootedRegistrars rebootedRegistrars;
     private int commandCount;
 
     /** Availability is judged at healthy nodes, unless {@code listener} is {@link OperationListener#NONE}. */
     public CheckedSiteSession(
-            SimulatedCluster cluster, WriteLedger ledger, OperationListener listener, FaultHistory faults) {
+            SimulatedCluster cluster, WriteLedger ledger, OperationListener listener, FaultHistory faults, int siteId) {
+        rebootedRegistrars = new RebootedRegistrars(cluster, faults, siteId);
         this.faults = faults;
         this.cluster = cluster;
         this.ledger = ledger;
@@ -49,16 +55,16 @@ public final class CheckedSiteSession {
      * Sends a command to {@code node}, which executes it with the engine of {@code client}.
      *
      * @param timeoutMicros how long the sender waits for the node, before and after the operation
-     * @param operation starts an operation, and calls its second argument at the end
+     * @param operationSupplier is called once, when the node has a lease for reads
      * @param onAnswer gets null if the operation's outcome was passed on, whether that is a success or not
      */
     public void runCommand(
             SimulatedNode node,
             SimulatedClient client,
             long timeoutMicros,
-            BiConsumer<CheckedSession, Runnable> operation,
+            Supplier<Operation> operationSupplier,
             SiteSession.Listener onAnswer) {
-        new Command(node, client, timeoutMicros, operation, onAnswer).sendCommand();
+        new Command(node, client, timeoutMicros, operationSupplier, onAnswer).sendCommand();
     }
 
     private enum Phase {
@@ -72,35 +78,39 @@ public final class CheckedSiteSession {
         private final SimulatedNode node;
         private final SimulatedClient client;
         private final long timeoutMicros;
-        private final BiConsumer<CheckedSession, Runnable> operation;
+        private final Supplier<Operation> operationSupplier;
         private final SiteSession.Listener onAnswer;
         private final CausalPast past = sitePast.copyPast();
         private final long startMicros = environment.getNowMicros();
         private final String name;
         private final @Nullable ProtocolNode process;
-        private final NodeSet initiallyUnverifiableIds;
+        private @Nullable Operation operation;
         private Phase phase = Phase.LEASING;
 
         Command(
                 SimulatedNode node,
                 SimulatedClient client,
                 long timeoutMicros,
-                BiConsumer<CheckedSession, Runnable> operation,
+                Supplier<Operation> operationSupplier,
                 SiteSession.Listener onAnswer) {
             this.node = node;
             this.client = client;
             this.timeoutMicros = timeoutMicros;
-            this.operation = operation;
+            this.operationSupplier = operationSupplier;
             this.onAnswer = onAnswer;
             name = "site-command" + commandCount++ + "/" + node;
             process = node.isRunning() ? node.getProtocol() : null;
-            initiallyUnverifiableIds = findUnverifiableIds();
         }
 
         @Override
         public void handleReadFailed(
                 long readStartMicros, List<Key> keys, CausalPast readPast, Context token, Failure failure) {
-            if (faults.isHealthy(node)) {
+            // The past that the registrars may have lost can have had any write of a replica that is down.
+            boolean mayNeedLostPast = !rebootedRegistrars.hasTrustedMajority()
+                    && !keys.stream()
+                            .flatMap(key -> cluster.getReplicas(key).stream())
+                            .allMatch(faults::isHealthy);
+            if (faults.isHealthy(node) && !mayNeedLostPast) {
                 listener.handleReadFailed(readStartMicros, keys, readPast, token, failure);
             }
         }
@@ -125,23 +135,30 @@ public final class CheckedSiteSession {
             if (phase == Phase.ENDED) {
                 return;
             }
-            Context context = session.findPast();
-            if (context == null) {
-                session.awaitLease(refusal -> environment.events().scheduleAfter(0, () -> {
-                    if (refusal == null) {
-                        runAtNode(this::startOperation);
-                    } else {
-                        endCommand(refusal);
-                    }
-                }));
+            if (operation == null && session.findPast(Access.READ) != null) {
+                operation = operationSupplier.get();
+            }
+            Context context = session.findPast(getAccess());
+            if (operation == null || context == null) {
+                session.awaitLease(
+                        getAccess(),
+                        refusal -> environment.events().scheduleAfter(0, () -> {
+                            if (refusal == null) {
+                                runAtNode(this::startOperation);
+                            } else {
+                                endCommand(refusal);
+                            }
+                        }));
                 return;
             }
             phase = Phase.EXECUTING;
             environment.counters().recordSample("site_session.dots", context.getDotCount());
             var state = SessionState.createStable(context, 0);
-            operation.accept(
-                    new CheckedSession(name, cluster, ledger, this, client, state, past),
-                    () -> awaitNode(Phase.SHARING, current -> shareResult(current, state)));
+            operation
+                    .body()
+                    .accept(
+                            new CheckedSession(name, cluster, ledger, this, client, state, past),
+                            () -> awaitNode(Phase.SHARING, current -> shareResult(current, state)));
         }
 
         private void shareResult(SiteSession session, SessionState state) {
@@ -184,28 +201,17 @@ public final class CheckedSiteSession {
             }
         }
 
-        /** Returns the nodes that have rebooted during an outage. They cannot rule out an image of their machine. */
-        private NodeSet findUnverifiableIds() {
-            int siteId = node.getEndpoint().siteId();
-            return NodeSet.of(cluster.getNodes().stream()
-                    .filter(other -> other.isRunning()
-                            && other.getProtocol().getSiteSession().isRecordUnverifiable(siteId))
-                    .mapToInt(SimulatedNode::getId)
-                    .toArray());
+        private Access getAccess() {
+            return operation == null ? Access.READ : operation.access();
         }
 
         private boolean mustBeAnswered() {
             Registrars registrars =
                     Registrars.selectFor(cluster.getMap(), node.getEndpoint().siteId());
-            NodeSet unverifiableIds = initiallyUnverifiableIds.uniteWith(findUnverifiableIds());
-            long healthyCount = registrars.nodeIds().stream()
-                    .mapToObj(cluster::getNode)
-                    .filter(faults::isHealthy)
-                    .filter(registrar -> !unverifiableIds.contains(registrar.getId()))
-                    .count();
             return startMicros - faults.getLastChangeMicros() >= LivenessChecker.TRANSITION_MICROS
                     && faults.isHealthy(node)
-                    && healthyCount >= registrars.getMajorityCount();
+                    && registrars.hasMajority(id -> faults.isHealthy(cluster.getNode(id)))
+                    && (getAccess() == Access.READ || rebootedRegistrars.hasTrustedMajority());
         }
     }
 }

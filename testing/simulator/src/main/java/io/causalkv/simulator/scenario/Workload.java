@@ -5,6 +5,7 @@ import io.causalkv.client.engine.Callback;
 import io.causalkv.client.engine.EngineConfig;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
+import io.causalkv.protocol.site.SiteSession.Access;
 import io.causalkv.simulator.host.SimulatedClient;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
@@ -94,7 +95,7 @@ public final class Workload {
     public void addSiteUsers(FaultHistory faults, int siteId, int userCount) {
         var client =
                 new SimulatedClient(cluster, cluster.getMap().getSites().get(siteId), config.withRebindEnabled(false));
-        var users = new SiteUsers(siteId, new CheckedSiteSession(cluster, ledger, listener, faults), client);
+        var users = new SiteUsers(siteId, new CheckedSiteSession(cluster, ledger, listener, faults, siteId), client);
         siteUsers.add(users);
         for (int user = 0; user < userCount; user++) {
             activeUserCount++;
@@ -156,7 +157,9 @@ public final class Workload {
                     node,
                     client,
                     EngineConfig.DEFAULT.timeoutMicros(),
-                    (session, onDone) -> session.getValue(drawKey(), expectSuccess(onDone)),
+                    // A lease for writes proves that the registrars have recovered the past.
+                    () -> new CheckedSiteSession.Operation(
+                            Access.WRITE, (session, onDone) -> session.getValue(drawKey(), expectSuccess(onDone))),
                     refusal -> {
                         if (refusal != null) {
                             throw new Violation(
@@ -190,7 +193,8 @@ public final class Workload {
                 activeUserCount--;
                 return;
             }
-            startOperation(selectSession(user), () -> scheduleOperation(user));
+            CheckedSession session = selectSession(user);
+            drawOperation().body().accept(session, () -> scheduleOperation(user));
         });
     }
 
@@ -205,7 +209,7 @@ public final class Workload {
                     random.drawElement(nodes),
                     users.client,
                     profile.timeoutMicros(),
-                    this::startOperation,
+                    this::drawOperation,
                     _ -> scheduleSiteCommand(users));
         });
     }
@@ -216,12 +220,10 @@ public final class Workload {
                 .toList();
     }
 
-    private void startOperation(CheckedSession session, Runnable onDone) {
-        if (random.drawChance(profile.writeFraction())) {
-            startWrite(session, onDone);
-        } else {
-            startRead(session, onDone);
-        }
+    private CheckedSiteSession.Operation drawOperation() {
+        return random.drawChance(profile.writeFraction())
+                ? new CheckedSiteSession.Operation(Access.WRITE, this::startWrite)
+                : new CheckedSiteSession.Operation(Access.READ, this::startRead);
     }
 
     private CheckedSession selectSession(int user) {
