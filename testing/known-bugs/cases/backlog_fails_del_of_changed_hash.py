@@ -20,9 +20,9 @@ def send_pipeline(connection, pair_count):
 
 
 def write_field(connection, stop_event):
-    connection.run_command("SESSION", "RESET")
     while not stop_event.wait(0.01):
-        connection.run_command("HSET", KEY, "field", "other")
+        # A write without dependencies is visible on arrival.
+        connection.run_command("SESSION", "RUN", "", 4, "HSET", KEY, "field", "other")
 
 
 def detect_violation(cluster, arguments):
