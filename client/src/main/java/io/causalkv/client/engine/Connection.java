@@ -12,6 +12,11 @@ public interface Connection {
         sendRequest(request);
     }
 
+    /** Drops the request with {@code id} if none of it has been sent, and returns whether it did. It then gets no reply. */
+    default boolean tryWithdrawRequest(long id) {
+        return false;
+    }
+
     /** Closes the connection. The engine ignores later calls to its listener. */
     void close();
 }

@@ -272,6 +272,10 @@ final class Dispatcher {
         return attempt != null && attempt.id == id ? attempt : null;
     }
 
+    void expireAtNextTick(Attempt attempt) {
+        attempts.setDueTime((int) attempt.id, lastTickMicros);
+    }
+
     void removeAttempt(Attempt attempt) {
         attempts.removeElement((int) attempt.id);
     }

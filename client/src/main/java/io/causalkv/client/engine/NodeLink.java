@@ -238,7 +238,15 @@ final class NodeLink {
         }
     }
 
+    /** Frees the request of {@code attempt}, which is no longer awaited, if it still waits for the socket. */
+    void withdrawAttempt(Attempt attempt) {
+        if (connection != null && connection.tryWithdrawRequest(attempt.id)) {
+            dispatcher.expireAtNextTick(attempt);
+        }
+    }
+
     void expireAttempt(Attempt attempt, long nowMicros) {
+        withdrawAttempt(attempt);
         removeAttempt(attempt);
         attempt.operation.handleAttemptFailure(attempt, ErrorCode.TIMEOUT, "no reply", true, nowMicros);
         drainQueue(nowMicros);

@@ -339,6 +339,9 @@ abstract class Operation {
         dispatcher.operations.removeElement(slot);
         slot = INACTIVE;
         quota.release();
+        for (Attempt attempt = latestAttempt; attempt != null; attempt = attempt.previous) {
+            attempt.link.withdrawAttempt(attempt);
+        }
     }
 
     /** Returns whether the operation awaits a reply from {@code link}, which it no longer does once it has ended. */

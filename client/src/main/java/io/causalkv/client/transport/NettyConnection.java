@@ -74,6 +74,11 @@ final class NettyConnection implements Connection {
     }
 
     @Override
+    public boolean tryWithdrawRequest(long id) {
+        return mainLane.tryWithdrawRequest(id) || (bulkLane != null && bulkLane.tryWithdrawRequest(id));
+    }
+
+    @Override
     public void close() {
         closed = true;
         mainLane.closeChannel();
@@ -123,7 +128,8 @@ final class NettyConnection implements Connection {
     /** One socket. */
     @SuppressWarnings("FutureReturnValueIgnored") // Failures reach failConnection through listeners and the pipeline.
     private final class Lane extends FrameDecoder {
-        private final RequestWriter writer = new RequestWriter(RequestCodec::writeRequest, this::refuseRequest);
+        private final RequestWriter writer =
+                new RequestWriter(RequestCodec::writeRequest, this::refuseRequest, System::nanoTime);
 
         private @Nullable Channel channel;
         private boolean connectStarted;
@@ -137,6 +143,12 @@ final class NettyConnection implements Connection {
             }
             requestCount++;
             writer.writeRequest(request);
+        }
+
+        boolean tryWithdrawRequest(long id) {
+            boolean withdrawn = writer.tryWithdrawRequest(id);
+            requestCount -= withdrawn ? 1 : 0;
+            return withdrawn;
         }
 
         /** Answers a request of which nothing was sent. Without its hello, the socket must send nothing else. */

@@ -7,20 +7,30 @@ import io.causalkv.core.wire.Request;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the requests of one socket in order, with a bounded amount of direct memory. An allocation for which the JVM lacks
+ * Sends the requests of one socket, with a bounded amount of direct memory. An allocation for which the JVM lacks
  * that memory blocks the event loop for half a second, so requests wait on the heap until the socket accepts more bytes.
  */
 final class RequestWriter {
     private static final int MAX_UNSENT_BYTES = 256 << 10;
     private static final int CHUNK_BYTES = 64 << 10;
 
-    /** The engine's concurrency limit bounds the queue. */
-    private final ArrayDeque<Request> queue = new ArrayDeque<>();
+    /** Large writes that have waited this long let newer ones pass. Otherwise a slow link would deliver each too late. */
+    private static final long MAX_ORDERED_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private record QueuedRequest(Request request, long queuedNanos) {}
+
+    /** By request id. The engine withdraws the requests of an operation that ends. A repeated id replaces its request. */
+    private final Map<Long, QueuedRequest> queue = new LinkedHashMap<>();
+
+    private final LongSupplier clock;
 
     private final BiConsumer<ByteBuf, Request> encoder;
     private final BiConsumer<Request, Reply.Failure> onRefusal;
@@ -33,35 +43,68 @@ final class RequestWriter {
     private boolean draining;
 
     /** Creates a writer that passes to {@code onRefusal} each request of which it sends nothing, for lack of memory. */
-    RequestWriter(BiConsumer<ByteBuf, Request> encoder, BiConsumer<Request, Reply.Failure> onRefusal) {
+    RequestWriter(
+            BiConsumer<ByteBuf, Request> encoder, BiConsumer<Request, Reply.Failure> onRefusal, LongSupplier clock) {
+        this.clock = clock;
         this.encoder = encoder;
         this.onRefusal = onRefusal;
     }
 
     void startWriting(Channel activeChannel) {
         channel = activeChannel;
-        writer = new FrameWriter(activeChannel, this::drainQueue);
-        drainQueue();
+        writer = new FrameWriter(activeChannel, () -> drainQueue(null));
+        drainQueue(null);
     }
 
     void writeRequest(Request request) {
-        queue.add(request);
-        drainQueue();
+        if (!draining && queue.isEmpty() && remainder == null && canWrite()) {
+            drainQueue(request);
+        } else {
+            queue.put(request.id(), new QueuedRequest(request, clock.getAsLong()));
+            drainQueue(null);
+        }
     }
 
-    private void drainQueue() {
+    boolean tryWithdrawRequest(long id) {
+        return !queue.isEmpty() && queue.remove(id) != null;
+    }
+
+    private boolean canWrite() {
+        return channel != null && writer != null && channel.isActive() && writer.getUnsentBytes() < MAX_UNSENT_BYTES;
+    }
+
+    private Request removeNextRequest() {
+        QueuedRequest next = queue.values().iterator().next();
+        if (isLargeWrite(next.request()) && clock.getAsLong() - next.queuedNanos() > MAX_ORDERED_WAIT_NANOS) {
+            for (QueuedRequest queued : queue.values()) {
+                next = isLargeWrite(queued.request()) ? queued : next;
+            }
+        }
+        queue.remove(next.request().id());
+        return next.request();
+    }
+
+    private static boolean isLargeWrite(Request request) {
+        return request instanceof Request.Write && getPayloadSize(request) >= CHUNK_BYTES;
+    }
+
+    /** Writes {@code first}, if there is one, and then as much as the socket accepts. */
+    private void drainQueue(@Nullable Request first) {
         if (draining || channel == null || writer == null) {
             return;
         }
         draining = true;
         try {
-            while (channel.isActive() && writer.getUnsentBytes() < MAX_UNSENT_BYTES) {
+            if (first != null) {
+                encodeRequest(writer, first);
+            }
+            while (canWrite()) {
                 if (remainder != null) {
                     writeChunk(writer, remainder);
                 } else if (queue.isEmpty()) {
                     break;
                 } else {
-                    encodeRequest(writer, queue.remove());
+                    encodeRequest(writer, removeNextRequest());
                 }
             }
         } catch (OutOfMemoryError e) {

@@ -24,9 +24,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -57,6 +59,8 @@ final class FakeCluster implements EngineHost {
         Mode mode = Mode.UP;
         boolean available = true;
         boolean refusesBulkSocket;
+        /** Whether bulk requests stay in the client's queue, as behind a slow link. */
+        boolean blocksBulkSocket;
         /** Whether data requests are answered within the call that sends them, as by the node of a Redis port. */
         boolean inProcess;
 
@@ -77,6 +81,7 @@ final class FakeCluster implements EngineHost {
 
     final List<FakeNode> nodes = Stream.generate(FakeNode::new).limit(43).toList();
     final List<Received> received = new ArrayList<>();
+    final Set<Long> unsentRequestIds = new HashSet<>();
     ClusterMap map = createMap(0, 0, 1, 2);
     NodeSet liveNodes = NodeSet.of(0, 1, 2, 3);
     int connectionCount;
@@ -328,12 +333,19 @@ final class FakeCluster implements EngineHost {
 
         @Override
         public void sendBulkRequest(Request request) {
-            if (node.refusesBulkSocket) {
+            if (node.blocksBulkSocket) {
+                unsentRequestIds.add(request.id());
+            } else if (node.refusesBulkSocket) {
                 // After the first socket's requests have reached a neighboring site, and before their replies.
                 scheduleEvent(25_000, () -> listener.handleReply(new Reply.Failure(0, ErrorCode.OVERLOADED, "full")));
             } else {
                 sendRequest(request);
             }
+        }
+
+        @Override
+        public boolean tryWithdrawRequest(long id) {
+            return unsentRequestIds.remove(id);
         }
 
         @Override

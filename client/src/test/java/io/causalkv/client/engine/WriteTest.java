@@ -74,6 +74,20 @@ class WriteTest extends EngineFixture {
     }
 
     @Test
+    void withdrawsItsUnsentAttemptsWhenItEnds() {
+        cluster.nodes.forEach(node -> node.blocksBulkSocket = true);
+        var outcome = new Outcome<Version>();
+        engine.putValue(session, KEY, new byte[1 << 20], outcome);
+        cluster.runFor(4_000_000);
+        assertThat(cluster.unsentRequestIds).hasSize(3);
+
+        cluster.runFor(1_100_000);
+
+        assertThat(outcome.getFailure().code()).isEqualTo(ErrorCode.TIMEOUT);
+        assertThat(cluster.unsentRequestIds).isEmpty();
+    }
+
+    @Test
     void repeatsTheVersionInAHedge() {
         cluster.nodes.get(0).serviceMicros = 1_000_000;
 
