@@ -254,7 +254,10 @@ that cause is read from its dump or trace, since a seed does not repeat after a 
 | The frontier passed a decision that no survivor has, after a replica restarted or lost its disk | 56315544, 56380388 | open: only a witness's list narrows the refusal to single keys |
 | Two returning replicas stay capped by the third, which no relay connects to them and which reports through another shard | 56057175 | open: only the stream of a live origin can be reported as a lag |
 | A site has no link to any other aggregator, although it reaches another node of their sites | 57032417 | open: only aggregators relay summaries |
-| The only peer with a stream returns for 2 s, in which the map changes three times | 57018745 | probably [the starved catch-up](bugs/catch_up_starves_during_map_changes.md); not confirmed |
+| The only peer with a stream returns for 2 s, while the map changes | 57018745 | probably [the starved catch-up](bugs/catch_up_starves_during_map_changes.md); not confirmed |
 | An undecided write is resubmitted 1.3 s after a map has made its shard writable, but over 3 s after the fault | 57033551 | no stall: the oracle counts from the fault |
 
 `AvoidableRefusalTest` has an execution, which is expected to fail, for each of the five open refusals. No fix for them was tried.
+
+Seed 81003864 of `VOLUME_FAULTS` is a refusal after an overlapping outage: both survivors returned just after the third member had failed. The oracle
+counts such refusals, but probably missed this one because that member had been removed as dead. The oracle was not changed.
