@@ -11,5 +11,11 @@
 
 A restore without a reboot is [detected](w2_old_disk_merged_token.md#what-the-evidence-detects) (`MachineImageTest.refusesTargetOfLostRequirementWhoseFrontierNoRunningNodeKnows`).
 
-With a reboot it is open. A stream that resumed only once every member had decided the other streams, up to where their origins were when they answered, closed it. A member with a full disk never gets there, so
-that [stopped all writes](reboot_beside_failed_node_stops_writes.md) and was undone. Not tried: each follower, instead of the origin, could wait before it passes the restart in that stream.
+Waiting for every member after a reboot [stopped all writes](reboot_beside_failed_node_stops_writes.md) and was undone. The present wait involves no member that has failed, and has an alternative:
+
+- **Fix:** if all members answer a start, the stream resumes once all have decided what any of them had received of the other streams (`RequirementBarrier`). That includes the target of any lost requirement.
+  After 1 s, or at once if the stream has undecided writes, it resumes with a gap with unverified limits instead, as it does beside a silent member. A replica closes such a gap only when it is past the barrier.
+  While the peers renew a fence of the stream, no limit would be unverified, so the node goes on waiting; it is not capped then.
+- **Cost:** a restarted node coordinates writes about two round trips later, or up to 1 s beside a lagging member, or after its catch-up if it was fenced; not measured. No format changes.
+- **Test:** the same, with a reboot, and with and without a fence.
+- **Not covered:** a process that continues from a snapshot of its memory, and so never starts. Nor are the limits inside a fence whose renewal has ended while a member lags, or a node that cannot open a gap because it is leaving the shard.

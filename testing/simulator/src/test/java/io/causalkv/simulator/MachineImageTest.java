@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -102,12 +103,22 @@ class MachineImageTest {
         assertRefused(uniteWithCurrentFrontier(), 0, 2);
     }
 
-    @Test
-    void refusesTargetOfLostRequirementWhoseFrontierNoRunningNodeKnows() {
+    /** After a downtime of 5 s the peers have fenced node 0. */
+    @ParameterizedTest
+    @CsvSource({"false,1", "true,1", "true,5"})
+    void refusesTargetOfLostRequirementWhoseFrontierNoRunningNodeKnows(boolean reboots, int downSeconds) {
         writer.putValue(KEY);
         cluster.runFor(SECOND);
         var cap = new Cap(cluster.getDiagnostics(2).frontier().getTimestamp(), NodeSet.of(1, 2));
-        cluster.cutLinks(10 * SECOND, 2, 1);
+        if (downSeconds == 1) {
+            cluster.cutLinks(10 * SECOND, 2, 1);
+        } else {
+            cluster.injectFault(
+                    LinkAction.dropMessages(Scope.ofNodes(1), Direction.INBOUND)
+                            .restrictToType(PeerMessage.Append.class),
+                    10 * SECOND,
+                    2);
+        }
         cluster.injectFault(
                 LinkAction.dropMessages(Scope.EVERYTHING, Direction.INBOUND)
                         .restrictToType(PeerMessage.TransferChunk.class),
@@ -116,15 +127,19 @@ class MachineImageTest {
         var done = (Reply.Done) cluster.sendRequest(1, cluster.createPut(KEY));
         cluster.injectFault(
                 LinkAction.dropMessages(Scope.ofNodes(1, 2, 3, 4), Direction.OUTBOUND), 500 * MILLISECOND, 0);
-        cluster.getNode(0).takeBackupWithoutReboot();
+        if (reboots) {
+            cluster.getNode(0).takeBackup();
+        } else {
+            cluster.getNode(0).takeBackupWithoutReboot();
+        }
         var handoff = new PeerMessage.HandoffRequest(done.context().getDots());
         cluster.getNode(0).runAction(protocol -> protocol.handleMessage(5, handoff));
         cluster.runFor(100 * MILLISECOND);
         // The token of a session whose dot a frontier at node 5 has replaced by the position of the requirement.
         Context token = Context.of(0, cluster.getCluster().getTrueTimeMicros(), List.of(cap));
         cluster.injectFault(NodeAction.KILL, 10 * SECOND, 5);
-        cluster.injectFault(NodeAction.OLD_DISK, SECOND, 0);
-        cluster.runFor(4 * SECOND);
+        cluster.injectFault(NodeAction.OLD_DISK, downSeconds * SECOND, 0);
+        cluster.runFor((downSeconds + 3) * SECOND);
 
         assertRefused(token, 2);
         cluster.runFor(10 * SECOND);

@@ -10,7 +10,7 @@ import java.util.List;
  *
  * @param start the origin's {@code complete} watermark at its restart
  * @param held this replica has every committed entry up to this position, which is in {@code [start, end)}
- * @param maxLimit the highest limit that a frontier can have had for the origin if its disk was intact; at least {@code end} if all members answered
+ * @param maxLimit the highest limit that a frontier can have had for the origin if its disk was intact; at least {@code end} if all members answered, and passed the writes that a lost requirement can have named
  * @param end the first position after the restart, which identifies the gap
  * @param unansweredIds the members that had not answered the origin
  * @param sourceIds the members whose entries inside the gap this replica has merged

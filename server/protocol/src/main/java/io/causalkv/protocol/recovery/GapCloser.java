@@ -14,6 +14,7 @@ import io.causalkv.protocol.node.PeerMonitor;
 import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
 import io.causalkv.protocol.state.UnsettledWrite;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -78,6 +79,7 @@ public final class GapCloser {
             }
             // While a loss is only suspected, a missing disk may still return with entries inside the gap.
             if (haveAllMerged(replica)
+                    && meetsLostRequirements(replica)
                     && replica.getLoss().suspectedThrough() <= replica.getLoss().recordedThrough()) {
                 for (OriginStream stream : replica.getStreams()) {
                     stream.getGaps().forEach(gap -> closeGap(replica, stream.getOrigin(), gap));
@@ -114,6 +116,16 @@ public final class GapCloser {
     private boolean haveAllMerged(Replica replica) {
         return replica.listPeers().stream()
                 .allMatch(peer -> hasMerged(replica, peers.findStatus(peer.nodeId(), replica)));
+    }
+
+    /** All members must have reached the gaps. A context with an unverified limit may cover a requirement that no member has. */
+    private boolean meetsLostRequirements(Replica replica) {
+        Collection<ReplicaStatus> statuses = peers.collectKnownStatuses(replica).values();
+        return replica.getStreams().stream()
+                .allMatch(stream -> stream.getGaps().stream()
+                        .filter(gap -> gap.maxLimit() < gap.end())
+                        .allMatch(gap -> RequirementBarrier.computeBarrier(statuses, stream.getOrigin(), gap.end())
+                                .isPassedBy(replica.getStatus(), Watermarks::complete)));
     }
 
     private static boolean hasMerged(Replica replica, @Nullable ReplicaStatus status) {

@@ -14,6 +14,8 @@ import io.causalkv.protocol.node.PeerMonitor;
 import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,6 +34,9 @@ public final class StreamResumer {
     /** The highest position of this node's own streams in the replayed log. A lost entry is above it. */
     private long diskPosition;
 
+    /** The barriers of the suspended replicas whose members have all answered. */
+    private final Map<Replica, RequirementBarrier> barriersByReplica = new HashMap<>();
+
     public StreamResumer(LocalNode node, PeerMonitor peers) {
         this.node = node;
         this.peers = peers;
@@ -45,6 +50,7 @@ public final class StreamResumer {
 
     /** Must run after a commit, so that the records of its previous run have been applied. */
     public void resumeStreams() {
+        barriersByReplica.keySet().removeIf(replica -> replica.isReplaced() || !replica.isSuspended());
         for (Replica replica : node.state().getReplicas()) {
             if (replica.isSuspended()) {
                 resumeStream(replica, Objects.requireNonNull(replica.findStream(node.id())));
@@ -78,21 +84,63 @@ public final class StreamResumer {
                         replica, Math.min(getHighestOwnLimit(), node.clock().getEstablishedTimeMicros()))) {
             return;
         }
+        if (unansweredIds.isEmpty()
+                && stream.getComplete() != Watermarks.SEALED
+                && !awaitBarrier(replica, stream, maxLimit)) {
+            return;
+        }
         if ((unansweredIds.isEmpty() && stream.findNextWrite(stream.getComplete()) == null)
                 || stream.getComplete() == Watermarks.SEALED) {
             replica.setSuspended(false);
-        } else if (unansweredIds.isEmpty() || canSkipUnanswered(replica, stream, maxLimit)) {
-            openGap(replica, stream, NodeSet.copyOf(unansweredIds));
+        } else if (unansweredIds.isEmpty()
+                || (hasPassedEarlierPositions() && canOpenUnverifiedGap(replica, stream, maxLimit))) {
+            openGap(replica, stream, NodeSet.copyOf(unansweredIds), !unansweredIds.isEmpty());
         }
     }
 
-    private boolean canSkipUnanswered(Replica replica, OriginStream stream, long maxLimit) {
+    /**
+     * Returns whether the stream may resume as that of an intact disk, which it may once all members have passed the {@link
+     * RequirementBarrier}. If one is slow or has failed, this opens a gap with unverified limits instead.
+     */
+    private boolean awaitBarrier(Replica replica, OriginStream stream, long maxLimit) {
+        Collection<ReplicaStatus> statuses = peers.collectKnownStatuses(replica).values();
+        RequirementBarrier barrier = barriersByReplica.computeIfAbsent(
+                replica, _ -> RequirementBarrier.computeBarrier(statuses, node.id(), Watermarks.SEALED));
+        if (statuses.stream().allMatch(status -> barrier.isPassedBy(status, Watermarks::getGaplessComplete))) {
+            return true;
+        }
+        // Members with undecided writes would wait for each other, and need a gap anyway.
+        if (!hasPassedEarlierPositions() && stream.findNextWrite(stream.getComplete()) == null) {
+            return false;
+        }
+        if (isFenceRenewed(replica)) {
+            // The fence leaves no unverified limit. It also keeps the node from being capped while it waits.
+            return statuses.stream().allMatch(status -> barrier.isPassedBy(status, Watermarks::complete));
+        }
+        if (!canOpenUnverifiedGap(replica, stream, maxLimit)) {
+            return true;
+        }
+        openGap(replica, stream, NodeSet.EMPTY, true);
+        return false;
+    }
+
+    private boolean isFenceRenewed(Replica replica) {
+        long minPosition = node.clock().getTimeMicros() - node.getTimeoutMicros() / 2;
+        return replica.listPeers().stream()
+                .map(peer -> peers.findStatus(peer.nodeId(), replica))
+                .allMatch(status -> status != null && status.getFence(node.id()).promised() > minPosition);
+    }
+
+    /** A gap must end above the positions of the previous start, which can be ahead of the time. */
+    private boolean hasPassedEarlierPositions() {
+        return node.clock().getTimeMicros() - node.clock().getEstablishedTimeMicros()
+                > node.config().maxClockAheadMicros();
+    }
+
+    private boolean canOpenUnverifiedGap(Replica replica, OriginStream stream, long maxLimit) {
         // A leaving member may already have sealed its stream, and no gap could contain that position.
         return replica.getSelf().isActive()
                 && stream.getGaps().size() < MAX_GAP_COUNT
-                // The gap must end above the positions of the previous start, which can be ahead of the time.
-                && node.clock().getTimeMicros() - node.clock().getEstablishedTimeMicros()
-                        > node.config().maxClockAheadMicros()
                 // A frontier above the disk's watermark is evidence of an old disk, and may have replaced lost dots.
                 && getHighestOwnLimit() <= maxLimit;
     }
@@ -130,12 +178,12 @@ public final class StreamResumer {
         return true;
     }
 
-    private void openGap(Replica replica, OriginStream stream, NodeSet unansweredIds) {
+    private void openGap(Replica replica, OriginStream stream, NodeSet unansweredIds, boolean hasUnverifiedLimits) {
         long end = node.clock().assignPosition(stream.getReceived());
         var gap = new StreamGap(
                 stream.getComplete(),
                 stream.getReceived(),
-                unansweredIds.isEmpty() ? end : computeMaxLimit(replica),
+                hasUnverifiedLimits ? computeMaxLimit(replica) : end,
                 end,
                 unansweredIds,
                 NodeSet.of(node.id()),

@@ -1,0 +1,32 @@
+package io.causalkv.protocol.recovery;
+
+import io.causalkv.protocol.message.ReplicaStatus;
+import io.causalkv.protocol.message.Watermarks;
+import java.util.Collection;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+
+/**
+ * Bounds the targets of the requirements that an image of a node may have lost. A target is committed, so some other member
+ * had received it before the node's restart. A replica that is past the barrier therefore meets every such requirement.
+ *
+ * @param positionByOrigin has no entry for the restarted node
+ */
+record RequirementBarrier(Map<Integer, Long> positionByOrigin) {
+    /** {@code statuses} must be from after the restart of {@code restartedId}, and no target is above {@code maxPosition}. */
+    static RequirementBarrier computeBarrier(Collection<ReplicaStatus> statuses, int restartedId, long maxPosition) {
+        return new RequirementBarrier(statuses.stream()
+                .flatMap(status -> status.streams().stream())
+                .filter(watermarks -> watermarks.origin() != restartedId)
+                .collect(Collectors.toMap(
+                        Watermarks::origin, watermarks -> Math.min(watermarks.received(), maxPosition), Math::max)));
+    }
+
+    /** Returns whether the {@code watermark} of each stream of {@code status} has reached the barrier. */
+    boolean isPassedBy(ReplicaStatus status, ToLongFunction<Watermarks> watermark) {
+        return status.streams().stream()
+                .allMatch(
+                        stream -> watermark.applyAsLong(stream) >= positionByOrigin.getOrDefault(stream.origin(), 0L));
+    }
+}
