@@ -96,7 +96,7 @@ Of 50,000 seeds of `HIDDEN_ROLLBACK` from 40,030,000, 16 failed. They ran before
 | a lost requirement | 1 | stale read |
 | a member with rows inside the gap also lacks a range | 5 | The gap stays open, and the range stays refused. Four reported it as lost |
 
-Old volumes are now [detected at the start](bugs/l2_image_and_wipe.md), and so are [images of a whole machine](bugs/w2_old_disk_merged_token.md#what-the-evidence-detects) that are restored without a reboot. These remain for the other images.
+Old volumes are now [detected at the start](bugs/l2_image_and_wipe.md), and so are [images of a whole machine](bugs/w2_old_disk_merged_token.md#what-the-evidence-detects) that are restored without a reboot. For the other images, [stamps](bugs/w2_old_disk_merged_token.md#stamps) and a [barrier](bugs/w3_old_disk_lost_requirement.md) have since closed all but the first of the following.
 
 **A witness that lacks a range.** In the seed that was traced, the witness's block was damaged before its peers had merged its rows inside the gap. They do not
 supply that range, because it may hold the only copy of a write, and a replica that lacks rows adds nothing to a gap. The old disk and the block are two lost

@@ -19,4 +19,7 @@ After a reboot the stream still resumes with a gap that ends too low. Waiting fo
   both have a real fork still count as two lost copies, and the shard waits for `accept-loss`.
 - **Fixed: two windows of that loss,** found by reading. The holder kept in memory that it had passed a gap before the frontier announced it, so a restart before the first status hid the fork. It also kept nothing for a
   shard that only a newer map had. The evidence is now part of the durable state (`UnseenGaps`), for every replica from which the shard may descend. Checkpoints have one more record type, at feature level 3. Test: `ReusedTimeTest`, which lost writes in both cases.
-- **Open: the stale read** until the holder has returned and offered its rows.
+- **Fixed: the stale read.** A token's [stamp](w2_old_disk_merged_token.md#stamps) has its time origin. One from before the restart that covers any position of the origin above its disk is refused the shard, even above the gap.
+  The gap stays in the table until the peers have copied the holder's offer. Cost: that of the stamps. A session that ran on while cut-off nodes restarted from their clocks can be refused too, until the gap closes.
+  Tests: `ReusedTimeTest.refusesTokenOfTheReusedTimeUntilThePeersHaveTheLostWrites`, `servesEarlierTokenAfterAPowerLossFromWhichOneNodeDoesNotReturn`.
+- **Not covered:** a token without a stamp; and one that names a later gap of the lost period, if all nodes restart a second time before a node has seen it.

@@ -131,7 +131,8 @@ public final class SessionState {
         if (current == sent) {
             return received;
         }
-        Context united = current.uniteWith(received);
+        Context union = current.uniteWith(received);
+        Context united = union.withProvenance(union.getProvenance().removeCheckedOperands(sent, received));
         if (sent.getDotCount() == 0 || united.getDotCount() == received.getDotCount()) {
             return united;
         }

@@ -3,7 +3,9 @@ package io.causalkv.client.engine;
 import io.causalkv.core.context.Cap;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
+import io.causalkv.core.context.Provenance;
 import io.causalkv.core.context.ShardDots;
+import io.causalkv.core.context.Stamp;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.wire.ContextCodec;
 import io.netty.buffer.ByteBuf;
@@ -52,6 +54,9 @@ public final class TokenBudget {
                                 .map(Dot::removeDigest)
                                 .toArray(Dot[]::new)),
                 map);
+        if (!context.getProvenance().operands().isEmpty() && !fitsToken(merged)) {
+            return shrinkContext(context.withProvenance(Provenance.of(Stamp.OLDEST)), map);
+        }
         // Without a cap, a session is refused that origin's shards until the heal. So caps never make room for dots.
         if (fitsToken(merged.removeDots())) {
             return merged;
@@ -62,6 +67,7 @@ public final class TokenBudget {
                 caps.size(),
                 removedCount -> Context.of(
                                 merged.getEpoch(), merged.getTimestamp(), caps.subList(0, caps.size() - removedCount))
+                        .withProvenance(merged.getProvenance())
                         .addDots(dots));
     }
 

@@ -17,12 +17,12 @@ import org.jspecify.annotations.Nullable;
  * under which a covered write may have been made.
  *
  * <p>No union drops an explicit dot, even one that the limits cover: limits also pass positions that an origin with an old
- * disk has skipped. Only a node, which knows those gaps, replaces dots.
+ * disk has skipped. Only a node, which knows those gaps, replaces dots. For the same reason it keeps a {@link Provenance}.
  */
 public final class Context {
     private static final Cap[] NO_CAPS = {};
     private static final Dot[] NO_DOTS = {};
-    public static final Context EMPTY = new Context(0, 0, NO_CAPS, NO_DOTS);
+    public static final Context EMPTY = new Context(0, 0, NO_CAPS, NO_DOTS, Provenance.NONE);
 
     private final int epoch;
     private final long timestamp;
@@ -31,20 +31,23 @@ public final class Context {
     /** Ascending and distinct. */
     private final Dot[] dots;
 
-    private Context(int epoch, long timestamp, Cap[] caps, Dot[] dots) {
+    private final Provenance provenance;
+
+    private Context(int epoch, long timestamp, Cap[] caps, Dot[] dots, Provenance provenance) {
         this.epoch = epoch;
         this.timestamp = timestamp;
         this.caps = caps;
         this.dots = dots;
+        this.provenance = provenance;
     }
 
     public static Context of(int epoch, long timestamp) {
-        return new Context(epoch, timestamp, NO_CAPS, NO_DOTS);
+        return new Context(epoch, timestamp, NO_CAPS, NO_DOTS, Provenance.NONE);
     }
 
     /** Returns a context with no explicit dot. An origin in several {@code caps} takes the lowest. */
     public static Context of(int epoch, long timestamp, List<Cap> caps) {
-        return new Context(epoch, timestamp, normalizeCaps(timestamp, caps), NO_DOTS);
+        return new Context(epoch, timestamp, normalizeCaps(timestamp, caps), NO_DOTS, Provenance.NONE);
     }
 
     public int getEpoch() {
@@ -82,7 +85,7 @@ public final class Context {
 
     /** Returns the approximate size of the caps and dots in memory, which exceeds that of their encoding. */
     public int getByteCount() {
-        int byteCount = 48 * dots.length;
+        int byteCount = 48 * dots.length + provenance.getByteCount();
         for (Cap cap : caps) {
             byteCount += 40 + cap.origins().getByteCount();
         }
@@ -176,9 +179,10 @@ public final class Context {
     public Context uniteWith(Context other) {
         Context limits = containsLimits(other) ? this : other.containsLimits(this) ? other : uniteLimits(other);
         Dot[] united = other.dots.length == 0 ? dots : mergeDots(dots, other.dots);
-        return limits == this && united.length == dots.length
+        Provenance unitedProvenance = Provenance.uniteProvenances(this, other);
+        return limits == this && united.length == dots.length && unitedProvenance.equals(provenance)
                 ? this
-                : new Context(limits.epoch, limits.timestamp, limits.caps, united);
+                : new Context(limits.epoch, limits.timestamp, limits.caps, united, unitedProvenance);
     }
 
     public Context addDot(Dot dot) {
@@ -194,12 +198,12 @@ public final class Context {
             }
         }
         Dot[] united = mergeDots(dots, added);
-        return united.length == dots.length ? this : new Context(epoch, timestamp, caps, united);
+        return united.length == dots.length ? this : new Context(epoch, timestamp, caps, united, provenance);
     }
 
-    /** Returns the epoch and limits alone. */
+    /** Returns the epoch, limits and provenance alone. */
     public Context removeDots() {
-        return dots.length == 0 ? this : new Context(epoch, timestamp, caps, NO_DOTS);
+        return dots.length == 0 ? this : new Context(epoch, timestamp, caps, NO_DOTS, provenance);
     }
 
     /** Returns this context without its {@code dotCount} lowest explicit dots. */
@@ -209,7 +213,7 @@ public final class Context {
         }
         return dotCount == 0
                 ? this
-                : new Context(epoch, timestamp, caps, Arrays.copyOfRange(dots, dotCount, dots.length));
+                : new Context(epoch, timestamp, caps, Arrays.copyOfRange(dots, dotCount, dots.length), provenance);
     }
 
     public Context removeDotsIf(Predicate<Dot> condition) {
@@ -219,23 +223,47 @@ public final class Context {
                         epoch,
                         timestamp,
                         caps,
-                        Arrays.stream(dots).filter(condition.negate()).toArray(Dot[]::new));
+                        Arrays.stream(dots).filter(condition.negate()).toArray(Dot[]::new),
+                        provenance);
     }
 
     /** Returns the epoch and limits, with every limit lowered to at most {@code position}. */
     public Context truncateAt(long position) {
         if (position >= timestamp) {
-            return removeDots();
+            return removeDots().withProvenance(Provenance.NONE);
         }
         int capCount = 0;
         while (capCount < caps.length && caps[capCount].position() < position) {
             capCount++;
         }
-        return new Context(epoch, position, capCount == caps.length ? caps : Arrays.copyOf(caps, capCount), NO_DOTS);
+        return new Context(
+                epoch,
+                position,
+                capCount == caps.length ? caps : Arrays.copyOf(caps, capCount),
+                NO_DOTS,
+                Provenance.NONE);
     }
 
     public Context withEpoch(int newEpoch) {
-        return newEpoch == epoch ? this : new Context(newEpoch, timestamp, caps, dots);
+        return newEpoch == epoch ? this : new Context(newEpoch, timestamp, caps, dots, provenance);
+    }
+
+    public Provenance getProvenance() {
+        return provenance;
+    }
+
+    public Context withProvenance(Provenance changed) {
+        return changed.equals(provenance) ? this : new Context(epoch, timestamp, caps, dots, changed);
+    }
+
+    /** Returns the operands of the provenance, and this context itself as one unless its stamp is {@link Stamp#MIXED}. */
+    public List<Provenance.Operand> listOperands() {
+        var operands = new ArrayList<>(provenance.operands());
+        if (!provenance.stamp().equals(Stamp.MIXED)) {
+            operands.add(new Provenance.Operand(
+                    provenance.stamp(), truncateAt(timestamp).withEpoch(0), getMaxPosition()));
+        }
+        return operands;
     }
 
     private Context uniteLimits(Context other) {
@@ -320,22 +348,24 @@ public final class Context {
                 && epoch == context.epoch
                 && timestamp == context.timestamp
                 && Arrays.equals(caps, context.caps)
-                && Arrays.equals(dots, context.dots);
+                && Arrays.equals(dots, context.dots)
+                && provenance.equals(context.provenance);
     }
 
     @Override
     public int hashCode() {
-        return Objects.hash(epoch, timestamp, Arrays.hashCode(caps), Arrays.hashCode(dots));
+        return Objects.hash(epoch, timestamp, Arrays.hashCode(caps), Arrays.hashCode(dots), provenance);
     }
 
     @Override
     public String toString() {
         return String.format(
                 Locale.ROOT,
-                "Context[epoch=%d, timestamp=%d, caps=%s, dots=%s]",
+                "Context[epoch=%d, timestamp=%d, caps=%s, dots=%s%s]",
                 epoch,
                 timestamp,
                 Arrays.toString(caps),
-                Arrays.toString(dots));
+                Arrays.toString(dots),
+                provenance.equals(Provenance.NONE) ? "" : ", provenance=" + provenance);
     }
 }

@@ -12,6 +12,7 @@ import io.causalkv.core.context.Cap;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.context.Provenance;
 import io.causalkv.core.context.SortKeyDigest;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
@@ -24,7 +25,7 @@ import java.util.Locale;
  * The encoding of a {@link Context}: 10 bytes, plus about 12 for each dot, 2 or 8 for its digest, and 8 for each cap.
  *
  * <p>The digests precede the caps, in the order of their dots. Each is encoded as a cap with no origin, which release 0.1.0
- * ignores, so its clients read every reply and token.
+ * ignores, so its clients read every reply and token. The provenance follows the caps in a similar way; see {@link ProvenanceCodec}.
  */
 public final class ContextCodec {
     public static final long MAX_POSITION = (1L << 56) - 1;
@@ -32,10 +33,15 @@ public final class ContextCodec {
     /** Later dots lose their digests, so that the count of digests and caps stays within what 0.1.0 accepts. */
     private static final int MAX_DIGEST_COUNT = 1024;
 
+    /** An operand has five fields, and two for each of its caps. */
+    private static final int MAX_PROVENANCE_FIELD_COUNT =
+            3 + Provenance.MAX_OPERAND_COUNT * (5 + 2 * (Limits.MAX_NODE_ID + 1));
+
     /** Marks the position of a single dot that is followed by its digest. */
     private static final long DIGEST_FLAG = Long.MIN_VALUE;
 
     private static final long[] NO_DIGESTS = {};
+    private static final NodeSet SEPARATOR_ORIGINS = NodeSet.of(0);
 
     private ContextCodec() {}
 
@@ -56,7 +62,11 @@ public final class ContextCodec {
         while (digestCount > 0 && !context.getDot(digestCount - 1).hasDigest()) {
             digestCount--;
         }
-        writeVarLong(output, digestCount + context.getCapCount());
+        List<Cap> provenance = ProvenanceCodec.encodeProvenance(context.getProvenance(), timestamp);
+        // Without a cap before it, a reader would take the provenance for further digests.
+        boolean needsSeparator =
+                !provenance.isEmpty() && context.getCapCount() == 0 && digestCount < context.getDotCount();
+        writeVarLong(output, digestCount + context.getCapCount() + (needsSeparator ? 1 : 0) + provenance.size());
         for (int index = 0; index < digestCount; index++) {
             // The position of a cap is the timestamp minus this value, and must not be negative.
             long digest = context.getDot(index).digest();
@@ -64,8 +74,13 @@ public final class ContextCodec {
             output.writeByte(0);
         }
         for (int index = 0; index < context.getCapCount(); index++) {
-            writeVarLong(output, timestamp - context.getCap(index).position());
-            writeNodeSet(output, context.getCap(index).origins());
+            writeCap(output, context.getCap(index), timestamp);
+        }
+        if (needsSeparator) {
+            writeCap(output, new Cap(timestamp, SEPARATOR_ORIGINS), timestamp);
+        }
+        for (int index = 0; index < provenance.size(); index++) {
+            writeCap(output, provenance.get(index), timestamp);
         }
         long previous = timestamp;
         for (int index = 0; index < context.getDotCount(); index++) {
@@ -78,10 +93,16 @@ public final class ContextCodec {
         }
     }
 
+    private static void writeCap(ByteBuf output, Cap cap, long timestamp) {
+        writeVarLong(output, timestamp - cap.position());
+        writeNodeSet(output, cap.origins());
+    }
+
     /** Reads any context that {@link #writeContext} can write, so that a node logs and sends nothing undecodable. */
     public static Context readContext(ByteBuf input) {
         // The origins of the caps are disjoint and not empty.
-        return readContext(input, Limits.MAX_NODE_ID + 1, Integer.MAX_VALUE, Integer.MAX_VALUE);
+        return readContext(
+                input, Limits.MAX_NODE_ID + 1 + MAX_PROVENANCE_FIELD_COUNT, Integer.MAX_VALUE, Integer.MAX_VALUE);
     }
 
     /** Reads the context of a request or a token, within limits that bound the memory that it takes. */
@@ -148,7 +169,14 @@ public final class ContextCodec {
                 throw createMalformed("the caps of a context take more than " + maxCapBytes + " bytes of memory");
             }
         }
-        return Context.of(epoch, timestamp, caps);
+        int capEnd = 0;
+        while (capEnd < capCount && !caps.get(capEnd).origins().isEmpty()) {
+            capEnd++;
+        }
+        Context limits = Context.of(epoch, timestamp, caps.subList(0, capEnd));
+        return capEnd == capCount
+                ? limits
+                : limits.withProvenance(ProvenanceCodec.decodeProvenance(caps.subList(capEnd, capCount)));
     }
 
     public static void writeDot(ByteBuf output, Dot dot) {

@@ -11,6 +11,13 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Request {
     long id();
 
+    /** A request of a session. */
+    sealed interface WithContext extends Request {
+        Context context();
+
+        Request withContext(Context changed);
+    }
+
     /**
      * The first request on a connection, answered by {@link Reply.NodeState}.
      *
@@ -60,9 +67,14 @@ public sealed interface Request {
      *     reply has {@code inherited}; for a session that many clients share
      */
     record Get(long id, Key key, Context context, ReadMode mode, boolean lastResort, boolean stable)
-            implements Request {
+            implements WithContext {
         public Get(long id, Key key, Context context, ReadMode mode, boolean lastResort) {
             this(id, key, context, mode, lastResort, false);
+        }
+
+        @Override
+        public Request withContext(Context changed) {
+            return new Get(id, key, changed, mode, lastResort, stable);
         }
     }
 
@@ -73,7 +85,7 @@ public sealed interface Request {
      */
     record Scan(
             long id, KeyRange range, int limit, Context context, boolean lastResort, boolean stable, long snapshotId)
-            implements Request {
+            implements WithContext {
         /** The snapshot covers only the reply, which is a {@link Reply.Page}. */
         public static final long SINGLE_PAGE = 0;
 
@@ -82,6 +94,11 @@ public sealed interface Request {
 
         public Scan(long id, KeyRange range, int limit, Context context, boolean lastResort) {
             this(id, range, limit, context, lastResort, false, SINGLE_PAGE);
+        }
+
+        @Override
+        public Request withContext(Context changed) {
+            return new Scan(id, range, limit, changed, lastResort, stable, snapshotId);
         }
     }
 
@@ -93,17 +110,27 @@ public sealed interface Request {
      *     verified that it exceeds every version of {@code key} in the session's causal past
      */
     record Write(long id, Key key, byte @Nullable [] value, Version version, Context context, boolean backdated)
-            implements Request {
+            implements WithContext {
         /** From this feature level, every node accepts {@code backdated}. */
         public static final int BACKDATING_FEATURE_LEVEL = 3;
 
         public Write(long id, Key key, byte @Nullable [] value, Version version, Context context) {
             this(id, key, value, version, context, false);
         }
+
+        @Override
+        public Request withContext(Context changed) {
+            return new Write(id, key, value, version, changed, backdated);
+        }
     }
 
     /** Asks any node to replace the dots that its frontier covers. Answered by {@link Reply.Done}. */
-    record Compact(long id, Context context) implements Request {}
+    record Compact(long id, Context context) implements WithContext {
+        @Override
+        public Request withContext(Context changed) {
+            return new Compact(id, changed);
+        }
+    }
 
     /** An administrative command, answered by {@link Reply.AdminResult}. The command defines its payloads. */
     record Admin(long id, String command, byte[] payload) implements Request {}

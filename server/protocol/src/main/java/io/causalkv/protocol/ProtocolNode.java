@@ -41,6 +41,7 @@ import io.causalkv.protocol.recovery.StreamResumer;
 import io.causalkv.protocol.recovery.TransferSource;
 import io.causalkv.protocol.replication.SplitRouter;
 import io.causalkv.protocol.replication.Streams;
+import io.causalkv.protocol.request.ContextStamper;
 import io.causalkv.protocol.request.ContextValidator;
 import io.causalkv.protocol.request.GetService;
 import io.causalkv.protocol.request.LegacyReplies;
@@ -105,6 +106,7 @@ public final class ProtocolNode {
     private final Settler replaySettler;
     private final Checkpointer checkpointer;
     private final ContextCompactor compactor;
+    private final ContextStamper stamper;
     private final ParkedRequests parked;
     private final ReadAdmission readAdmission;
     private final GetService gets;
@@ -154,6 +156,7 @@ public final class ProtocolNode {
         replaySettler = new Settler(node.state(), DotCoverage.createWithoutHandoffs(node.state()));
         checkpointer = new Checkpointer(node.state(), host.log(), host.store());
         compactor = new ContextCompactor(node, handoffRequester);
+        stamper = new ContextStamper(node.state());
         siteSession = new SiteSession(node, compactor, handoffRequester, verifier, maps, frontier);
         parked = new ParkedRequests(node);
         readAdmission = new ReadAdmission(node, frontier, verifier, losses, repair, parked);
@@ -212,6 +215,10 @@ public final class ProtocolNode {
             onReply.accept(refusal);
             return;
         }
+        stamper.serveRequest(request, onReply, this::dispatchRequest);
+    }
+
+    private void dispatchRequest(Request request, Consumer<Reply> onReply) {
         switch (request) {
             case Request.Get get -> gets.handleGet(get, onReply);
             case Request.Write write -> partitionTombstones.handleWrite(write, onReply);

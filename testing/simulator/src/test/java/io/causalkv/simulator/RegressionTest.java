@@ -8,6 +8,7 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.context.Provenance;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
@@ -72,7 +73,7 @@ class RegressionTest {
 
         var reply = (Reply.Value) cluster.sendGet(0, KEY, context, ReadMode.SNAPSHOT_REPEAT);
 
-        assertThat(reply.context()).isEqualTo(context);
+        assertThat(reply.context().withProvenance(Provenance.NONE)).isEqualTo(context);
     }
 
     @Test

@@ -191,6 +191,48 @@ class RestartGapTest {
     }
 
     @Test
+    void refusesMergedTokenWhoseFrontierNoRunningNodeKnows() {
+        Version lost = loseWriteAtCappedHolder();
+        ScriptedCluster.Session reader = openSessionPastGap();
+
+        reader.checked.importToken(writer.checked);
+
+        assertRefusedAtSurvivors(reader);
+        reader.putValue(OTHER_SHARD_KEY);
+        ScriptedCluster.Session follower = cluster.openSession(3);
+        cluster.runFor(4 * SECOND);
+        follower.getValue(OTHER_SHARD_KEY);
+        assertRefusedAtSurvivors(follower);
+        assertRestoredAfterOutage(lost);
+        assertThat(reader.getValue(KEY).version()).isEqualTo(lost);
+    }
+
+    @Test
+    void servesMergedTokensFromBeforeDuringAndAfterTheRebootOfAnIntactDisk() {
+        Version expected = writer.putValue(KEY);
+        cluster.runFor(SECOND);
+        writer.getValue(KEY);
+        cluster.injectFault(NodeAction.KILL, HOLDER_DOWN_MICROS, 1);
+        cluster.injectFault(NodeAction.POWER_LOSS, 8 * SECOND, 0);
+        cluster.runFor(4 * SECOND);
+        ScriptedCluster.Session during = cluster.openSession(3);
+        during.putValue(OTHER_SHARD_KEY);
+        cluster.runFor(SECOND);
+        during.getValue(OTHER_SHARD_KEY);
+        cluster.runFor(8 * SECOND);
+        ScriptedCluster.Session reader = openSessionPastGap();
+
+        reader.checked.importToken(writer.checked);
+        reader.checked.importToken(during.checked);
+
+        assertThat(reader.checked.getState().getContext().getProvenance().operands())
+                .hasSize(2);
+        assertThat(reader.getValue(KEY).version()).isEqualTo(expected);
+        assertThat(reader.checked.getState().getContext().getProvenance().operands())
+                .isEmpty();
+    }
+
+    @Test
     void refusesMergedTokenOnceANodeWithTheOldFrontierHasReturned() {
         loseWriteAtCappedHolder();
         cluster.getNode(5).startNode();

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
+import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.Row;
@@ -15,9 +18,12 @@ import io.causalkv.simulator.scenario.Fault.Direction;
 import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.Scope;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -27,10 +33,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReusedTimeTest {
     private static final ClusterMap MAP = ScriptedCluster.createMap(List.of(List.of(0, 1, 2), List.of(0, 3, 4)));
     private static final List<Key> LOST_KEYS = ScriptedCluster.getKeys(0).subList(0, 8);
+    private static final Key OTHER_SHARD_KEY = ScriptedCluster.getKeys(1).getFirst();
     private static final long HOLDER_DOWN_MICROS = 12 * SECOND;
 
     private final ScriptedCluster cluster = ScriptedCluster.startCluster(MAP, ProtocolConfig.DEFAULT);
     private final ScriptedCluster.Session writer = cluster.openSession(0);
+    private boolean compactsToken;
 
     /** The holder learns of the gap from the frontier, and restarts before a status arrives. */
     @ParameterizedTest
@@ -67,6 +75,53 @@ class ReusedTimeTest {
         assertRegained(lost);
     }
 
+    /** With {@code compactsToken}, only the limits of the token cover the lost writes. */
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void refusesTokenOfTheReusedTimeUntilThePeersHaveTheLostWrites(boolean compactsToken, boolean mergesToken) {
+        this.compactsToken = compactsToken;
+        List<Version> lost = loseWrites(40 * SECOND, () -> {});
+        assertThat(writer.checked.getState().getContext().getDots().isEmpty()).isEqualTo(compactsToken);
+        cluster.runFor(20 * SECOND);
+        ScriptedCluster.Session reader = cluster.openSession(2);
+        reader.putValue(OTHER_SHARD_KEY);
+        cluster.runFor(SECOND);
+        reader.getValue(LOST_KEYS.getLast());
+        reader.checked.importToken(writer.checked);
+        Context token = (mergesToken ? reader : writer).checked.getState().getContext();
+
+        var answeredVersions = new ArrayList<Version>();
+        long endMicros = cluster.getCluster().getTrueTimeMicros() + 20 * SECOND;
+        while (cluster.getCluster().getTrueTimeMicros() < endMicros) {
+            for (int nodeId : List.of(0, 2)) {
+                if (cluster.sendGet(nodeId, LOST_KEYS.getLast(), token, Request.ReadMode.LATEST)
+                        instanceof Reply.Value value) {
+                    answeredVersions.add(value.version());
+                }
+            }
+            cluster.runFor(10 * MILLISECOND);
+        }
+
+        assertThat(new HashSet<>(answeredVersions)).containsExactly(lost.getLast());
+    }
+
+    @Test
+    void servesEarlierTokenAfterAPowerLossFromWhichOneNodeDoesNotReturn() {
+        Version expected = writer.putValue(LOST_KEYS.getFirst());
+        cluster.injectFault(NodeAction.POWER_LOSS, 60 * SECOND, 1);
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND, 0, 2, 3, 4, 5);
+        cluster.runFor(8 * SECOND);
+        ScriptedCluster.Session later = cluster.openSession(0);
+        later.putValue(OTHER_SHARD_KEY);
+        cluster.runFor(SECOND);
+        later.getValue(OTHER_SHARD_KEY);
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND, 0, 2, 3, 4, 5);
+        cluster.runFor(8 * SECOND);
+
+        assertThat(writer.getValue(LOST_KEYS.getFirst()).version()).isEqualTo(expected);
+        assertThat(later.getValue(LOST_KEYS.getFirst()).version()).isEqualTo(expected);
+    }
+
     /** Returns 11 s after the failure of node 1. {@code onRestart} runs when node 2 has just restarted. */
     private List<Version> loseWrites(long holderDownMicros, Runnable onRestart) {
         LOST_KEYS.forEach(writer::putValue);
@@ -77,6 +132,9 @@ class ReusedTimeTest {
         cluster.runFor(19 * SECOND);
         List<Version> lost = LOST_KEYS.stream().map(writer::putValue).toList();
         cluster.runFor(SECOND);
+        if (compactsToken) {
+            writer.getValue(LOST_KEYS.getFirst());
+        }
         cluster.injectFault(new Fault.ClockSkew(-20 * SECOND), 300 * SECOND, 0, 2, 3, 4);
         cluster.injectFault(NodeAction.KILL, 30 * SECOND, 5);
         cluster.injectFault(NodeAction.PAUSE, holderDownMicros, 1);

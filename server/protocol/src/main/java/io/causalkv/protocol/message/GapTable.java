@@ -33,6 +33,11 @@ public final class GapTable {
             return rolledBack ? limit > maxLimit : isUnverified(limit);
         }
 
+        /** Returns whether cluster time has restarted since the start, so that lost writes can lie above the end. */
+        public boolean mayEndBelowLostWrites(long timeOriginMicros) {
+            return maxLimit < end && start < timeOriginMicros;
+        }
+
         /** Returns a dot that stands for all writes inside the range. */
         public Dot toShardDot(int origin) {
             return Dot.forShard(origin, end - 1, shardId);

@@ -2,7 +2,10 @@ package io.causalkv.protocol.message;
 
 import io.causalkv.core.context.Cap;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.context.Provenance;
+import io.causalkv.core.context.Stamp;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -42,6 +45,10 @@ public final class UnverifiedLimits {
                 .toArray();
     }
 
+    public static UnverifiedLimits ofRange(int origin, GapTable.Range range) {
+        return new UnverifiedLimits(List.of(new GapTable.OriginGaps(origin, 0, List.of(range))));
+    }
+
     /**
      * Adds a shard dot for each gap in which the limits of {@code context} may cover lost writes. Call it before a union,
      * which keeps the dot but may raise the limit past the gap.
@@ -61,6 +68,65 @@ public final class UnverifiedLimits {
             }
         }
         return extended;
+    }
+
+    /**
+     * Adds a shard dot for each gap in which an operand of {@code context} may cover lost writes. If the operand is from before
+     * {@code timeOriginMicros}, those can lie above the gap, and so does the dot.
+     */
+    public Context addOperandDots(Context context, long timeOriginMicros) {
+        if (ranges.isEmpty() || context.getProvenance().equals(Provenance.NONE)) {
+            return context;
+        }
+        Context extended = context;
+        for (Provenance.Operand operand : context.listOperands()) {
+            for (OriginRange entry : ranges) {
+                GapTable.Range range = entry.range;
+                if (precedesGap(operand.stamp(), range, timeOriginMicros) && exceedsDisk(operand, context, entry)) {
+                    extended = extended.addDot(Dot.forShard(
+                            entry.origin,
+                            Math.max(range.end(), Math.min(operand.maxPosition(), context.getMaxPosition())),
+                            range.shardId()));
+                } else if (range.isUnverified(operand.limits().getLimit(entry.origin))) {
+                    extended = extended.addDot(range.toShardDot(entry.origin));
+                }
+            }
+        }
+        return extended;
+    }
+
+    /**
+     * Returns whether {@code shardDot} may stand for writes above an open gap. Their holder offers them only after the replicas
+     * have closed the gap, which stays in the table until then.
+     */
+    public boolean mayAwaitOffer(Dot shardDot, long timeOriginMicros) {
+        return ranges.stream()
+                .anyMatch(entry -> entry.origin == shardDot.origin()
+                        && entry.range.shardId() == shardDot.getShardId()
+                        && entry.range.end() <= shardDot.position()
+                        && entry.range.mayEndBelowLostWrites(timeOriginMicros));
+    }
+
+    /** Returns the highest end of a range, or 0. */
+    public long getMaxEnd() {
+        return ranges.isEmpty() ? 0 : ranges.getLast().range.end();
+    }
+
+    /** A stamp with a higher gap end may be from another run, unless the range too is from before the time origin. */
+    private static boolean precedesGap(Stamp stamp, GapTable.Range range, long timeOriginMicros) {
+        return stamp.precedesTimeOrigin(timeOriginMicros)
+                && (stamp.gapEnd() < range.end()
+                        || (range.start() < timeOriginMicros && timeOriginMicros < range.end()));
+    }
+
+    /** Returns whether {@code operand} covers a position of the origin that its intact disk cannot have had before the gap. */
+    private static boolean exceedsDisk(Provenance.Operand operand, Context context, OriginRange entry) {
+        return operand.limits().getLimit(entry.origin) > entry.range.maxLimit()
+                || context.getDots().stream()
+                        .anyMatch(dot -> dot.origin() == entry.origin
+                                && !dot.isShardDot()
+                                && entry.range.maxLimit() < dot.position()
+                                && dot.position() <= operand.maxPosition());
     }
 
     /** Returns whether a union with {@code context} can raise an unverified limit past its gap. */

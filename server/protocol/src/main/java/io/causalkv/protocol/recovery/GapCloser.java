@@ -151,9 +151,27 @@ public final class GapCloser {
                 }
             }
         }
-        if (closedThrough >= ranges.getFirst().end() && !isDeadMember()) {
+        if (closedThrough >= ranges.getFirst().end()
+                && !isDeadMember()
+                && ranges.stream().noneMatch(this::awaitsOffer)) {
             node.gaps().addGaps(List.of(new GapTable.OriginGaps(node.id(), closedThrough, List.of())));
         }
+    }
+
+    /** Returns whether a member may have lost writes above {@code range} that its peers have yet to copy; see {@link ForkDetector}. */
+    private boolean awaitsOffer(GapTable.Range range) {
+        if (!range.mayEndBelowLostWrites(node.state().getTimeOriginMicros())) {
+            return false;
+        }
+        return node.state().getReplicas().stream()
+                .filter(replica -> node.getMap().isDescendant(replica.getShard().id(), range.shardId()))
+                .anyMatch(replica -> {
+                    long offeredAtMicros = replica.getLoss().offeredAtMicros();
+                    return peers.collectKnownStatuses(replica).values().stream()
+                            .anyMatch(status -> status.loss().remount().isAheadOfPeers()
+                                    || status.loss().offeredAtMicros() != offeredAtMicros
+                                    || (offeredAtMicros > range.start() && !status.hasAllRows()));
+                });
     }
 
     /** A map drops a member only after all replicas have closed its gaps. */

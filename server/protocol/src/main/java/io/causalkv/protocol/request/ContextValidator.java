@@ -19,13 +19,8 @@ public final class ContextValidator {
 
     /** Returns the refusal of {@code request}, or null if its context is valid or it has none. */
     public static @Nullable Reply validateRequest(LocalNode node, Request request) {
-        Refusal refusal = switch (request) {
-            case Request.Get get -> validateContext(node, get.context());
-            case Request.Write write -> validateContext(node, write.context());
-            case Request.Scan scan -> validateContext(node, scan.context());
-            case Request.Compact compact -> validateContext(node, compact.context());
-            default -> null;
-        };
+        Refusal refusal =
+                request instanceof Request.WithContext checked ? validateContext(node, checked.context()) : null;
         return refusal == null ? null : refusal.toReply(request);
     }
 

@@ -7,6 +7,7 @@ import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.GapTable;
 import io.causalkv.protocol.message.HeldEntry;
 import io.causalkv.protocol.message.StreamGap;
+import io.causalkv.protocol.message.UnverifiedLimits;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.state.DurableState;
 import io.causalkv.protocol.state.OriginStream;
@@ -66,14 +67,14 @@ final class Guard {
             long locator,
             long locatorMask,
             boolean lastResort) {
-        Context context = state.addGapDots(replica.hasGap() ? addOwnGapDots(replica, requested) : requested);
+        Context context = state.addGapDots(replica.hasGap() ? addOwnGapDots(state, replica, requested) : requested);
         MissingWrites missing = null;
         for (int index = 0; index < context.getDotCount(); index++) {
             Dot dot = context.getDot(index);
             boolean matches = dot.isShardDot()
                     ? state.getMap().isDescendant(replica.getShard().id(), dot.getShardId())
                     : matchesLocator(dot, locator, locatorMask);
-            if (matches && !replica.holdsDot(dot) && !isFenced(replica, dot)) {
+            if (matches && ((!replica.holdsDot(dot) && !isFenced(state, replica, dot)) || mayAwaitOffer(state, dot))) {
                 missing = MissingWrites.addDot(missing, dot, true);
             }
         }
@@ -114,7 +115,7 @@ final class Guard {
     }
 
     /** The replica's own gaps reach the gap table only after its watermarks have passed them. */
-    private static Context addOwnGapDots(Replica replica, Context context) {
+    private static Context addOwnGapDots(DurableState state, Replica replica, Context context) {
         Context extended = context;
         for (OriginStream stream : replica.getStreams()) {
             for (StreamGap gap : stream.getGaps()) {
@@ -122,18 +123,31 @@ final class Guard {
                 if (range.isUnverified(context.getLimit(stream.getOrigin()))) {
                     extended = extended.addDot(range.toShardDot(stream.getOrigin()));
                 }
+                if (!context.getProvenance().operands().isEmpty()) {
+                    extended = UnverifiedLimits.ofRange(stream.getOrigin(), range)
+                            .addOperandDots(extended, state.getTimeOriginMicros());
+                }
             }
         }
         return extended;
     }
 
     /** Returns whether a fence proves that the replica has all writes for which {@code dot} stands, if that is a shard dot. */
-    private static boolean isFenced(Replica replica, Dot dot) {
+    private static boolean isFenced(DurableState state, Replica replica, Dot dot) {
         OriginStream stream = replica.findStream(dot.origin());
         return dot.isShardDot()
                 && stream != null
                 && stream.getGaps().isEmpty()
+                // An image that continues a fence publishes a range, for the writes that it may have acknowledged and
+                // lost.
+                && state.getGaps().getOpenRanges(dot.origin()).stream()
+                        .noneMatch(range -> range.toShardDot(dot.origin()).equals(dot))
                 && dot.position() <= replica.getReadablePosition(stream);
+    }
+
+    private static boolean mayAwaitOffer(DurableState state, Dot dot) {
+        return dot.isShardDot()
+                && state.getGaps().getUnverifiedLimits().mayAwaitOffer(dot, state.getTimeOriginMicros());
     }
 
     private static boolean matchesLocator(Dot dot, long locator, long locatorMask) {

@@ -2,6 +2,7 @@ package io.causalkv.protocol.site;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.context.Provenance;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Site;
@@ -13,6 +14,7 @@ import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.MapExchange;
 import io.causalkv.protocol.outage.ContextCompactor;
 import io.causalkv.protocol.recovery.DiskVerifier;
+import io.causalkv.protocol.request.ContextStamper;
 import io.causalkv.protocol.request.Refusal;
 import io.causalkv.protocol.state.DotCoverage;
 import java.util.ArrayDeque;
@@ -46,6 +48,7 @@ public final class SiteSession {
     private record Term(Registrars registrars, long adoptedAtMicros) {}
 
     private final LocalNode node;
+    private final ContextStamper stamper;
     private final SiteEnvironment environment;
     private final PastRecords records;
     private final Map<Integer, Term> termsBySiteId = new TreeMap<>();
@@ -63,6 +66,7 @@ public final class SiteSession {
             MapExchange maps,
             FrontierTracker tracker) {
         this.node = node;
+        stamper = new ContextStamper(node.state());
         records = new PastRecords(node, verifier, tracker);
         environment = new SiteEnvironment(
                 node,
@@ -83,7 +87,8 @@ public final class SiteSession {
      * host's monotonic time must have been read after the command arrived.
      */
     public @Nullable Context findPast(Access access) {
-        return commands == null ? null : commands.findPast(access);
+        Context past = commands == null ? null : commands.findPast(access);
+        return past == null ? null : stamper.stampPast(past);
     }
 
     /** Reports when {@link #findPast} should be tried again. */
@@ -104,7 +109,8 @@ public final class SiteSession {
         if (commands == null) {
             listener.handleOutcome(refuseOutsideMap());
         } else {
-            commands.shareResult(context, versionFloor, listener);
+            commands.shareResult(
+                    node.state().addGapDots(context).withProvenance(Provenance.NONE), versionFloor, listener);
             deliverLocalMessages();
         }
     }

@@ -2,6 +2,7 @@ package io.causalkv.protocol.state;
 
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
+import io.causalkv.core.context.Stamp;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.DeletionRule;
 import io.causalkv.core.map.LocatorRanges;
@@ -175,9 +176,15 @@ public final class DurableState {
         return unseenGaps;
     }
 
-    /** See {@link UnverifiedLimits#addGapDots}. */
+    /** See {@link UnverifiedLimits#addGapDots} and {@link UnverifiedLimits#addOperandDots}. */
     public Context addGapDots(Context context) {
-        return gaps.getUnverifiedLimits().addGapDots(context);
+        UnverifiedLimits unverified = gaps.getUnverifiedLimits();
+        return unverified.addOperandDots(unverified.addGapDots(context), getTimeOriginMicros());
+    }
+
+    /** Returns the logged time origin, or a position above that of {@link Stamp#OLDEST} if no release has logged one. */
+    public long getTimeOriginMicros() {
+        return Math.max(diskHistory.timeOriginMicros(), Stamp.OLDEST.timeOriginMicros() + 1);
     }
 
     /** Returns whether {@code limits}, which are part of this node's frontier, may replace {@code dot}. */

@@ -14,6 +14,7 @@ public record HiddenWrites(Context limits, long byteCount) {
     HiddenWrites addWrite(UnsettledWrite write) {
         Context dependencies = write.getEntry().dependencies();
         return new HiddenWrites(
-                limits.uniteWith(dependencies.removeDots().withEpoch(0)), byteCount + write.getByteCount());
+                limits.uniteWith(dependencies.truncateAt(Long.MAX_VALUE).withEpoch(0)),
+                byteCount + write.getByteCount());
     }
 }

@@ -1,0 +1,90 @@
+package io.causalkv.core.context;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * Where the limits of a {@link Context} come from. Only a limit inside a gap shows that a context depends on the writes that an
+ * image has lost, and a union may raise that limit past the gap. A union of contexts with different stamps therefore keeps the
+ * limits of its operands, until a node that knows all gaps below them has checked them.
+ *
+ * @param stamp applies to the context's own limits and dots, unless it is {@link Stamp#MIXED}
+ * @param operands in ascending order of their distinct stamps; almost always empty
+ */
+public record Provenance(Stamp stamp, List<Operand> operands) {
+    public static final Provenance NONE = new Provenance(Stamp.NONE, List.of());
+    public static final int MAX_OPERAND_COUNT = 16;
+
+    private static final Comparator<Stamp> STAMP_ORDER =
+            Comparator.comparingLong(Stamp::timeOriginMicros).thenComparingLong(Stamp::gapEnd);
+
+    /**
+     * The union of the operands that had one stamp.
+     *
+     * @param limits has no epoch, dot or provenance
+     * @param maxPosition bounds their dots
+     */
+    public record Operand(Stamp stamp, Context limits, long maxPosition) {
+        private Operand uniteWith(Operand other) {
+            return new Operand(stamp, limits.uniteWith(other.limits), Math.max(maxPosition, other.maxPosition));
+        }
+    }
+
+    public static Provenance of(Stamp stamp) {
+        return new Provenance(stamp, List.of());
+    }
+
+    /** Returns the provenance with {@code operands}, of which it unites those with equal stamps. */
+    public static Provenance of(Stamp stamp, List<Operand> operands) {
+        var operandsByStamp = new TreeMap<Stamp, Operand>(STAMP_ORDER);
+        operands.forEach(operand -> operandsByStamp.merge(operand.stamp, operand, Operand::uniteWith));
+        return new Provenance(
+                stamp,
+                operandsByStamp.size() <= MAX_OPERAND_COUNT
+                        ? List.copyOf(operandsByStamp.values())
+                        : List.of(operands.stream()
+                                .reduce(new Operand(Stamp.OLDEST, Context.EMPTY, 0), Operand::uniteWith)));
+    }
+
+    /** Returns the provenance of the union of two contexts. */
+    static Provenance uniteProvenances(Context left, Context right) {
+        Provenance first = left.getProvenance();
+        Provenance second = right.getProvenance();
+        if (first.equals(second) || (right.getTimestamp() == 0 && second.equals(NONE))) {
+            return first;
+        }
+        if (left.getTimestamp() == 0 && first.equals(NONE)) {
+            return second;
+        }
+        boolean hasSameStamp = first.stamp.equals(second.stamp);
+        var operands = new ArrayList<>(hasSameStamp ? first.operands : left.listOperands());
+        operands.addAll(hasSameStamp ? second.operands : right.listOperands());
+        Provenance united = of(hasSameStamp ? first.stamp : Stamp.MIXED, operands);
+        return united.equals(first) ? first : united;
+    }
+
+    /** Removes the operands of a request with {@code sent} that the node has checked, and left out of {@code received}. */
+    public Provenance removeCheckedOperands(Context sent, Context received) {
+        if (!stamp.equals(Stamp.MIXED) || received.getProvenance().stamp.equals(Stamp.NONE)) {
+            return this;
+        }
+        List<Operand> checked = sent.listOperands();
+        List<Stamp> receivedStamps =
+                received.listOperands().stream().map(Operand::stamp).toList();
+        List<Operand> remaining = operands.stream()
+                .filter(operand -> !checked.contains(operand) || receivedStamps.contains(operand.stamp))
+                .toList();
+        return remaining.size() == 1 ? of(remaining.get(0).stamp) : new Provenance(stamp, remaining);
+    }
+
+    /** See {@link Context#getByteCount}. */
+    int getByteCount() {
+        int byteCount = stamp.equals(Stamp.NONE) && operands.isEmpty() ? 0 : 32;
+        for (int index = 0; index < operands.size(); index++) {
+            byteCount += 128 + operands.get(index).limits.getByteCount();
+        }
+        return byteCount;
+    }
+}

@@ -1,0 +1,137 @@
+package io.causalkv.protocol.request;
+
+import io.causalkv.core.context.Context;
+import io.causalkv.core.context.Provenance;
+import io.causalkv.core.context.Stamp;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.state.DurableState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the {@link Provenance} of the contexts that enter a node, and stamps those that leave it. Inside the node a context has no
+ * stamp, and only the operands that the frontier does not cover, below which there may be a gap that the node does not know.
+ */
+public final class ContextStamper {
+    private final DurableState state;
+    private Provenance current = Provenance.NONE;
+
+    public ContextStamper(DurableState state) {
+        this.state = state;
+    }
+
+    /** Passes {@code request} to {@code service} without its stamp, and stamps the reply. */
+    public void serveRequest(Request request, Consumer<Reply> onReply, BiConsumer<Request, Consumer<Reply>> service) {
+        if (!(request instanceof Request.WithContext stamped)) {
+            service.accept(request, onReply);
+            return;
+        }
+        Context context = stamped.context();
+        boolean hasStamp = !context.getProvenance().stamp().equals(Stamp.NONE);
+        service.accept(stamped.withContext(removeStamp(context)), reply -> onReply.accept(stampReply(reply, hasStamp)));
+    }
+
+    /** Returns {@code past}, which has no stamp, as a context of this node. */
+    public Context stampPast(Context past) {
+        return stampContext(past, true);
+    }
+
+    private Context removeStamp(Context context) {
+        Provenance provenance = context.getProvenance();
+        if (provenance.equals(getCurrentProvenance()) || provenance.equals(Provenance.NONE)) {
+            return context.withProvenance(Provenance.NONE);
+        }
+        return state.addGapDots(context)
+                .withProvenance(Provenance.of(Stamp.NONE, selectPendingOperands(context.listOperands(), context)));
+    }
+
+    private Reply stampReply(Reply reply, boolean hasStamp) {
+        return switch (reply) {
+            case Reply.Value value ->
+                new Reply.Value(
+                        value.id(),
+                        stampContext(value.context(), hasStamp),
+                        value.version(),
+                        value.value(),
+                        value.validUntil(),
+                        stampInherited(value.inherited(), hasStamp),
+                        value.cappedValidity());
+            case Reply.Page page -> stampPage(page, hasStamp);
+            case Reply.SnapshotPage snapshot ->
+                new Reply.SnapshotPage(snapshot.snapshotId(), stampPage(snapshot.page(), hasStamp));
+            case Reply.Done done -> new Reply.Done(done.id(), stampContext(done.context(), hasStamp));
+            default -> reply;
+        };
+    }
+
+    private Reply.Page stampPage(Reply.Page page, boolean hasStamp) {
+        return new Reply.Page(
+                page.id(),
+                stampContext(page.context(), hasStamp),
+                page.items(),
+                page.nextSortKey(),
+                stampInherited(page.inherited(), hasStamp));
+    }
+
+    private @Nullable Context stampInherited(@Nullable Context inherited, boolean hasStamp) {
+        return inherited == null ? null : stampContext(inherited, hasStamp);
+    }
+
+    /** Without {@code hasStamp}, the limits above the frontier may be from a time origin that this node does not know yet. */
+    private Context stampContext(Context context, boolean hasStamp) {
+        if (context.equals(Context.EMPTY)) {
+            return context;
+        }
+        Context checked = state.addGapDots(context);
+        Provenance provenance = getCurrentProvenance();
+        if (!hasStamp && !state.getFrontier().containsLimits(context)) {
+            provenance = Provenance.of(new Stamp(0, provenance.stamp().gapEnd()));
+        }
+        List<Provenance.Operand> pending =
+                selectPendingOperands(context.getProvenance().operands(), context);
+        if (pending.isEmpty()) {
+            return checked.withProvenance(provenance);
+        }
+        var operands = new ArrayList<>(pending);
+        operands.add(
+                new Provenance.Operand(provenance.stamp(), state.getFrontier().withEpoch(0), context.getMaxPosition()));
+        return checked.withProvenance(Provenance.of(Stamp.MIXED, operands));
+    }
+
+    /** Returns those of {@code operands} that this node cannot check yet, or none if all of those have its stamp. */
+    private List<Provenance.Operand> selectPendingOperands(List<Provenance.Operand> operands, Context context) {
+        if (operands.isEmpty()) {
+            return operands;
+        }
+        Stamp stamp = getCurrentProvenance().stamp();
+        List<Provenance.Operand> pending = operands.stream()
+                .filter(operand -> !state.getFrontier().containsLimits(operand.limits())
+                        || operand.stamp().timeOriginMicros() > stamp.timeOriginMicros()
+                        || mayListReusedPosition(operand, context, stamp.timeOriginMicros()))
+                .toList();
+        return pending.stream().allMatch(operand -> operand.stamp().equals(stamp)) ? List.of() : pending;
+    }
+
+    /** The origin of such a dot may still restart with a gap that ends below it. */
+    private boolean mayListReusedPosition(Provenance.Operand operand, Context context, long timeOriginMicros) {
+        return operand.stamp().precedesTimeOrigin(timeOriginMicros)
+                && context.getDots().stream()
+                        .anyMatch(dot -> timeOriginMicros < dot.position()
+                                && dot.position() <= operand.maxPosition()
+                                && !state.getFrontier().coversByLimit(dot));
+    }
+
+    private Provenance getCurrentProvenance() {
+        long timeOriginMicros = state.getTimeOriginMicros();
+        long gapEnd = state.getGaps().getUnverifiedLimits().getMaxEnd();
+        if (current.stamp().timeOriginMicros() != timeOriginMicros
+                || current.stamp().gapEnd() != gapEnd) {
+            current = Provenance.of(new Stamp(timeOriginMicros, gapEnd));
+        }
+        return current;
+    }
+}
