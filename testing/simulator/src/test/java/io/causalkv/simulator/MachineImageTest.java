@@ -166,22 +166,7 @@ class MachineImageTest {
     @Test
     void repairsDisjointDamageAtBothHoldersOfTheWritesThatAnImageLacks() {
         List<Key> keys = ScriptedCluster.getKeys(0).subList(0, 2);
-        cluster.injectFault(LinkAction.dropMessages(Scope.ofNodes(3, 4), Direction.BOTH), 9 * SECOND, 0, 1, 2, 5);
-        cluster.runFor(4 * SECOND);
-        cluster.getNode(0).takeBackupWithoutReboot();
-        List<Version> expected = keys.stream().map(writer::putValue).toList();
-        cluster.runFor(4 * SECOND);
-        for (int index = 0; index < keys.size(); index++) {
-            long locator = keys.get(index).getLocator();
-            cluster.getNode(1 + index)
-                    .damageBlocks(
-                            LocatorRanges.between(locator, locator),
-                            cluster.getCluster().getTrueTimeMicros());
-        }
-        cluster.injectFault(NodeAction.PAUSE, 12 * SECOND, 1, 2, 5);
-        List.of(1, 2).forEach(nodeId -> cluster.getNode(nodeId).discoverDamage());
-        cluster.injectFault(NodeAction.OLD_DISK, 2 * SECOND, 0);
-        cluster.runFor(20 * SECOND);
+        List<Version> expected = damageBothHolders(keys, cluster.getNode(0)::takeBackupWithoutReboot);
 
         assertThat(cluster.getCount("event.ranges_damaged")).isEqualTo(2);
         assertThat(cluster.getCount("event.ranges_lost")).isZero();
@@ -189,6 +174,15 @@ class MachineImageTest {
         assertThat(writer.getValues(keys))
                 .extracting(result -> result.version())
                 .isEqualTo(expected);
+    }
+
+    /** A known issue: journal/bugs/gap_stays_open_with_damaged_witnesses.md. With its fix, this ends as the other test does. */
+    @Test
+    void isExpectedToFailToRepairDisjointDamageAtBothHoldersAfterARebootFromAnImage() {
+        damageBothHolders(ScriptedCluster.getKeys(0).subList(0, 2), cluster.getNode(0)::takeBackup);
+
+        assertThat(cluster.getCount("event.ranges_lost")).isPositive();
+        assertRefused(writer.checked.getState().getContext(), 0, 1, 2);
     }
 
     @Test
@@ -242,6 +236,27 @@ class MachineImageTest {
         cluster.runFor(10 * SECOND);
 
         assertThat(cluster.openSession(2).getValue(KEY).version()).isEqualTo(write.version());
+    }
+
+    /** Writes {@code keys} after the image of node 0, and damages one at each other replica. Returns their versions. */
+    private List<Version> damageBothHolders(List<Key> keys, Runnable takeImage) {
+        cluster.injectFault(LinkAction.dropMessages(Scope.ofNodes(3, 4), Direction.BOTH), 9 * SECOND, 0, 1, 2, 5);
+        cluster.runFor(4 * SECOND);
+        takeImage.run();
+        List<Version> expected = keys.stream().map(writer::putValue).toList();
+        cluster.runFor(4 * SECOND);
+        for (int index = 0; index < keys.size(); index++) {
+            long locator = keys.get(index).getLocator();
+            cluster.getNode(1 + index)
+                    .damageBlocks(
+                            LocatorRanges.between(locator, locator),
+                            cluster.getCluster().getTrueTimeMicros());
+        }
+        cluster.injectFault(NodeAction.PAUSE, 12 * SECOND, 1, 2, 5);
+        List.of(1, 2).forEach(nodeId -> cluster.getNode(nodeId).discoverDamage());
+        cluster.injectFault(NodeAction.OLD_DISK, 2 * SECOND, 0);
+        cluster.runFor(20 * SECOND);
+        return expected;
     }
 
     /** Makes a frontier replace the dot of the new value in the token of {@link #writer}. */
