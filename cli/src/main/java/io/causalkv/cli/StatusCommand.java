@@ -25,7 +25,9 @@ final class StatusCommand implements Callable<Integer> {
 
     @Option(
             names = "--check",
-            description = "Exit with status 1 unless every node, shard and control voter is serving.")
+            description =
+                    "Exit with status 1 unless every node, shard and control voter is serving, and no removed node awaits"
+                            + " 'topology confirm-stopped'.")
     private boolean check;
 
     @Mixin

@@ -5,6 +5,7 @@ import io.causalkv.cluster.LocalCluster;
 import io.causalkv.control.ControlStatus;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
+import io.causalkv.core.map.RegistrarTerm;
 import io.causalkv.topology.Topology;
 import io.causalkv.topology.change.ChangePlanner;
 import io.causalkv.topology.change.ChangeSummary;
@@ -115,7 +116,7 @@ abstract class TopologyChangeCommand implements Callable<Integer> {
                 status = session.followChange(!noWait);
                 outcome = status.complete() ? Outcome.COMPLETE : outcome;
             }
-            List<Integer> unconfirmedIds = TopologyConfirmStoppedCommand.listUnconfirmedNodeIds(status.map());
+            List<Integer> unconfirmedIds = RegistrarTerm.listUnconfirmedNodeIds(status.map());
             String text = describeOutcome(outcome, target, remedies, planText)
                     + TopologyConfirmStoppedCommand.describeUnconfirmedNodes(unconfirmedIds);
             output.printResult(

@@ -4,8 +4,6 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Limits;
 import io.causalkv.core.context.NodeSet;
-import io.causalkv.core.map.ClusterMap;
-import io.causalkv.core.map.Node;
 import io.causalkv.core.map.RegistrarTerm;
 import java.io.IOException;
 import java.util.List;
@@ -41,23 +39,11 @@ final class TopologyConfirmStoppedCommand implements Callable<Integer> {
             session.getClient()
                     .confirmStopped(
                             NodeSet.of(nodeIds.stream().mapToInt(id -> id).toArray()));
-            List<Integer> remainingIds =
-                    listUnconfirmedNodeIds(session.getClient().fetchStatus().map());
+            List<Integer> remainingIds = RegistrarTerm.listUnconfirmedNodeIds(
+                    session.getClient().fetchStatus().map());
             output.printResult(new Report(remainingIds), () -> "Confirmed." + describeUnconfirmedNodes(remainingIds));
             return ExitStatus.SUCCESS;
         }
-    }
-
-    /** Returns the removed nodes for which the session of a site with nodes waits. */
-    static List<Integer> listUnconfirmedNodeIds(ClusterMap map) {
-        return map.getNodes().stream()
-                .mapToInt(Node::siteId)
-                .distinct()
-                .flatMap(siteId -> RegistrarTerm.findUnconfirmedNodeIds(map, siteId).stream())
-                .distinct()
-                .sorted()
-                .boxed()
-                .toList();
     }
 
     /** Returns a paragraph that starts with a line break, or nothing if {@code nodeIds} is empty. */

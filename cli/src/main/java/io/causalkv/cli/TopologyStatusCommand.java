@@ -2,6 +2,7 @@ package io.causalkv.cli;
 
 import io.causalkv.control.ControlStatus;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.RegistrarTerm;
 import io.causalkv.topology.change.ChangeSummary;
 import io.causalkv.topology.placement.PlacementReport;
 import java.io.IOException;
@@ -66,7 +67,7 @@ final class TopologyStatusCommand implements Callable<Integer> {
                 status.waitReasons().stream()
                         .map(reason -> reason.describeReason(map))
                         .toList(),
-                TopologyConfirmStoppedCommand.listUnconfirmedNodeIds(map));
+                RegistrarTerm.listUnconfirmedNodeIds(map));
         output.printResult(report, () -> formatReport(report));
     }
 

@@ -41,10 +41,23 @@ public record RegistrarTerm(int siteId, int firstEpoch, List<Integer> nodeIds, N
 
     /** Returns the former registrars of {@code siteId} that were removed as dead, and may still serve its session. */
     public static NodeSet findUnconfirmedNodeIds(ClusterMap map, int siteId) {
-        return NodeSet.of(listTerms(map, siteId).stream()
+        return NodeSet.of(map.getProperties().registrarTerms().stream()
+                .filter(term -> term.siteId == siteId)
                 .flatMapToInt(term -> term.uninformedIds.stream())
                 .filter(id -> map.findNode(id) == null)
                 .toArray());
+    }
+
+    /** Returns the removed nodes for which the session of a site with nodes waits, in ascending order. */
+    public static List<Integer> listUnconfirmedNodeIds(ClusterMap map) {
+        return map.getNodes().stream()
+                .mapToInt(Node::siteId)
+                .distinct()
+                .flatMap(siteId -> findUnconfirmedNodeIds(map, siteId).stream())
+                .distinct()
+                .sorted()
+                .boxed()
+                .toList();
     }
 
     /** Returns {@code map} in which the removed nodes {@code stoppedIds} are not uninformed, without the terms that this ends. */

@@ -2,6 +2,7 @@ package io.causalkv.monitoring;
 
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
+import io.causalkv.core.map.RegistrarTerm;
 import io.causalkv.core.map.Shard;
 import io.causalkv.core.map.Site;
 import io.causalkv.monitoring.ClusterStatus.GroupStatus;
@@ -128,7 +129,7 @@ final class StatusBuilder {
                     .map(shard -> Integer.toString(shard.id()))
                     .collect(Collectors.joining(", ", " Lost shards: ", ".")));
         }
-        text.append(describeControlProblem());
+        text.append(describeControlProblem()).append(describeUnconfirmedNodes());
         if (!observer.available()) {
             text.append(" This node is not serving, so it may see less than others do.");
         }
@@ -149,6 +150,15 @@ final class StatusBuilder {
         long missingCount =
                 views.stream().mapToLong(Control::missingVoterCount).max().orElse(0);
         return missingCount == 0 ? "" : " The control plane lacks " + missingCount + " of its voters.";
+    }
+
+    /** Returns the empty string if no site's session waits for a removed node. */
+    private String describeUnconfirmedNodes() {
+        List<Integer> nodeIds = RegistrarTerm.listUnconfirmedNodeIds(map);
+        return nodeIds.isEmpty()
+                ? ""
+                : " A site refuses Redis commands without a token until 'topology confirm-stopped' names the removed nodes "
+                        + nodeIds + ".";
     }
 
     private SiteStatus describeSite(Site site) {
@@ -238,6 +248,7 @@ final class StatusBuilder {
         }
         return availability.writable() == 1
                         && describeControlProblem().isEmpty()
+                        && describeUnconfirmedNodes().isEmpty()
                         && computeHealth(map.getNodes()) == Health.UP
                 ? Health.UP
                 : Health.DEGRADED;

@@ -6,6 +6,7 @@ import io.causalkv.core.context.Context;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
+import io.causalkv.core.map.RegistrarTerm;
 import io.causalkv.monitoring.ClusterStatus.GroupStatus;
 import io.causalkv.monitoring.ClusterStatus.Health;
 import io.causalkv.monitoring.NodeSummary.CatchUp;
@@ -102,6 +103,24 @@ class StatusBuilderTest {
         assertThat(computeHealth(changedMap, new Control(true, 0))).isEqualTo(Health.UP);
         assertThat(computeHealth(changedMap, new Control(true, 1))).isEqualTo(Health.DEGRADED);
         assertThat(computeHealth(changedMap, new Control(false, 0))).isEqualTo(Health.DEGRADED);
+    }
+
+    @Test
+    void reportsARemovedNodeWhoseStopIsUnconfirmed() {
+        int removedId = 99;
+        ClusterMap map = MAP.withProperties(MAP.getProperties()
+                .withRegistrarTerms(List.of(
+                        new RegistrarTerm(0, 0, List.of(removedId), NodeSet.of(removedId)),
+                        new RegistrarTerm(0, 1, List.of(0)))));
+
+        ClusterStatus status = new StatusBuilder(
+                        map, createObserver(true, map.getNodes()), summarizeNodes(map, map.getNodes()))
+                .createStatus();
+
+        assertThat(status.health()).isEqualTo(Health.DEGRADED);
+        assertThat(status.explanation()).contains("'topology confirm-stopped' names the removed nodes [99]");
+        assertThat(computeHealth(RegistrarTerm.recordStops(map, NodeSet.of(removedId)), new Control(true, 0)))
+                .isEqualTo(Health.UP);
     }
 
     private static Health computeHealth(ClusterMap map, Control controlOfNode0) {
