@@ -1,4 +1,4 @@
-"""Two of four independent sites restart with wall clocks ten minutes BEHIND while they are cut off from the other two.
+"""Two of four independent sites reboot with wall clocks ten minutes BEHIND while they are cut off from the other two.
 A session that crosses to the other side must be able to write. --control keeps the clocks correct."""
 
 import time
@@ -11,6 +11,8 @@ def detect_violation(cluster, arguments):
     time.sleep(2)
     cluster.isolate_sites("s1", "s2")
     cluster.kill_nodes("s1", "s2")
+    cluster.clear_memory("s1")
+    cluster.clear_memory("s2")
     cluster.clock_skews_ms = {} if arguments.control else {"s1": arguments.skew_ms, "s2": arguments.skew_ms}
     cluster.write_rules()
     cluster.start_nodes("s1", "s2")

@@ -1,4 +1,4 @@
-"""Two of four independent sites restart with wall clocks two minutes ahead while they are cut off from the other two.
+"""Two of four independent sites reboot with wall clocks two minutes ahead while they are cut off from the other two.
 A session that crosses to the other side must be able to write. --control keeps the clocks correct."""
 
 import time
@@ -9,6 +9,8 @@ from process_cluster import list_independent_sites, print_step, run_reproduction
 def detect_violation(cluster, arguments):
     cluster.isolate_sites("s1", "s2")
     cluster.kill_nodes("s1", "s2")
+    cluster.clear_memory("s1")
+    cluster.clear_memory("s2")
     cluster.clock_skews_ms = {} if arguments.control else {"s1": 120_000, "s2": 120_000}
     cluster.write_rules()
     cluster.start_nodes("s1", "s2")

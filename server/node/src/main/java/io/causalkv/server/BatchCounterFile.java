@@ -57,6 +57,12 @@ final class BatchCounterFile implements AutoCloseable {
         }
     }
 
+    /** Returns the path of the copy in shared memory, or null if that is unavailable. */
+    @Nullable
+    Path getVolatilePath() {
+        return volatileFile.getPath();
+    }
+
     BatchCounter getInitialCounter() {
         return initialCounter;
     }

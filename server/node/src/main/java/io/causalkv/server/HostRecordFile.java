@@ -33,7 +33,8 @@ final class HostRecordFile implements HostRecordStore, AutoCloseable {
     private final Executor blockingExecutor;
     private final Executor nodeExecutor;
     private final BatchCounterFile counterFile;
-    /** Every log batch waits for this thread, so it does no other work. */
+    private final VolatileTimeFile timeFile;
+    /** Every log batch waits for this thread, so it does no other disk I/O. */
     private final ExecutorService counterExecutor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("batch-counter").daemon().factory());
 
@@ -45,6 +46,9 @@ final class HostRecordFile implements HostRecordStore, AutoCloseable {
         initialRecord = readRecord(file);
         counterFile =
                 new BatchCounterFile(counterPath, VolatileCounterFile.SHARED_MEMORY_DIRECTORY, COUNTER_RETRY_DELAY);
+        Path volatilePath = counterFile.getVolatilePath();
+        timeFile = new VolatileTimeFile(
+                volatilePath == null ? null : Path.of(volatilePath + "-time"), HostRecordFile::getMonotonicMicros);
     }
 
     /** Reads or creates the file. Returns null if it does not exist and cannot be created. Blocks. */
@@ -108,11 +112,27 @@ final class HostRecordFile implements HostRecordStore, AutoCloseable {
         });
     }
 
+    @Override
+    public long findRetainedTimeMicros() {
+        return timeFile.findTimeMicros();
+    }
+
+    @Override
+    public void retainTime(long timeMicros) {
+        var reading = new VolatileTimeFile.Reading(timeMicros, getMonotonicMicros());
+        counterExecutor.execute(() -> timeFile.writeReading(reading));
+    }
+
     /** Waits for the counter in flight. The node's thread must have stopped. */
     @Override
     public void close() throws IOException {
         counterExecutor.close();
         counterFile.close();
+    }
+
+    /** On Linux, all processes of a machine share the origin of this clock. */
+    private static long getMonotonicMicros() {
+        return System.nanoTime() / 1000;
     }
 
     private static byte[] encodeRecord(HostRecord record) {

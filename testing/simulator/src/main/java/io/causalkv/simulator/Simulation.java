@@ -45,6 +45,7 @@ public final class Simulation {
 
     private static final int SEEDS_PER_IMPORT = 2;
     private static final int SEEDS_PER_FULL_CACHE = 5;
+    private static final int SEEDS_PER_TIME_RETENTION = 7;
     /** Every third block of this many seeds also has users without a token. */
     private static final int SEED_BLOCK_SIZE = 300;
 
@@ -79,11 +80,14 @@ public final class Simulation {
         environment.counters().incrementSum("scenario", scenario.kind());
         RuntimeException error = null;
         try {
-            new Simulation(scenario, environment, filter)
-                    .runPhases(
-                            seed % SEEDS_PER_IMPORT == 0,
-                            seed / SEED_BLOCK_SIZE % 3 == 1,
-                            seed % SEEDS_PER_FULL_CACHE == 0 ? CacheMode.ALL_KEYS : CacheMode.HOT_KEYS);
+            var simulation = new Simulation(scenario, environment, filter);
+            if (seed % SEEDS_PER_TIME_RETENTION == 1) {
+                simulation.cluster.getNodes().forEach(SimulatedNode::enableTimeRetention);
+            }
+            simulation.runPhases(
+                    seed % SEEDS_PER_IMPORT == 0,
+                    seed / SEED_BLOCK_SIZE % 3 == 1,
+                    seed % SEEDS_PER_FULL_CACHE == 0 ? CacheMode.ALL_KEYS : CacheMode.HOT_KEYS);
         } catch (RuntimeException exception) {
             error = exception;
             environment.traceOperation(() -> "FAILED: " + exception);

@@ -17,7 +17,10 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.core.wire.Request.ReadMode;
+import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.simulator.host.SimulatedClient;
+import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.Scope;
@@ -113,6 +116,39 @@ class ClockAndIdentityTest {
 
         assertThat(cluster.getFrontierLagMicros(0)).isBetween(0L, SECOND);
         assertThat(cluster.getFrontierLagMicros(3)).isBetween(0L, SECOND);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-600,0,3", "-600,3,0", "120,0,3", "120,3,0"})
+    void servesASessionThatCrossesAPartitionAfterOneHalfHasRestartedWithWrongClocks(
+            int errorSeconds, int firstId, int secondId) {
+        var cluster = ScriptedCluster.startCluster(
+                ScriptedCluster.createMap(List.of(List.of(0, 1, 2), List.of(3, 4, 5))), ProtocolConfig.DEFAULT);
+        cluster.getCluster().getNodes().forEach(SimulatedNode::enableTimeRetention);
+        cluster.runFor(SECOND);
+        cluster.injectFault(
+                Fault.LinkAction.dropMessages(Scope.ofNodes(3, 4, 5), Fault.Direction.BOTH)
+                        .restrictToType(PeerMessage.class),
+                60 * SECOND,
+                0,
+                1,
+                2);
+        cluster.injectFault(new Fault.ClockSkew(errorSeconds * SECOND), 60 * SECOND, 0, 1, 2);
+        cluster.injectFault(NodeAction.KILL, 4 * SECOND, 0, 1, 2);
+        cluster.runFor(15 * SECOND);
+        ScriptedCluster.Session session = cluster.openSession(firstId);
+
+        Version first = session.putValue(findKeyAt(cluster, firstId));
+        Version second = session.putValue(findKeyAt(cluster, secondId));
+
+        assertThat(second.timestamp() - first.timestamp()).isBetween(1L, SECOND);
+    }
+
+    private static Key findKeyAt(ScriptedCluster cluster, int nodeId) {
+        return ScriptedCluster.KEYS.stream()
+                .filter(key -> cluster.getCluster().getShard(key).findMember(nodeId) != null)
+                .findFirst()
+                .orElseThrow();
     }
 
     @Test

@@ -22,4 +22,13 @@ public interface HostRecordStore {
      * leaves an earlier counter. At most one call is in flight.
      */
     void saveCounter(BatchCounter counter, Runnable onFinished);
+
+    /**
+     * Returns the time that an earlier process has passed to {@link #retainTime}, advanced by the machine's monotonic
+     * clock, or 0 if there is none, as after a reboot.
+     */
+    long findRetainedTimeMicros();
+
+    /** Keeps the current cluster time in the machine's memory. */
+    void retainTime(long timeMicros);
 }

@@ -1,5 +1,6 @@
 package io.causalkv.protocol.node;
 
+import io.causalkv.protocol.host.HostRecordStore;
 import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.Watermarks;
 import java.util.Collection;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps this node's {@link ClusterClock} together with those of the others.
@@ -19,12 +21,14 @@ import java.util.stream.LongStream;
  *   <li>Wall clocks only slew the time, so an error of any size moves it by at most {@link #MAX_SLEW_PPM}.
  *   <li>Only if no running node has a cluster time does it start from the wall clocks, and then never below a position
  *       in the node's log. That start is a new {@link ClusterClock#getOriginMicros time origin}, which spreads to all nodes.
+ *   <li>Until a node has the time, that of its previous process replaces its wall clock, unless the machine has rebooted.
  * </ul>
  */
 final class ClockSynchronizer {
     private static final long MAX_SLEW_PPM = 500;
     private static final long RESTART_MARGIN_MICROS = 60_000_000;
     private static final long USUAL_DOWNTIME_MICROS = 600_000_000;
+    private static final long MAX_RETAINED_ERROR_MICROS = 10_000;
     private static final long NEVER = -1;
 
     /** Another node's wall clock minus the local monotonic clock. */
@@ -43,6 +47,8 @@ final class ClockSynchronizer {
     private long appliedAtMicros;
     private long highestLoggedPosition;
     private boolean wallErrorReported;
+    /** The time that the host has last been given to retain, minus the monotonic clock; null before the first. */
+    private @Nullable Long retainedOffsetMicros;
 
     ClockSynchronizer(LocalNode node) {
         this.node = node;
@@ -67,7 +73,7 @@ final class ClockSynchronizer {
             return;
         }
         // A wall clock that is a little later probably shows how long the message took.
-        long wallMicros = node.host().clock().getWallClockMicros();
+        long wallMicros = readWallClock();
         boolean wallAgrees = wallMicros > sentAtMicros && wallMicros - sentAtMicros <= clock.getToleranceMicros();
         if (wallAgrees || sentAfterStart || isProofOverdue()) {
             establishTime(wallAgrees ? wallMicros : sentAtMicros);
@@ -80,6 +86,16 @@ final class ClockSynchronizer {
             }
             awaitsTimeUntilMicros = node.getMonotonicMicros() + node.getTimeoutMicros();
         }
+    }
+
+    /**
+     * Returns this node's wall clock, or a better estimate of a time that it does not have yet. Nodes that restart while the
+     * others are unreachable then continue the time of those, whatever their wall clocks show.
+     */
+    long readWallClock() {
+        HostRecordStore store = node.host().records();
+        long retainedMicros = store == null || clock.isEstablished() ? 0 : store.findRetainedTimeMicros();
+        return retainedMicros > 0 ? retainedMicros : node.host().clock().getWallClockMicros();
     }
 
     /** Keeps the time above {@code position}, which comes from the log of a node that has restarted. */
@@ -138,6 +154,20 @@ final class ClockSynchronizer {
             establishFromWallClocks(sourceIds, isConnected);
         }
         appliedAtMicros = nowMicros;
+        retainChangedTime();
+    }
+
+    private void retainChangedTime() {
+        HostRecordStore store = node.host().records();
+        long offsetMicros = clock.getTimeMicros() - node.getMonotonicMicros();
+        if (store != null
+                && clock.isEstablished()
+                && (retainedOffsetMicros == null
+                        || Math.abs(offsetMicros - retainedOffsetMicros) > MAX_RETAINED_ERROR_MICROS)) {
+            retainedOffsetMicros = offsetMicros;
+            node.host().clock().refreshMonotonicClock();
+            store.retainTime(clock.getTimeMicros());
+        }
     }
 
     private void establishFromWallClocks(Collection<Integer> sourceIds, boolean isConnected) {
@@ -217,7 +247,7 @@ final class ClockSynchronizer {
     private long estimateWallTime() {
         long nowMicros = node.getMonotonicMicros();
         wallSamples.values().removeIf(sample -> nowMicros - sample.takenAtMicros > 3 * node.getTimeoutMicros());
-        long ownMicros = node.host().clock().getWallClockMicros();
+        long ownMicros = readWallClock();
         long[] times = LongStream.concat(
                         LongStream.of(ownMicros),
                         wallSamples.values().stream().mapToLong(sample -> nowMicros + sample.offsetMicros))

@@ -113,7 +113,7 @@ public final class PeerMonitor {
         statuses.forEach((peerId, received) -> echoes.put(peerId, received.status.incarnation()));
         node.commits().runAfterCommit(() -> {
             var replicaStatuses = new HashMap<Replica, ReplicaStatus>();
-            long wallClockMicros = node.host().clock().getWallClockMicros();
+            long wallClockMicros = synchronizer.readWallClock();
             replicasByPeer.forEach((peerId, replicas) -> node.sendMessage(
                     peerId,
                     new PeerMessage.Status(
@@ -311,7 +311,7 @@ public final class PeerMonitor {
                         node.getMap().getEpoch(),
                         node.clock().getTimeMicros(),
                         node.clock().getOriginMicros(),
-                        node.host().clock().getWallClockMicros(),
+                        synchronizer.readWallClock(),
                         incarnation,
                         echoedIncarnation,
                         0,

@@ -157,6 +157,16 @@ final class NodeProcess {
             }
 
             @Override
+            public long findRetainedTimeMicros() {
+                return node.findRetainedTimeMicros();
+            }
+
+            @Override
+            public void retainTime(long timeMicros) {
+                node.retainTime(timeMicros);
+            }
+
+            @Override
             public boolean isInitialCounterDurable() {
                 return node.isCounterDurable();
             }

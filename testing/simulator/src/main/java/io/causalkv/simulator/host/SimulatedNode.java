@@ -77,6 +77,10 @@ public final class SimulatedNode {
     /** The copy in the machine's memory, or null after a reboot. */
     private @Nullable BatchCounter volatileCounter;
 
+    private boolean retainsTime;
+    /** The cluster time in the machine's memory minus the simulated time, or null if there is none. */
+    private @Nullable Long retainedOffsetMicros;
+
     private boolean declaredDead;
     private boolean removedAsDead;
     /** The true time of the last rollback of the disk, or 0. The lost disk had nothing that is much later. */
@@ -166,7 +170,13 @@ public final class SimulatedNode {
     /** Discards what the stopped node has left in the machine's memory, as a reboot does. */
     public void clearMemory() {
         volatileCounter = null;
+        retainedOffsetMicros = null;
         rebootCount++;
+    }
+
+    /** Lets cluster time outlive a process. By default it does not, so that every restart can meet wrong wall clocks. */
+    public void enableTimeRetention() {
+        retainsTime = true;
     }
 
     /** Returns how often the machine has lost its memory, or has been restored from an image. */
@@ -446,6 +456,14 @@ public final class SimulatedNode {
     void setBatchCounter(BatchCounter counter) {
         batchCounter = counter;
         volatileCounter = counter;
+    }
+
+    long findRetainedTimeMicros() {
+        return retainsTime && retainedOffsetMicros != null ? retainedOffsetMicros + environment.getNowMicros() : 0;
+    }
+
+    void retainTime(long timeMicros) {
+        retainedOffsetMicros = timeMicros - environment.getNowMicros();
     }
 
     boolean isPoweredOff() {
