@@ -5,6 +5,4 @@
 - **Cause:** `DEL` must write a tombstone for each field that its session depends on. A dot has only a digest of its sort key, so no reachable node can name this one.
 - **Considered:** Deleting the other fields and returning 1 is a wrong answer: the field comes back with its holders. A fix needs the partition's
   tombstone to mask older fields in every get, scan, backup and purge. That changes the storage rules, and was not attempted.
-- **Also considered:** Deleting the field when its holders return. The refusal of its reads would end at the same moment, so a reader could see it first. A tombstone that names the field
-  by its digest masks it in the same read paths as the partition's would.
 - **Test:** `testing/known-bugs/run del_refused_for_stranded_field`, which is expected to fail.

@@ -118,19 +118,6 @@ class PartitionTombstoneTest {
                         failure -> assertThat(failure.code()).isEqualTo(ErrorCode.RECOVERING));
     }
 
-    @Test
-    void admitsAFieldOfAnImportThatBeganAfterTheLoss() {
-        deletePartitionAndLoseShard();
-        Version imported = beginImport();
-
-        assertThat(cluster.sendRequest(0, cluster.createWrite(FIELD, false, imported)))
-                .isInstanceOf(Reply.Done.class);
-        cluster.runFor(SECOND);
-        assertThat(cluster.sendGet(0, FIELD, Context.EMPTY, Request.ReadMode.LATEST))
-                .isInstanceOfSatisfying(
-                        Reply.Value.class, stored -> assertThat(stored.value()).isNotNull());
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void refusesAnImportedFieldButAdmitsAReturnedOneOfTheSameVersion(boolean isCancelled) {

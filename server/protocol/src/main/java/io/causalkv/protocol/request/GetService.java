@@ -33,12 +33,7 @@ public final class GetService {
     }
 
     public void handleGet(Request.Get request, Consumer<Reply> onReply) {
-        new Attempt(request, onReply, admission.computeDeadline(), null).run();
-    }
-
-    /** As {@link #handleGet}, for a caller that ignores versions up to {@code bound}, so that their loss refuses nothing. */
-    void handleGetAbove(Request.Get request, Version bound, Consumer<Reply> onReply) {
-        new Attempt(request, onReply, admission.computeDeadline(), bound).run();
+        new Attempt(request, onReply, admission.computeDeadline()).run();
     }
 
     /** Loads what gets of {@code keys} will read into the processor's cache, so that their misses overlap. */
@@ -76,7 +71,6 @@ public final class GetService {
         private final Request.Get request;
         private final Consumer<Reply> onReply;
         private final long deadlineMicros;
-        private final @Nullable Version bound;
         /** The request's context, or what an earlier round of a snapshot read has made of it. */
         private Context context;
 
@@ -89,8 +83,7 @@ public final class GetService {
         private @Nullable UnsettledWrite selected;
         private ValidityBounds bounds = ValidityBounds.NONE;
 
-        Attempt(Request.Get request, Consumer<Reply> onReply, long deadlineMicros, @Nullable Version bound) {
-            this.bound = bound;
+        Attempt(Request.Get request, Consumer<Reply> onReply, long deadlineMicros) {
             this.request = request;
             this.onReply = onReply;
             this.deadlineMicros = deadlineMicros;
@@ -181,7 +174,7 @@ public final class GetService {
                 return;
             }
             Refusal refusal = checkMissingWrites(missingWrites, request.key(), result.getVersion());
-            refusal = refusal != null ? refusal : admission.checkLoss(replica, raiseToBound(result.getVersion()));
+            refusal = refusal != null ? refusal : admission.checkLoss(replica, result.getVersion());
             if (refusal == null && request.lastResort() && result.getVersion() == null) {
                 refusal = admission.checkAbsence(replica);
             }
@@ -194,10 +187,6 @@ public final class GetService {
             } else {
                 finishSnapshotRead(replica, result);
             }
-        }
-
-        private @Nullable Version raiseToBound(@Nullable Version version) {
-            return bound != null && (version == null || bound.isNewerThan(version)) ? bound : version;
         }
 
         /** A client takes the result as correct under the reply's context, so the read repeats until it is. */

@@ -75,7 +75,7 @@ public final class PartitionTombstones {
             return;
         }
         var get = new Request.Get(request.id(), createKey(key), context, Request.ReadMode.LATEST, true, false);
-        gets.handleGetAbove(get, request.version(), reply -> {
+        gets.handleGet(get, reply -> {
             if (reply instanceof Reply.Failure failure && !isLost(key, failure)) {
                 onReply.accept(new Reply.Failure(request.id(), failure.code(), failure.message()));
             } else if (reply instanceof Reply.Failure failure && !isReturned) {
