@@ -14,20 +14,36 @@ import io.causalkv.cluster.NodeInfo;
 import io.causalkv.core.Key;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
+import io.causalkv.server.admin.AdminClient;
 import io.causalkv.topology.TopologyReader;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ForcedRemovalTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-    @Test
-    void returnsTheWritesOfARemovedNodeThatStartsBeforeTheLossIsAccepted() throws IOException {
+    /** The node at which a row below the purge horizon is damaged. */
+    enum DamagedNode {
+        NONE,
+        SURVIVOR,
+        RETURNING
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void returnsTheWritesOfARemovedNodeThatStartsBeforeTheLossIsAccepted(DamagedNode damagedNode) throws IOException {
+        boolean isSurvivorDamaged = damagedNode == DamagedNode.SURVIVOR;
+        Key oldKey = Key.of("orders", "a", "alice", "old");
+        var oldValue = new byte[20_000];
+        new SplittableRandom(1).nextBytes(oldValue);
         List<Key> keys = Stream.of("edited", "deleted", "rewritten")
                 .map(sortKey -> Key.of("orders", "a", "alice", sortKey))
                 .toList();
@@ -49,7 +65,18 @@ class ForcedRemovalTest {
             NodeInfo returning = members.getFirst();
             Session session = client.openSession();
             keys.forEach(key -> session.putText(key, "old"));
+            long oldMicros = session.putValue(oldKey, oldValue).timestamp();
+            if (damagedNode != DamagedNode.NONE) {
+                try (var admin = AdminClient.connect("127.0.0.1", survivor.port(), TIMEOUT)) {
+                    await().atMost(TIMEOUT.multipliedBy(2))
+                            .until(() -> admin.fetchLossExtents().stream()
+                                    .allMatch(extent -> extent.purgeHorizon() > oldMicros));
+                }
+            }
             cluster.stopNode(survivor.id());
+            if (isSurvivorDamaged) {
+                damageValue(Path.of(survivor.dataDirectory()), oldValue);
+            }
             putUntilAcknowledged(session, keys.get(0), "lost");
             session.deleteValue(keys.get(1));
             session.putText(keys.get(2), "lost");
@@ -58,25 +85,49 @@ class ForcedRemovalTest {
             cluster.startNode(survivor.id());
             await().atMost(TIMEOUT)
                     .until(() -> runOn(cluster, "topology", "status").exitStatus() == 0);
+            // With a lost range, the change completes only after accept-loss.
             runSuccessfully(
                     cluster,
                     "topology",
                     "remove-node",
                     returning.site() + "/0",
                     members.get(1).site() + "/0",
-                    "--force");
+                    "--force",
+                    "--no-wait=" + isSurvivorDamaged);
             putUntilAcknowledged(client.openSession(), keys.get(2), "rewritten");
+            if (damagedNode == DamagedNode.RETURNING) {
+                damageValue(Path.of(returning.dataDirectory()), oldValue);
+            }
 
             cluster.startNode(returning.id());
 
+            String event = damagedNode == DamagedNode.RETURNING ? "lost_writes_not_returned" : "lost_writes_returned";
+            String detail = damagedNode == DamagedNode.RETURNING ? "cause=\"the store has damaged" : "rows=";
             await().atMost(TIMEOUT)
                     .until(() -> Files.readString(Path.of(returning.logFile()))
-                            .contains("event=lost_writes_returned shard=" + shard.id() + " "));
+                            .contains("event=" + event + " shard=" + shard.id() + " " + detail));
             runSuccessfully(cluster, "accept-loss", "--all");
             assertThat(session.getValues(keys))
                     .extracting(ReadResult::getText)
                     .containsExactly("lost", null, "rewritten");
+            assertThat(session.getValue(oldKey).value()).isEqualTo(oldValue);
+            runSuccessfully(cluster, "topology", "wait");
         }
+    }
+
+    private static void damageValue(Path dataDirectory, byte[] value) throws IOException {
+        String excerpt = new String(value, 100, 32, StandardCharsets.ISO_8859_1);
+        int damagedCount = 0;
+        try (Stream<Path> files = Files.walk(dataDirectory)) {
+            for (Path table :
+                    files.filter(file -> file.toString().endsWith(".sst")).toList()) {
+                String contents = Files.readString(table, StandardCharsets.ISO_8859_1);
+                damagedCount += contents.contains(excerpt) ? 1 : 0;
+                Files.writeString(
+                        table, contents.replace(excerpt, "x".repeat(excerpt.length())), StandardCharsets.ISO_8859_1);
+            }
+        }
+        assertThat(damagedCount).isPositive();
     }
 
     private static void putUntilAcknowledged(Session session, Key key, String text) {

@@ -17,16 +17,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 
-/** Selects the items of a backup that shards may have lost, and the versions at which a restore writes them. */
-record LostItems(ClusterMap map, Map<Integer, LossExtent> extentsByShardId, SurvivorLookup survivors) {
+/** Selects the items of a backup or a returned volume that shards may have lost, and the versions at which to write them. */
+public record LostItems(ClusterMap map, Map<Integer, LossExtent> extentsByShardId, SurvivorLookup survivors) {
     /** Thread-safe. */
-    interface SurvivorLookup {
+    public interface SurvivorLookup {
         /** Returns what each replica of the shard still holds of {@code keys}. */
         List<DumpEntry> fetchEntries(int shardId, List<Key> keys) throws IOException;
     }
 
     /** An earlier release kept the horizon just below an import, whose later items would lose to the raised ones. */
-    void checkImports(List<PurgeHold> holds) {
+    public void checkImports(List<PurgeHold> holds) {
         for (PurgeHold hold : holds) {
             if (hold.isActive()
                     && !hold.returnsLostWrites()
@@ -40,7 +40,13 @@ record LostItems(ClusterMap map, Map<Integer, LossExtent> extentsByShardId, Surv
     }
 
     List<VersionedValue> selectValues(List<Item> items) throws IOException {
-        var values = new ArrayList<VersionedValue>();
+        return selectItems(items).stream()
+                .map(item -> item.toValue(item.version()))
+                .toList();
+    }
+
+    public List<Item> selectItems(List<Item> items) throws IOException {
+        var selectedItems = new ArrayList<Item>();
         var damagedItemsByShardId = new TreeMap<Integer, Map<Key, Item>>();
         for (Item item : items) {
             Shard shard = map.findShard(item.key().getLocator());
@@ -51,7 +57,7 @@ record LostItems(ClusterMap map, Map<Integer, LossExtent> extentsByShardId, Surv
             boolean isDamaged = extent.lostRanges().contains(item.key().getLocator());
             if (item.version().timestamp() > extent.purgeHorizon()) {
                 if (isDamaged || extent.endPosition() > 0) {
-                    values.add(item.toValue(item.version()));
+                    selectedItems.add(item);
                 }
             } else if (isDamaged) {
                 // Elsewhere a replica has this version or a newer one, or has purged a later delete.
@@ -61,9 +67,9 @@ record LostItems(ClusterMap map, Map<Integer, LossExtent> extentsByShardId, Surv
             }
         }
         for (Map.Entry<Integer, Map<Key, Item>> damaged : damagedItemsByShardId.entrySet()) {
-            values.addAll(raiseAboveHorizon(damaged.getKey(), damaged.getValue()));
+            selectedItems.addAll(raiseAboveHorizon(damaged.getKey(), damaged.getValue()));
         }
-        return values;
+        return selectedItems;
     }
 
     /**
@@ -71,7 +77,7 @@ record LostItems(ClusterMap map, Map<Integer, LossExtent> extentsByShardId, Surv
      * it would lose to a tombstone at one replica, and win at another that has purged it. The original timestamp becomes the
      * version's id, so the item of a newer backup still wins over that of an older one.
      */
-    private List<VersionedValue> raiseAboveHorizon(int shardId, Map<Key, Item> itemsByKey) throws IOException {
+    private List<Item> raiseAboveHorizon(int shardId, Map<Key, Item> itemsByKey) throws IOException {
         long purgeHorizon =
                 Objects.requireNonNull(extentsByShardId.get(shardId)).purgeHorizon();
         for (DumpEntry survivor : survivors.fetchEntries(shardId, List.copyOf(itemsByKey.keySet()))) {
@@ -83,8 +89,8 @@ record LostItems(ClusterMap map, Map<Integer, LossExtent> extentsByShardId, Surv
             }
         }
         return itemsByKey.values().stream()
-                .map(item -> item.toValue(
-                        new Version(purgeHorizon + 1, item.version().timestamp())))
+                .map(item -> new Item(
+                        item.key(), new Version(purgeHorizon + 1, item.version().timestamp()), item.value()))
                 .toList();
     }
 

@@ -65,12 +65,13 @@ public record LostShardRestorer(LoadTarget target) {
         }
         BackupBlocks blocks = BackupBlocks.verifyBlocks(
                 directory, manifest, BackupRestorer.reportItems(manifest, target.progress(), _ -> {}));
-        try (var members = new ShardMembers(target)) {
+        try (var members = new ShardMembers(target.map(), target.connector())) {
             // A shard that has lost only key ranges is writable, and keeps serving its other keys.
             lostShards.reopenShards(members.fetchExtents(shardIds).values().stream()
                     .filter(extent -> extent.endPosition() > 0)
                     .map(LossExtent::shardId)
                     .toList());
+            waitUntilCopied(members, shardIds);
             Map<Integer, LossExtent> extents = waitForStableExtents(members, shardIds);
             writeItems(blocks, manifest, new LostItems(target.map(), extents, members::fetchEntries));
             if (!includesLosses(extents, members.fetchExtents(shardIds))) {
@@ -80,6 +81,16 @@ public record LostShardRestorer(LoadTarget target) {
         }
         lostShards.acceptLoss(shardIds);
         return shardIds;
+    }
+
+    /** A damaged range is reported as lost only after the other replicas have tried to copy it. */
+    private void waitUntilCopied(ShardMembers members, List<Integer> shardIds) throws IOException {
+        while (members.countCopyingReplicas(shardIds) > 0) {
+            target.progress()
+                    .reportProgress(
+                            "Waiting until the replicas have copied the surviving rows", 0, Progress.UNKNOWN_TOTAL);
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
     }
 
     /** Replicas log a loss at different times. Their purge horizons stand still until it is accepted. */

@@ -1,8 +1,10 @@
 package io.causalkv.backup;
 
-import io.causalkv.backup.load.LoadTarget;
+import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.core.Key;
+import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
+import io.causalkv.core.map.Node;
 import io.causalkv.protocol.LossExtent;
 import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.admin.DumpEntry;
@@ -15,14 +17,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** Queries all serving members of some shards, and fails if one does not answer. Thread-safe. */
-final class ShardMembers implements Closeable {
-    private final LoadTarget target;
+public final class ShardMembers implements Closeable {
+    private final ClusterMap map;
+    private final Function<Node, NodeConnection> connector;
     private final Map<Integer, AdminClient> clientsByNodeId = new HashMap<>();
 
-    ShardMembers(LoadTarget target) {
-        this.target = target;
+    public ShardMembers(ClusterMap map, Function<Node, NodeConnection> connector) {
+        this.map = map;
+        this.connector = connector;
     }
 
     /** Returns, by shard id, the union of what the replicas report as lost. */
@@ -39,7 +44,18 @@ final class ShardMembers implements Closeable {
         return extentsByShardId;
     }
 
-    List<DumpEntry> fetchEntries(int shardId, List<Key> keys) throws IOException {
+    /** Returns the number of replicas of the shards that are still copying rows. */
+    long countCopyingReplicas(List<Integer> shardIds) throws IOException {
+        long replicaCount = 0;
+        for (AdminClient client : connectToMembers(shardIds)) {
+            replicaCount += client.fetchStatus().findCopyingShardIds().stream()
+                    .filter(shardIds::contains)
+                    .count();
+        }
+        return replicaCount;
+    }
+
+    public List<DumpEntry> fetchEntries(int shardId, List<Key> keys) throws IOException {
         var entries = new ArrayList<DumpEntry>();
         for (AdminClient client : connectToMembers(List.of(shardId))) {
             entries.addAll(client.fetchEntries(keys));
@@ -57,7 +73,7 @@ final class ShardMembers implements Closeable {
     private synchronized Set<AdminClient> connectToMembers(List<Integer> shardIds) throws IOException {
         var clients = new LinkedHashSet<AdminClient>();
         for (int shardId : shardIds) {
-            for (Member member : target.map().getShards().get(shardId).members()) {
+            for (Member member : map.getShards().get(shardId).members()) {
                 if (member.isServing()) {
                     clients.add(connectToNode(member.nodeId()));
                 }
@@ -69,7 +85,7 @@ final class ShardMembers implements Closeable {
     private AdminClient connectToNode(int nodeId) throws IOException {
         AdminClient client = clientsByNodeId.get(nodeId);
         if (client == null) {
-            client = AdminClient.connect(target.connector().apply(target.map().getNode(nodeId)));
+            client = AdminClient.connect(connector.apply(map.getNode(nodeId)));
             clientsByNodeId.put(nodeId, client);
         }
         return client;

@@ -109,6 +109,12 @@ final class BackupFixtures {
                 createOptions(topology).setConfigCustomizer(BackupFixtures::purgeTombstonesEarly));
     }
 
+    /** As {@link #startCluster}, but a transfer sends only 4 KiB in each round trip. */
+    static LocalCluster startClusterWithSlowTransfers(String topology) throws IOException {
+        return LocalCluster.startTemporary(
+                createOptions(topology).setConfigCustomizer(config -> purgeTombstonesEarly(config, 4096, 1)));
+    }
+
     /** Returns the options of a small cluster with the default maximum version age. */
     static ClusterOptions createOptions(String topology) {
         return new ClusterOptions(TopologyReader.parseText("test", topology))
@@ -117,6 +123,14 @@ final class BackupFixtures {
     }
 
     private static NodeConfig purgeTombstonesEarly(NodeConfig config) {
+        return purgeTombstonesEarly(
+                config,
+                config.protocol().transferChunkBytes(),
+                config.protocol().transferWindowChunks());
+    }
+
+    private static NodeConfig purgeTombstonesEarly(
+            NodeConfig config, int transferChunkBytes, int transferWindowChunks) {
         ProtocolConfig protocol = config.protocol();
         StorageConfig storage = config.storage();
         return config.withProtocol(new ProtocolConfig(
@@ -129,8 +143,8 @@ final class BackupFixtures {
                         protocol.maxPendingReads(),
                         protocol.shortContextDots(),
                         protocol.overflowContextDots(),
-                        protocol.transferChunkBytes(),
-                        protocol.transferWindowChunks()))
+                        transferChunkBytes,
+                        transferWindowChunks))
                 .withStorage(new StorageConfig(
                         storage.rowCacheBytes(),
                         storage.indexCacheBytes(),

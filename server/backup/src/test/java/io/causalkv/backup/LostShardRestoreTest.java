@@ -34,6 +34,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -144,6 +145,46 @@ class LostShardRestoreTest {
                 importPart(cluster, client, 1, damagedKey, "imported later");
                 assertThat(session.getValue(damagedKey).getText()).isEqualTo("imported later");
             }
+        }
+    }
+
+    @Test
+    void fillsADamagedRangeThatIsFoundOnlyAtTheEndOfACopy() throws Exception {
+        String topology = "sites: {a: {}, b: {}, c: {}}\nround_trip_ms: {a: {b: 100, c: 100}, b: {c: 100}}";
+        try (LocalCluster cluster = BackupFixtures.startClusterWithSlowTransfers(topology);
+                CausalKvClient client = BackupFixtures.connectClient(cluster, "a")) {
+            Key damagedKey = Key.of("carts", "damaged");
+            byte[] value = new byte[20_000];
+            new SplittableRandom(1).nextBytes(value);
+            IntStream.range(0, 150)
+                    .mapToObj(index ->
+                            client.openSession().putValueAsync(Key.of("carts", "user" + index), new byte[4096]))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+            Session session = client.openSession();
+            long writtenMicros = session.putValue(damagedKey, value).timestamp();
+            BackupDirectory backup = BackupFixtures.takeBackup(cluster, directory.resolve("backup"));
+            try (AdminClient admin = AdminClient.connect(
+                    connectToNode(cluster.getMap().getNodes().getFirst()))) {
+                waitUntil(() ->
+                        admin.fetchLossExtents().stream().allMatch(extent -> extent.purgeHorizon() > writtenMicros));
+            }
+            cluster.injectFaults(List.of(
+                    Fault.of(FaultAction.KILL, "site:a"),
+                    Fault.of(FaultAction.WIPE, "site:b"),
+                    Fault.of(FaultAction.WIPE, "site:c")));
+            damageValue(Path.of(cluster.listNodes().getFirst().dataDirectory()), value);
+            cluster.healAll();
+            var lostShards = new LostShards(cluster.getMap(), BackupFixtures::connectToNode);
+            for (Node node : cluster.getMap().getNodes()) {
+                waitUntil(() -> tryLookup(node, Key.of("carts", "absent")));
+            }
+            waitUntil(() -> !lostShards.listShardIds().isEmpty());
+
+            new LostShardRestorer(BackupFixtures.createTarget(cluster, client, directory, Progress.IGNORED))
+                    .restoreShards(backup, true);
+
+            assertThat(session.getValue(damagedKey).value()).isEqualTo(value);
         }
     }
 

@@ -70,7 +70,7 @@ record NodeReport(
     private static ReplicaProgress toProgress(NodeDiagnostics.ReplicaDiagnostics replica) {
         ReplicaStatus status = replica.status();
         return new ReplicaProgress(
-                status.isWholeCopy(),
+                replica.countsAsCopy(),
                 status.collecting() && status.phase() != ReplicaPhase.NEW,
                 status.getMaxReceived(),
                 replica.awaitsCheckpoint(),

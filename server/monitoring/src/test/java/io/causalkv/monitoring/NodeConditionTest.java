@@ -26,7 +26,18 @@ final class NodeConditionTest {
         LocatorRanges ranges = LocatorRanges.ofPartitions(
                 LongStream.range(0, missingRangeCount).map(index -> index << 16));
         var replica = new NodeDiagnostics.ReplicaDiagnostics(
-                status, Member.Role.ACTIVE, 0, 0, 0, 0, false, -1, 0, List.of(new MissingRows(ranges, List.of())), 0);
+                status,
+                Member.Role.ACTIVE,
+                0,
+                0,
+                0,
+                0,
+                false,
+                -1,
+                0,
+                List.of(new MissingRows(ranges, List.of())),
+                0,
+                true);
         var condition = new NodeCondition(new NodeDiagnostics(
                 0, 0, 1, true, true, true, false, Context.EMPTY, NodeSet.of(0), Map.of(), 0, 0, 0, List.of(replica)));
 

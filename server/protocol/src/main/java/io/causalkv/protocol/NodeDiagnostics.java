@@ -49,6 +49,7 @@ public record NodeDiagnostics(
      * @param transferredRowCount the rows that the current transfer has received
      * @param missingParts the rows that it lacks although its watermarks cover them
      * @param lostRangeCount the ranges that every replica lacks
+     * @param copying whether it lacks rows that a peer may still supply
      */
     public record ReplicaDiagnostics(
             ReplicaStatus status,
@@ -61,7 +62,13 @@ public record NodeDiagnostics(
             int transferSourceId,
             long transferredRowCount,
             List<MissingRows> missingParts,
-            int lostRangeCount) {
+            int lostRangeCount,
+            boolean copying) {
+        /** Returns whether a change may rely on this replica. One that joins need not wait for the ranges that no replica has. */
+        public boolean countsAsCopy() {
+            return status.isWholeCopy() || (role == Member.Role.JOINING && !copying && lostRangeCount > 0);
+        }
+
         /** Returns the number of key ranges that the replica refuses, or 0 if a catch-up has only deferred their rows. */
         public int countMissingRanges() {
             MissingRows missing = missingParts.stream().reduce(MissingRows.NONE, MissingRows::uniteWith);

@@ -486,6 +486,11 @@ public final class ProtocolNode {
         return node.host().store().openSortedCursor(getMap().getLocators(id -> id == shardId));
     }
 
+    /** Returns whether the store has dropped damaged blocks since this start, also of a shard that the node has left. */
+    public boolean hasFoundDamage() {
+        return node.state().getDamageCount() > 0;
+    }
+
     public PurgeHolds getPurgeHolds() {
         return holds;
     }
@@ -648,6 +653,7 @@ public final class ProtocolNode {
                 catchUp.getSourceId(shardId),
                 catchUp.getRowCount(shardId),
                 replica.getMissingParts(),
-                repair.getLostRanges(shardId).getRangeCount());
+                repair.getLostRanges(shardId).getRangeCount(),
+                !replica.isInitialized() || repair.isCopying(replica));
     }
 }

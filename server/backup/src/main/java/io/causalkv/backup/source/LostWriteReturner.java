@@ -1,22 +1,30 @@
 package io.causalkv.backup.source;
 
+import io.causalkv.backup.LostItems;
+import io.causalkv.backup.ShardMembers;
 import io.causalkv.backup.hold.ClusterHolds;
 import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.LossExtent;
+import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.message.PurgeHold;
 import io.causalkv.server.NodeContext;
 import io.causalkv.server.admin.AdminClient;
+import io.causalkv.server.admin.NodeStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,10 +42,12 @@ final class LostWriteReturner {
 
     private final NodeContext node;
     private final int nodeId;
-    /** By shard id, the end position of the last loss to which this process has returned its rows. */
-    private final Map<Integer, Long> returnedThrough = new HashMap<>();
+    /** By shard id, the last loss to which this process has returned its rows. */
+    private final Map<Integer, LossExtent> returnedExtents = new HashMap<>();
+    /** By shard id, the number of returned rows that have not been logged yet. */
+    private final Map<Integer, Long> unloggedRowCounts = new TreeMap<>();
 
-    private record Report(ClusterMap map, List<LossExtent> extents) {}
+    private record Report(ClusterMap map, List<LossExtent> extents, NodeStatus status) {}
 
     private LostWriteReturner(NodeContext node) {
         this.node = node;
@@ -69,28 +79,91 @@ final class LostWriteReturner {
 
     private void returnWrites() throws IOException, InterruptedException {
         ClusterMap map = node.getMap();
-        List<LossExtent> extents = fetchOpenLosses(map);
-        try (var holds = new ClusterHolds(map, this::connectToNode, "")) {
-            Optional<PurgeHold> hold = updateHold(
-                    holds,
-                    extents.stream().mapToLong(LossExtent::endPosition).max().orElse(0));
-            boolean isComplete = true;
-            for (LossExtent extent : extents) {
-                try {
-                    long rowCount = new RetainedRowSender(node, map, extent, this::connectToNode).sendRows();
-                    holds.waitUntilWritesAreVisible();
-                    returnedThrough.put(extent.shardId(), extent.endPosition());
-                    LOGGER.info("event=lost_writes_returned shard={} rows={}", extent.shardId(), rowCount);
-                } catch (IOException exception) {
-                    isComplete = false;
-                    LOGGER.warn(
-                            "event=lost_writes_not_returned shard={} cause=\"{}\"",
-                            extent.shardId(),
-                            exception.toString());
+        List<Report> reports = fetchReports(map);
+        try (var holds = new ClusterHolds(map, this::connectToNode, "");
+                var members = new ShardMembers(map, this::connectToNode)) {
+            long nowMicros = reports.stream()
+                    .mapToLong(report ->
+                            report.status().diagnostics().path("time_micros").asLong())
+                    .max()
+                    .orElse(0);
+            var sendersByExtent = new LinkedHashMap<LossExtent, RetainedRowSender>();
+            long maxTimestamp = 0;
+            for (LossExtent extent : selectOpenLosses(map, reports)) {
+                var lostItems =
+                        new LostItems(map, Map.of(extent.shardId(), limitToOwnRows(extent)), members::fetchEntries);
+                lostItems.checkImports(holds.listHolds());
+                var sender = new RetainedRowSender(node, lostItems, extent.shardId(), this::connectToNode);
+                // Removed nodes that did not know it may have acknowledged writes after the end of the loss.
+                OptionalLong newestTimestamp = sender.findMaxTimestamp();
+                if (newestTimestamp.isEmpty()) {
+                    returnedExtents.put(extent.shardId(), extent);
+                    LOGGER.info("event=no_rows_to_return shard={}", extent.shardId());
+                    continue;
                 }
+                sendersByExtent.put(extent, sender);
+                maxTimestamp = LongStream.of(
+                                maxTimestamp,
+                                extent.endPosition(),
+                                extent.purgeHorizon() + 1,
+                                Math.min(newestTimestamp.getAsLong(), nowMicros))
+                        .max()
+                        .orElseThrow();
+            }
+            Optional<PurgeHold> hold = updateHold(holds, maxTimestamp);
+            boolean isComplete = true;
+            for (Map.Entry<LossExtent, RetainedRowSender> entry : sendersByExtent.entrySet()) {
+                isComplete &= tryReturnRows(entry.getKey(), entry.getValue(), holds);
             }
             if (isComplete && hold.isPresent()) {
                 holds.publishHold(hold.get().withFinishedPart(0));
+            }
+        }
+        logCompleteReturns(reports);
+    }
+
+    private boolean tryReturnRows(LossExtent extent, RetainedRowSender sender, ClusterHolds holds)
+            throws InterruptedException {
+        unloggedRowCounts.remove(extent.shardId());
+        try {
+            long rowCount = sender.sendRows();
+            holds.waitUntilWritesAreVisible();
+            returnedExtents.put(extent.shardId(), extent);
+            unloggedRowCounts.put(extent.shardId(), rowCount);
+            return true;
+        } catch (IOException exception) {
+            LOGGER.warn("event=lost_writes_not_returned shard={} cause=\"{}\"", extent.shardId(), exception.toString());
+            return false;
+        }
+    }
+
+    /** A node that was removed before the purge horizon lacks later deletes, so its older rows must not fill a lost range. */
+    private LossExtent limitToOwnRows(LossExtent extent) throws IOException {
+        long frontierTimestamp = AdminClient.awaitResult(node.queryProtocol(
+                protocol -> protocol.getDiagnostics().frontier().getTimestamp()));
+        return frontierTimestamp >= extent.purgeHorizon()
+                ? extent
+                : new LossExtent(extent.shardId(), extent.endPosition(), LocatorRanges.EMPTY, extent.purgeHorizon());
+    }
+
+    /** Operators accept the loss after this event, so it waits until the extent can no longer grow. */
+    private void logCompleteReturns(List<Report> reports) throws IOException {
+        boolean isDamaged = AdminClient.awaitResult(node.queryProtocol(ProtocolNode::hasFoundDamage));
+        for (int shardId : List.copyOf(unloggedRowCounts.keySet())) {
+            if (!reports.isEmpty()
+                    && reports.stream()
+                            .noneMatch(report ->
+                                    report.status().findCopyingShardIds().contains(shardId))) {
+                Long rowCount = unloggedRowCounts.remove(shardId);
+                if (isDamaged) {
+                    LOGGER.warn(
+                            "event=lost_writes_not_returned shard={} cause=\"the store has damaged blocks; {} intact"
+                                    + " rows were written\"",
+                            shardId,
+                            rowCount);
+                } else {
+                    LOGGER.info("event=lost_writes_returned shard={} rows={}", shardId, rowCount);
+                }
             }
         }
     }
@@ -114,31 +187,42 @@ final class LostWriteReturner {
                         ClusterHolds.createUniqueName(namePrefix), PurgeHold.OLDEST_TIMESTAMP, maxTimestamp, 1));
     }
 
-    /** Returns the losses that still need this node's rows. Also installs newer maps, which no peer sends to a removed node. */
-    private List<LossExtent> fetchOpenLosses(ClusterMap map) {
-        Map<Integer, LossExtent> extentsByShardId = new TreeMap<>();
-        map.getNodes().stream()
+    /** Returns the reports of the nodes that have {@code map}. Also installs newer maps, which no peer sends to a removed node. */
+    private List<Report> fetchReports(ClusterMap map) {
+        List<Report> reports = map.getNodes().stream()
                 .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_NODES, this::fetchReport))
                 .flatMap(report -> report)
-                .forEach(report -> {
-                    node.installMap(report.map());
-                    if (report.map().getEpoch() == map.getEpoch()) {
-                        report.extents()
-                                .forEach(extent ->
-                                        extentsByShardId.merge(extent.shardId(), extent, LossExtent::uniteWith));
-                    }
-                });
+                .toList();
+        reports.forEach(report -> node.installMap(report.map()));
+        return reports.stream()
+                .filter(report -> report.map().getEpoch() == map.getEpoch())
+                .toList();
+    }
+
+    /** Returns the losses that still need this node's rows. */
+    private List<LossExtent> selectOpenLosses(ClusterMap map, List<Report> reports) {
+        Map<Integer, LossExtent> extentsByShardId = new TreeMap<>();
+        reports.forEach(report -> report.extents()
+                .forEach(extent -> extentsByShardId.merge(extent.shardId(), extent, LossExtent::uniteWith)));
         return extentsByShardId.values().stream()
                 .filter(extent -> extent.shardId() < map.getShards().size()
-                        && extent.endPosition() > returnedThrough.getOrDefault(extent.shardId(), 0L)
+                        && extent.endPosition() > 0
+                        && !isReturned(extent)
                         && !isParticipant(map.getShards().get(extent.shardId())))
                 .toList();
     }
 
+    private boolean isReturned(LossExtent extent) {
+        LossExtent returned = returnedExtents.get(extent.shardId());
+        return returned != null && returned.includesLoss(extent);
+    }
+
     private Stream<Report> fetchReport(Node peer) {
         try (AdminClient admin = AdminClient.connect(connectToNode(peer))) {
+            // First, so that the extents include all that a finished copy has found.
+            NodeStatus status = admin.fetchStatus();
             List<LossExtent> extents = admin.fetchLossExtents();
-            return Stream.of(new Report(admin.fetchMap(), extents));
+            return Stream.of(new Report(admin.fetchMap(), extents, status));
         } catch (IOException unreachable) {
             return Stream.empty();
         }

@@ -1,8 +1,11 @@
 package io.causalkv.backup.source;
 
+import io.causalkv.backup.LostItems;
+import io.causalkv.backup.file.Item;
 import io.causalkv.client.model.CausalKvException;
 import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.map.ClusterMap;
@@ -10,7 +13,6 @@ import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
-import io.causalkv.protocol.LossExtent;
 import io.causalkv.protocol.host.VersionStore.RowCursor;
 import io.causalkv.protocol.message.PurgeHold;
 import io.causalkv.protocol.message.Row;
@@ -21,11 +23,15 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Writes the rows that a node has kept of one lost shard to the shard's members. The caller holds a purge hold. */
 final class RetainedRowSender {
@@ -42,44 +48,58 @@ final class RetainedRowSender {
             ErrorCode.TOKEN_FROM_FUTURE,
             ErrorCode.TOO_MANY_DEPENDENCIES,
             ErrorCode.CONTEXT_EXCEEDS_CAP,
-            ErrorCode.VERSION_AHEAD);
+            ErrorCode.VERSION_AHEAD,
+            ErrorCode.VERSION_EXPIRED);
 
     private final NodeContext node;
-    private final LossExtent extent;
+    private final LostItems lostItems;
+    private final int shardId;
     private final List<Node> members;
     private final Function<Node, NodeConnection> connector;
     private int failureCount;
 
-    RetainedRowSender(NodeContext node, ClusterMap map, LossExtent extent, Function<Node, NodeConnection> connector) {
+    RetainedRowSender(NodeContext node, LostItems lostItems, int shardId, Function<Node, NodeConnection> connector) {
         this.node = node;
-        this.extent = extent;
+        this.lostItems = lostItems;
+        this.shardId = shardId;
         this.connector = connector;
-        members = map.getShards().get(extent.shardId()).members().stream()
+        ClusterMap map = lostItems.map();
+        members = map.getShards().get(shardId).members().stream()
                 .filter(Member::isActive)
                 .map(member -> map.getNode(member.nodeId()))
                 .toList();
     }
 
+    /** Returns the highest timestamp of the node's rows of the shard, if it has any. */
+    OptionalLong findMaxTimestamp() throws IOException {
+        RowCursor cursor = openCursor();
+        try {
+            var timestamps = new LongSummaryStatistics();
+            for (List<Row> rows = readRows(cursor); !rows.isEmpty(); rows = readRows(cursor)) {
+                rows.forEach(row -> timestamps.accept(row.version().timestamp()));
+            }
+            return timestamps.getCount() == 0 ? OptionalLong.empty() : OptionalLong.of(timestamps.getMax());
+        } finally {
+            node.getEventLoop().execute(cursor::close);
+        }
+    }
+
     /** Returns the number of rows that it has written. If a row is refused, it writes all others before it throws. */
     long sendRows() throws IOException, InterruptedException {
-        RowCursor cursor =
-                AdminClient.awaitResult(node.queryProtocol(protocol -> protocol.openRowCursor(extent.shardId())));
+        RowCursor cursor = openCursor();
         try {
             long rowCount = 0;
             long refusedCount = 0;
             IOException lastRefusal = null;
             for (List<Row> rows = readRows(cursor); !rows.isEmpty(); rows = readRows(cursor)) {
-                // Below the horizon every member has the row or a newer one, or has purged the delete that followed it.
-                List<Row> recentRows = rows.stream()
-                        .filter(row -> row.version().timestamp() > extent.purgeHorizon())
-                        .toList();
-                if (!recentRows.isEmpty()) {
-                    for (IOException refusal : sendBatch(recentRows, members.size(), this::attemptWrites)) {
+                List<Row> lostRows = selectLostRows(rows);
+                if (!lostRows.isEmpty()) {
+                    for (IOException refusal : sendBatch(lostRows, members.size(), this::attemptWrites)) {
                         lastRefusal = refusal;
                         refusedCount++;
                     }
                 }
-                rowCount += recentRows.size();
+                rowCount += lostRows.size();
             }
             if (lastRefusal != null) {
                 throw new IOException(
@@ -91,6 +111,23 @@ final class RetainedRowSender {
         } finally {
             node.getEventLoop().execute(cursor::close);
         }
+    }
+
+    private RowCursor openCursor() throws IOException {
+        return AdminClient.awaitResult(node.queryProtocol(protocol -> protocol.openRowCursor(shardId)));
+    }
+
+    private List<Row> selectLostRows(List<Row> rows) throws IOException {
+        Map<Key, Row> rowsByKey = rows.stream().collect(Collectors.toMap(Row::key, row -> row));
+        List<Item> items = rows.stream()
+                .map(row -> new Item(row.key(), row.version(), row.value()))
+                .toList();
+        return lostItems.selectItems(items).stream()
+                .map(item -> {
+                    Row row = Objects.requireNonNull(rowsByKey.get(item.key()));
+                    return new Row(row.key(), item.version(), row.value(), row.position(), row.residualDots());
+                })
+                .toList();
     }
 
     private List<Row> readRows(RowCursor cursor) throws IOException {

@@ -13,15 +13,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class RetainedRowSenderTest {
-    @Test
-    void repeatsOnlyFailedRowsAndReturnsAPermanentRefusal() throws Exception {
+    @ParameterizedTest
+    @EnumSource(names = {"UNKNOWN_HOME", "VERSION_EXPIRED"})
+    void repeatsOnlyFailedRowsAndReturnsAPermanentRefusal(ErrorCode code) throws Exception {
         List<Row> rows = Stream.of("written", "delayed", "refused")
                 .map(name -> new Row(Key.of("items", name), new Version(1, 0), null, 1, List.of()))
                 .toList();
-        IOException refusal = createFailure(ErrorCode.UNKNOWN_HOME);
+        IOException refusal = createFailure(code);
         var attempts = new ArrayList<List<Row>>();
 
         List<IOException> refusals = RetainedRowSender.sendBatch(rows, 2, attempted -> {

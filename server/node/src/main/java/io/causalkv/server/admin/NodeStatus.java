@@ -1,6 +1,8 @@
 package io.causalkv.server.admin;
 
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -23,4 +25,14 @@ public record NodeStatus(
         Map<String, Long> metrics,
         JsonNode diagnostics) {
     public static final String COMMAND = "status";
+
+    /** Returns the shards of which the node is still copying rows. Until it ends, further ranges may turn out to be lost. */
+    public Set<Integer> findCopyingShardIds() {
+        return diagnostics
+                .path("replicas")
+                .valueStream()
+                .filter(replica -> replica.path("copying").asBoolean(false))
+                .map(replica -> replica.path("status").path("shard_id").asInt())
+                .collect(Collectors.toSet());
+    }
 }

@@ -226,7 +226,7 @@ public final class TopologyChanger {
     private static NodeProgress.ReplicaProgress toProgress(NodeDiagnostics.ReplicaDiagnostics replica) {
         ReplicaStatus status = replica.status();
         return new NodeProgress.ReplicaProgress(
-                status.isWholeCopy(),
+                replica.countsAsCopy(),
                 status.collecting() && status.phase() != ReplicaPhase.NEW,
                 status.getMaxReceived(),
                 replica.awaitsCheckpoint(),
