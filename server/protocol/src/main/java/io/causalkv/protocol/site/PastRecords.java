@@ -6,14 +6,11 @@ import io.causalkv.protocol.host.SitePastMirror;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.recovery.DiskVerifier;
-import io.causalkv.protocol.state.Replica;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.TreeMap;
 
 /**
@@ -32,7 +29,6 @@ final class PastRecords {
         private boolean logged;
         private boolean deferred;
         private boolean mirrored;
-        private boolean skipsMirror;
 
         Save(int siteId, Runnable onDurable) {
             this.siteId = siteId;
@@ -50,13 +46,7 @@ final class PastRecords {
     /** The newest record of each site that was saved while the log was stalled. */
     private final Map<Integer, LogRecord.SitePastAdvanced> deferredRecordsBySiteId = new TreeMap<>();
 
-    /** The monotonic start times of the mirror's unfinished writes, which end in order. */
-    private final Queue<Long> mirrorStartsMicros = new ArrayDeque<>();
-
     private SitePastMirror mirror = SitePastMirror.NONE;
-    private boolean hasTicked;
-    /** Whether the log has what the start has concluded from the batch counter. */
-    private boolean isStartLogged;
 
     PastRecords(LocalNode node, DiskVerifier verifier, FrontierTracker tracker) {
         this.tracker = tracker;
@@ -81,12 +71,7 @@ final class PastRecords {
     boolean isIntact(int siteId) {
         // A stalled log cannot conclude the verification, but the peers' statuses still expose a rollback.
         boolean isUnrefuted = SiteFrontier.isLogStalled(node) && tracker.isConnected() && verifier.allowsReads();
-        return isConfirmedByHost(siteId) || ((verifier.isVerified() || isUnrefuted) && hasCurrentCopies(siteId));
-    }
-
-    /** Returns whether the machine's memory proves, without any peer, that the record and the log's map are the latest. */
-    boolean isConfirmedByHost(int siteId) {
-        return detectsOldLog() && verifier.allowsReads() && hasCurrentCopies(siteId);
+        return (verifier.isVerified() || isUnrefuted) && hasCurrentCopies(siteId);
     }
 
     Context getPast(int siteId) {
@@ -117,13 +102,10 @@ final class PastRecords {
                 finishSave(save);
             });
         }
-        save.skipsMirror = !save.deferred && canBypassMirror();
-        if (!save.skipsMirror) {
-            mirrorPast(registrars, past, () -> {
-                save.mirrored = true;
-                finishSave(save);
-            });
-        }
+        mirrorPast(registrars, past, () -> {
+            save.mirrored = true;
+            finishSave(save);
+        });
     }
 
     /**
@@ -142,10 +124,6 @@ final class PastRecords {
     }
 
     void handleTick() {
-        if (!hasTicked) {
-            hasTicked = true;
-            node.commits().runAfterCommit(() -> isStartLogged = true);
-        }
         List.copyOf(pendingSaves).forEach(this::finishSave);
         if (!SiteFrontier.isLogStalled(node)) {
             deferredRecordsBySiteId.values().forEach(node.commits()::stageRecord);
@@ -159,7 +137,7 @@ final class PastRecords {
      */
     boolean fenceEarlierTerms(Registrars registrars) {
         Context durable = mirror.findPast(registrars.siteId());
-        if (durable == null || canBypassMirror() || durable.getEpoch() >= registrars.termEpoch()) {
+        if (durable == null || durable.getEpoch() >= registrars.termEpoch()) {
             return true;
         }
         Context submitted = getMirroredPast(registrars.siteId());
@@ -170,10 +148,7 @@ final class PastRecords {
     }
 
     private void finishSave(Save save) {
-        boolean isDurable = save.logged
-                ? save.mirrored || save.skipsMirror || canBypassMirror()
-                : save.mirrored && (save.deferred || canBypassLog(save.siteId));
-        if (isDurable && pendingSaves.remove(save)) {
+        if (save.mirrored && (save.logged || save.deferred || canBypassLog(save.siteId)) && pendingSaves.remove(save)) {
             if (save.logged) {
                 save.onDurable.run();
             } else {
@@ -184,23 +159,6 @@ final class PastRecords {
 
     private boolean canBypassLog(int siteId) {
         return SiteFrontier.isLogStalled(node) && isLogged(siteId);
-    }
-
-    /** The log alone suffices while the mirror can be neither written nor deleted, as in a directory that has become read-only. */
-    private boolean canBypassMirror() {
-        return !mirrorStartsMicros.isEmpty()
-                && node.getMonotonicMicros() - mirrorStartsMicros.element() > node.getTimeoutMicros() / 2
-                && detectsOldLog();
-    }
-
-    /**
-     * Returns whether an old copy of the log would have no current record. The batch counter exposes it, which resets the replicas
-     * and with them the records, or else the start counts as a reboot.
-     */
-    private boolean detectsOldLog() {
-        return isStartLogged
-                && node.getMap().getProperties().featureLevel() >= IMAGE_FEATURE_LEVEL
-                && node.state().getReplicas().stream().anyMatch(Replica::isInitialized);
     }
 
     /** A recovery adds a frontier to the past that is above every position from before the start. */
@@ -217,11 +175,7 @@ final class PastRecords {
     private void mirrorPast(Registrars registrars, Context past, Runnable onSaved) {
         Context fenced = past.withEpoch(Math.max(past.getEpoch(), registrars.termEpoch()));
         submittedPastsBySiteId.put(registrars.siteId(), fenced);
-        mirrorStartsMicros.add(node.getMonotonicMicros());
-        mirror.savePast(registrars.siteId(), fenced, () -> {
-            mirrorStartsMicros.remove();
-            onSaved.run();
-        });
+        mirror.savePast(registrars.siteId(), fenced, onSaved);
     }
 
     private Context getMirroredPast(int siteId) {

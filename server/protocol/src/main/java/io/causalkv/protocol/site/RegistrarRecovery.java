@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>its own leases have expired, and no majority of an earlier term can still have granted one;
- *   <li>the frontier's timestamp has passed every position from before, and it has the newest map that it has heard of, unless only its process has restarted;
+ *   <li>the frontier's timestamp has passed every position from before, and it has the newest map that it has heard of;
  *   <li>it has the past of an intact member of every majority, or else the frontier covers every earlier write.
  * </ul>
  *
@@ -95,7 +95,7 @@ final class RegistrarRecovery {
 
     /** Returns whether the recovery is complete. Call it in every tick. */
     boolean advanceRecovery() {
-        return (lacksOnlyPast() && (hasPastOfEveryMajority() || isPastCoveredByFrontier())) || canResumeTerm();
+        return lacksOnlyPast() && (hasPastOfEveryMajority() || isPastCoveredByFrontier());
     }
 
     /** Returns whether the registrar should vote without the past, because the recovery may last as long as an outage. */
@@ -134,14 +134,6 @@ final class RegistrarRecovery {
                 && !hasSilentRunningMajority()
                 && node.clock().getTimeMicros() - environment.getLeaseMicros() < getMaxLostPosition();
         return awaitsTime || node.getMonotonicMicros() < gapsDueMicros;
-    }
-
-    /** A registrar that has provably forgotten only its leases is like one that was paused, so it needs no frontier. */
-    private boolean canResumeTerm() {
-        return node.getMonotonicMicros() - startMicros >= environment.getGrantedLeaseMicros()
-                && environment.records().getTermEpoch(registrars.siteId()) == registrars.termEpoch()
-                && environment.records().isConfirmedByHost(registrars.siteId())
-                && hasPastOfEveryMajority();
     }
 
     private boolean lacksOnlyPast() {
