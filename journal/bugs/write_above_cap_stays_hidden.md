@@ -28,3 +28,5 @@ The product hides W. That affects one key until it is overwritten, while a refus
 | Keep the previous version beside a settled row | Not built. It shows the write to the same gets, so the refusals spread in the same way |
 | Keep dots explicit in tokens and rows while the frontier has a cap | Not built. It is exact only until a session's past, which includes that of every version it reads, exceeds a token. It would enlarge tokens and rows in every ordinary outage |
 | Refuse the write | Not built. It breaks P4, and a write can be acknowledged before the other side fails |
+
+An independent tester (a model) found that the argument holds only for large sets of keys. An exact design for small sets has not been built, so a fix is left to try.
