@@ -1,4 +1,8 @@
-# The command line's exit status for `DATA_LOST` differs from the documented one (open)
+# A data command reported DATA_LOST as bad input
 
-- **Found by:** an independent tester (a model), on node processes. Its script and report were lost.
-- **Status:** No fix is finished, and there is no test.
+- **Found by:** an independent tester (a model).
+- **Symptom:** The exit status was 2, where a failed request has 1.
+- **Cause:** Every permanent code but the two of access control counted as bad input.
+- **Fix:** The codes that reject input are listed, and all others give 1.
+- **Cost:** None.
+- **Test:** `ExitStatusTest`.

@@ -1,8 +1,8 @@
-# Token file link replaced (open)
+# A token file that was a dangling symbolic link was replaced
 
-- **Found by:** an independent tester (a model), on node processes.
-- **Trigger:** `--token-file` is a dangling symbolic link.
-- **Symptom:** the link is replaced, so a command that names its target misses the session's writes.
-- **Cause:** `TokenFile` resolves the link only if its target exists.
-- **Status:** No fix is finished. Proposal: Resolve it in any case.
-- **Test:** `testing/known-bugs/run token_file_link_replaced`, which is expected to fail.
+- **Found by:** an independent tester (a model).
+- **Symptom:** A command that named the target of the link began a new session, and read an older value.
+- **Cause:** Only a link to an existing file was resolved.
+- **Fix:** Dangling links are followed too, and a cycle is refused.
+- **Cost:** None.
+- **Test:** `SessionCommandsTest.createsTheTargetOfADanglingTokenFileLink` and `refusesATokenFileLinkCycle`.

@@ -141,7 +141,6 @@ abstract class SessionCommand implements Callable<Integer> {
         printFailure(
                 message,
                 new FailedRequest(message, failure.getCode(), failure.isRetryable(), failure.isIndeterminate()));
-        boolean denied = failure.getCode() == ErrorCode.UNAUTHENTICATED || failure.getCode() == ErrorCode.FORBIDDEN;
-        return failure.isRetryable() || denied ? ExitStatus.FAILURE : ExitStatus.BAD_INPUT;
+        return ExitStatus.convertErrorCode(failure.getCode());
     }
 }

@@ -12,6 +12,8 @@ import java.util.Objects;
 
 /** The file of a session that any number of commands share, also concurrently. Its causal past only grows. */
 final class TokenFile {
+    private static final int MAX_LINK_COUNT = 40;
+
     private final Path file;
     private final Path directory;
 
@@ -23,8 +25,19 @@ final class TokenFile {
         if (exists && !Files.isRegularFile(path)) {
             throw new IllegalArgumentException("--token-file=" + path + " is not a regular file");
         }
-        file = exists ? path.toRealPath() : path.toAbsolutePath();
+        file = exists ? path.toRealPath() : resolveDanglingLinks(path);
         directory = Objects.requireNonNull(file.getParent());
+    }
+
+    private static Path resolveDanglingLinks(Path path) throws IOException {
+        Path target = path.toAbsolutePath();
+        for (int linkCount = 0; Files.isSymbolicLink(target); linkCount++) {
+            if (linkCount == MAX_LINK_COUNT) {
+                throw new IllegalArgumentException("--token-file=" + path + " has too many levels of symbolic links");
+            }
+            target = target.resolveSibling(Files.readSymbolicLink(target));
+        }
+        return target;
     }
 
     /** Adds the file's causal past to {@code session}, and replaces the file with the result, atomically and durably. */

@@ -126,6 +126,24 @@ class SessionCommandsTest {
     }
 
     @Test
+    void createsTheTargetOfADanglingTokenFileLink() throws IOException {
+        Files.createSymbolicLink(getTokenFile(), Path.of("second-link"));
+        Files.createSymbolicLink(directory.resolve("second-link"), Path.of("target"));
+
+        new TokenFile(getTokenFile()).mergeSession(client.openSession());
+
+        assertThat(getTokenFile()).isSymbolicLink();
+        assertThat(directory.resolve("target")).isNotEmptyFile();
+    }
+
+    @Test
+    void refusesATokenFileLinkCycle() throws IOException {
+        Files.createSymbolicLink(getTokenFile(), getTokenFile());
+
+        assertThat(runJson(2, "get", "orders/absent").toString()).contains("symbolic links");
+    }
+
+    @Test
     void leavesNoEarlierValueInTheValueFileOfAnAbsentKey() throws IOException {
         Path file = Files.writeString(directory.resolve("value"), "earlier");
         Path target = Files.writeString(directory.resolve("target"), "earlier");
