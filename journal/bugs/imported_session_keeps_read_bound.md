@@ -1,8 +1,8 @@
-# Imported session keeps read bound (open)
+# `SESSION IMPORT` kept the bound of a lease for reads
 
 - **Found by:** an independent tester (a model), on node processes.
-- **Trigger:** at a site that has rebooted during an outage, one connection sends `GET`, `SESSION IMPORT` and a write.
-- **Symptom:** the write's readers are refused old keys, or it stays hidden.
-- **Cause:** A regression of [the fix of such a site's reads](rebooted_site_refuses_session.md): `ConnectionSession` merges the read lease's bound into the private session. A second tester saw the hidden write once.
-- **Status:** No fix is finished. Proposal: Merge only what the reads have returned.
-- **Test:** `testing/known-bugs/run imported_session_keeps_read_bound`, which is expected to fail.
+- **Symptom:** After a site's only node had rebooted during an outage, a connection ran `GET`, `SESSION IMPORT` and `SET`. The write stayed hidden, or its readers were refused unchanged keys.
+- **Cause:** The connection retained the context of its last command, with the [bound on the lost past](rebooted_site_refuses_session.md).
+- **Fix:** After a read without a lease for writes, it retains only the site's known past and its own results. That also applies to the next command of a pipeline.
+- **Cost:** One more lease check for each read. Speed was not measured.
+- **Test:** `ReadLeaseImportTest`.

@@ -121,12 +121,18 @@ final class ConnectionSession {
             });
             return;
         }
+        Context knownPast = access == Access.READ ? server.getSiteSession().findPastWithoutBound() : null;
+        Context retainedPast = knownPast == null ? null : knownPast.uniteWith(unsharedPast);
         var commandState = SessionState.createStable(sitePast.uniteWith(unsharedPast), siteVersionFloor);
         state = commandState;
         body.accept(commandState, reply -> {
             long raisedFloor = commandState.getVersionFloor() > siteVersionFloor ? commandState.getVersionFloor() : 0;
             siteVersionFloor = Math.max(siteVersionFloor, raisedFloor);
-            unsharedPast = commandState.getContext();
+            if (retainedPast != null) {
+                // The bound of a lease for reads must not reach a pipelined write or a private session.
+                state = new SessionState(retainedPast.uniteWith(commandState.getInherited()), siteVersionFloor);
+            }
+            unsharedPast = state.getContext();
             unsharedCount++;
             onExecuted.run();
             shareResult(commandState.getInherited(), raisedFloor, writes, reply, onReply);

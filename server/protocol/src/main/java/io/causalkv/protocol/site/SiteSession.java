@@ -91,6 +91,15 @@ public final class SiteSession {
         return past == null ? null : stamper.stampPast(past);
     }
 
+    /** Returns the known past without the bound that {@link #findPast} adds for reads, or null under a lease for writes. */
+    public @Nullable Context findPastWithoutBound() {
+        if (commands == null || commands.findPast(Access.WRITE) != null) {
+            return null;
+        }
+        Context past = environment.frontier().addGapDots(commands.getKnownPast());
+        return stamper.stampPast(past);
+    }
+
     /** Reports when {@link #findPast} should be tried again. */
     public void awaitLease(Access access, Listener listener) {
         if (commands == null) {
