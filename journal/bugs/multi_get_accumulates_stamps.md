@@ -1,8 +1,8 @@
-# Multi get accumulates stamps (open)
+# A session that sent only multi-gets was refused intact shards
 
-- **Found by:** an independent tester (a model), on node processes.
-- **Trigger:** a session sends only multi-gets through 17 reboots beside a dead node.
-- **Symptom:** it and its readers are refused intact shards.
-- **Cause:** A regression of [stamps](w2_old_disk_merged_token.md#stamps): `MultiGet` keeps those that nodes have checked, and more than 16 become `Stamp.OLDEST`.
-- **Status:** No fix is finished. Proposal: Remove checked operands, as a get does.
-- **Test:** `testing/known-bugs/run multi_get_accumulates_stamps`, which is expected to fail.
+- **Found by:** an independent tester (a model).
+- **Symptom:** After 17 restarts beside one dead node, its reads got `REPLICA_BEHIND`.
+- **Cause:** The union of a round began with the context of the request, which restored the stamps that the nodes had checked.
+- **Fix:** The union consists of the replies alone.
+- **Cost:** None.
+- **Test:** `SnapshotTest.dropsTheStampsThatTheNodesHaveChecked`.

@@ -44,8 +44,8 @@ final class BatchWrite implements PolledTask {
     /** Dots that are not in {@code collected} yet, because adding them one by one would take quadratic time. */
     private final List<Dot> newDots = new ArrayList<>();
 
-    /** Until this time, the first write waits for the compaction of an initial context that is too long for a write. */
-    private long initialCompactionEndMicros;
+    /** The first write waits for it. Null if the initial context is short enough for a write. */
+    private final @Nullable InitialCompaction initialCompaction;
 
     private int nextIndex;
     private int inFlightCount;
@@ -74,7 +74,15 @@ final class BatchWrite implements PolledTask {
         this.callback = callback;
         initial = copySession(session);
         outcomes = new WriteOutcome[mutations.size()];
-        initialCompactionEndMicros = dispatcher.host.getMonotonicMicros() + dispatcher.config.timeoutMicros() / 2;
+        initialCompaction = mutations.isEmpty() || initial.getContext().getDotCount() <= Limits.MAX_WRITE_DOTS
+                ? null
+                : new InitialCompaction(
+                        dispatcher,
+                        initial.getContext(),
+                        mutations.get(0).key(),
+                        Limits.MAX_WRITE_DOTS,
+                        dispatcher.config.timeoutMicros() / 2,
+                        this::replaceInitialContext);
     }
 
     @Override
@@ -98,8 +106,11 @@ final class BatchWrite implements PolledTask {
 
     private void advanceBatch() {
         long nowMicros = dispatcher.host.getMonotonicMicros();
-        if (nextIndex == 0 && outcomes.length > 0 && !tryShortenInitialContext(nowMicros)) {
-            return;
+        if (initialCompaction != null) {
+            initialCompaction.advanceTask();
+            if (!initialCompaction.isFinished()) {
+                return;
+            }
         }
         boolean stalled = dispatcher.getTerminalFailure() != null
                 || nowMicros >= deadlineMicros
@@ -129,34 +140,10 @@ final class BatchWrite implements PolledTask {
         }
     }
 
-    /**
-     * Returns whether the writes may start. A batch that ended at its deadline leaves thousands of dots in its session,
-     * which each write would otherwise encode and compact by itself.
-     */
-    private boolean tryShortenInitialContext(long nowMicros) {
-        Context context = initial.getContext();
-        if (compacting) {
-            return false;
-        } else if (context.getDotCount() <= Limits.MAX_WRITE_DOTS
-                || dispatcher.getTerminalFailure() != null
-                || nowMicros >= initialCompactionEndMicros) {
-            return true;
-        } else if (nowMicros >= nextCompactionMicros) {
-            compacting = true;
-            nextCompactionMicros = nowMicros + COMPACTION_INTERVAL_MICROS;
-            Callback<SessionState> onOutcome = Callback.of(
-                    compacted -> {
-                        session.applyReply(context, compacted.getContext());
-                        endCompaction();
-                    },
-                    failure -> {
-                        initialCompactionEndMicros = Long.MIN_VALUE;
-                        endCompaction();
-                    });
-            new CompactOperation(dispatcher, initial, mutations.get(0).key(), onOutcome)
-                    .startOperation(nowMicros, initialCompactionEndMicros);
-        }
-        return false;
+    private void replaceInitialContext(Context compacted) {
+        session.applyReply(initial.getContext(), compacted);
+        initial.applyReply(initial.getContext(), compacted);
+        advanceTask();
     }
 
     private void endCompaction() {

@@ -139,7 +139,7 @@ public final class ClientEngine {
                             Locale.ROOT, "multi-get has %d keys; the limit is %d", keys.size(), MAX_MULTI_GET_KEYS));
         } else if (checkSession(session, keys.get(0), callback) && admitCall(callback)) {
             new MultiGet(dispatcher, session, keys, memoryListener, dispatcher.callQuota.releaseOnOutcome(callback))
-                    .startRead();
+                    .startRead(this::startTask);
         }
     }
 

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,9 @@ final class MultiGet {
 
     /** A version above the frontier adds a dot to the session, so only this many keys may return one. */
     private static final int MAX_OPTIONAL_VERSIONS = 32;
+
+    /** The request and the reply for each key carry the round's context. This bounds the dots of all pending requests. */
+    private static final int MAX_IN_FLIGHT_DOTS = ClientEngine.MAX_MULTI_GET_KEYS * Limits.MAX_WRITE_DOTS;
 
     private final Dispatcher dispatcher;
     private final SessionState session;
@@ -50,10 +54,13 @@ final class MultiGet {
     /** The reads of the current round that were sent to a node. */
     private final List<KeyRead> startedReads = new ArrayList<>();
 
+    private Context roundContext = Context.EMPTY;
     private Context united = Context.EMPTY;
     private long resultBytes;
     private int roundCount;
+    private int nextIndex;
     private int pendingCount;
+    private boolean startingReads;
     private boolean failed;
     private boolean usedNode;
 
@@ -75,30 +82,74 @@ final class MultiGet {
         originsKnownUntil = new long[keys.size()];
     }
 
-    void startRead() {
-        startRound(initialContext, Request.ReadMode.SNAPSHOT_FIRST);
+    /** @param taskStarter runs the compaction of a context that is too long to send for all keys at once */
+    void startRead(Consumer<PolledTask> taskStarter) {
+        int maxDotCount = MAX_IN_FLIGHT_DOTS / keys.size();
+        if (initialContext.getDotCount() <= maxDotCount) {
+            startRound(initialContext);
+        } else {
+            taskStarter.accept(new InitialCompaction(
+                    dispatcher,
+                    initialContext,
+                    keys.get(0),
+                    Limits.MAX_WRITE_DOTS,
+                    dispatcher.config.timeoutMicros() / 4,
+                    this::startRound));
+        }
     }
 
-    private void startRound(Context context, Request.ReadMode mode) {
+    private void startRound(Context context) {
         roundCount++;
         startedReads.clear();
-        // Every reply covers the context of its request, possibly with fewer dots.
-        united = context.removeDots();
-        pendingCount = 1;
-        long nowMicros = dispatcher.host.getMonotonicMicros();
-        for (int index = 0; index < replies.length && !failed; index++) {
-            if (replies[index] == null) {
-                pendingCount++;
-                new KeyRead(index, context, mode).startRead(nowMicros);
-            }
-        }
-        finishPending();
+        roundContext = context;
+        // Every reply covers the context of its request, without the dots and stamps that the node has replaced.
+        united = Context.EMPTY;
+        nextIndex = 0;
+        advanceRound();
     }
 
-    private void finishPending() {
-        if (--pendingCount > 0 || failed) {
-            return;
+    private void advanceRound() {
+        if (startingReads) {
+            return; // The cache or a local replica has answered within startReads.
         }
+        startingReads = true;
+        try {
+            if (nextIndex < replies.length) {
+                startReads();
+            }
+        } finally {
+            startingReads = false;
+        }
+        if (pendingCount == 0 && !failed) {
+            finishRound();
+        }
+    }
+
+    private void startReads() {
+        long nowMicros = dispatcher.host.getMonotonicMicros();
+        if (nextIndex > 0 && nowMicros >= deadlineMicros) {
+            failRead(new Failure(
+                    ErrorCode.TIMEOUT,
+                    String.format(
+                            Locale.ROOT,
+                            "requested only %d of %d keys within the timeout, because the session has %d explicit dependencies",
+                            nextIndex,
+                            replies.length,
+                            roundContext.getDotCount())));
+        }
+        Request.ReadMode mode = roundCount == 1 ? Request.ReadMode.SNAPSHOT_FIRST : Request.ReadMode.SNAPSHOT_REPEAT;
+        while (nextIndex < replies.length
+                && !failed
+                && pendingCount * roundContext.getDotCount() < MAX_IN_FLIGHT_DOTS) {
+            int index = nextIndex++;
+            if (replies[index] == null) {
+                pendingCount++;
+                new KeyRead(index, roundContext, mode).startRead(nowMicros);
+            }
+        }
+    }
+
+    private void finishRound() {
         var results = new ArrayList<ReadResult>(replies.length);
         for (int index = 0; index < replies.length; index++) {
             Reply.Value reply = Objects.requireNonNull(replies[index]);
@@ -120,7 +171,7 @@ final class MultiGet {
             releaseResults();
             callback.handleSuccess(results);
         } else if (roundCount < MAX_ROUND_COUNT && united.getDotCount() <= Limits.MAX_CONTEXT_DOTS) {
-            startRound(united, Request.ReadMode.SNAPSHOT_REPEAT);
+            startRound(united);
         } else {
             failRead(new Failure(
                     ErrorCode.SNAPSHOT_CONTENDED,
@@ -205,7 +256,22 @@ final class MultiGet {
             addResult((Reply.Value) reply);
         }
 
-        private void addResult(Reply.Value value) {
+        /** Keeps the dots that {@link ReadValidity} tests for this key. {@link #uniteInherited} needs all of a stable session's. */
+        private Reply.Value removeUnrelatedDots(Reply.Value reply) {
+            return session.isStable() || reply.context().getDotCount() == 0
+                    ? reply
+                    : new Reply.Value(
+                            reply.id(),
+                            reply.context().removeDotsIf(dot -> !dot.isShardDot() && dot.locator() != key.getLocator()),
+                            reply.version(),
+                            reply.value(),
+                            reply.validUntil(),
+                            null,
+                            reply.cappedValidity());
+        }
+
+        private void addResult(Reply.Value reply) {
+            Reply.Value value = removeUnrelatedDots(reply);
             resultBytes += value.getValueSize();
             if (resultBytes > ClientEngine.MAX_MULTI_GET_BYTES) {
                 reportFailure(
@@ -229,8 +295,9 @@ final class MultiGet {
             }
             invalidReplies[index] = null;
             replies[index] = value;
-            united = united.uniteWith(value.context());
-            finishPending();
+            united = united.uniteWith(reply.context());
+            pendingCount--;
+            advanceRound();
         }
 
         @Override

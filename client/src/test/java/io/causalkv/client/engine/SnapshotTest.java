@@ -10,9 +10,12 @@ import io.causalkv.core.context.Cap;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.context.Provenance;
+import io.causalkv.core.context.Stamp;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SnapshotTest extends EngineFixture {
@@ -70,6 +73,66 @@ class SnapshotTest extends EngineFixture {
         state.applyReply(sent, received);
 
         assertThat(state.getContext()).isEqualTo(received.addDot(concurrent));
+    }
+
+    @Test
+    void dropsTheStampsThatTheNodesHaveChecked() {
+        for (int restartCount = 1; restartCount <= 3; restartCount++) {
+            Context checked =
+                    Context.of(0, 100L * restartCount).withProvenance(Provenance.of(new Stamp(2, restartCount)));
+            cluster.nodes.get(0).interceptor = request -> request instanceof Request.Get get
+                    ? new Reply.Value(get.id(), checked, null, null, Long.MAX_VALUE)
+                    : null;
+
+            assertThat(runMultiGet().getResult()).hasSize(2);
+            assertThat(session.getContext()).isEqualTo(checked);
+        }
+    }
+
+    @Test
+    void compactsALongContextOnceForAllKeys() {
+        addSessionDots(cluster.getClusterTime());
+
+        Outcome<List<ReadResult>> outcome =
+                cluster.runOperation(callback -> engine.getValues(session, createKeys(), callback));
+
+        assertThat(outcome.getResult()).extracting(ReadResult::key).isEqualTo(createKeys());
+        assertThat(cluster.listRequests(Request.Get.class).stream()
+                        .mapToInt(get -> get.context().getDotCount())
+                        .sum())
+                .isZero();
+        assertThat(session.getContext().getDotCount()).isZero();
+    }
+
+    @Test
+    void boundsTheDotsInFlightIfNoNodeCanCompactThem() {
+        addSessionDots(cluster.getClusterTime() + 60_000_000);
+        var outcome = new Outcome<List<ReadResult>>();
+
+        engine.getValues(session, createKeys(), outcome);
+        while (cluster.listRequests(Request.Get.class).isEmpty() && !outcome.isDone()) {
+            cluster.runFor(100);
+        }
+        int firstRequestCount = cluster.listRequests(Request.Get.class).size();
+        cluster.runFor(1_000_000);
+
+        assertThat(firstRequestCount).isEqualTo(256);
+        assertThat(outcome.getResult()).extracting(ReadResult::key).isEqualTo(createKeys());
+        assertThat(session.getContext().getDotCount()).isEqualTo(4096);
+    }
+
+    private void addSessionDots(long firstPosition) {
+        session.applyReply(
+                Context.EMPTY,
+                Context.EMPTY.addDots(IntStream.range(0, 4096)
+                        .mapToObj(index -> new Dot(1, firstPosition + index, KEY.getLocator()))
+                        .toArray(Dot[]::new)));
+    }
+
+    private static List<Key> createKeys() {
+        return IntStream.range(0, 1000)
+                .mapToObj(index -> Key.of("carts", "user" + index))
+                .toList();
     }
 
     private Outcome<List<ReadResult>> runMultiGet() {
