@@ -11,4 +11,7 @@
 - **A second case, from reading:** A node that died while it was `LEAVING` deleted its rows if the stripped map still listed it, or still had it in another shard. A live member is dropped only
   after it has sealed its stream, which proves that the others have its writes. Below level 3, a node that loses a replica whose stream it has not sealed therefore adds its entry too,
   and keeps it until it joins a shard. An old disk of a live node looks the same, and keeps the rows of that shard.
+- **A third case, in the simulator:** That rule exempted every replica whose own stream was not open. A replica that recovers from a wiped disk while a peer is down stays in that phase, and acknowledges
+  writes. The rule now exempts only a replica without a copy.
+- **The older release** itself deletes its rows, as it always did, so a removed node must be upgraded before it starts again.
 - **Test:** `DeadNodeListTest`.

@@ -11,11 +11,14 @@ import io.causalkv.core.map.Member.Role;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.protocol.message.ReplicaPhase;
 import io.causalkv.simulator.host.SimulatedClient;
 import io.causalkv.simulator.host.SimulatedNode;
+import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.topology.Topology;
 import io.causalkv.topology.placement.Placement;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -113,6 +116,41 @@ class DeadNodeListTest {
             assertThat(node.getProtocol().getMap().getProperties().deadNodeIds().contains(leavingId))
                     .isEqualTo(!isSealed);
         }
+    }
+
+    /** A replica that recovers from a wiped disk acknowledges writes before its own stream opens. */
+    @Test
+    void keepsTheRowsOfALeavingMemberThatIsRecovering() {
+        ClusterMap initial = ScriptedCluster.MAP.withProperties(
+                ScriptedCluster.MAP.getProperties().withFeatureLevel(2));
+        var cluster = ScriptedCluster.startCluster(initial, ProtocolConfig.DEFAULT);
+        int leavingId = 2;
+        SimulatedNode node = cluster.getNode(leavingId);
+        cluster.injectFault(NodeAction.KILL, 100 * SECOND, 1);
+        cluster.injectFault(NodeAction.WIPE, SECOND, leavingId);
+        cluster.runFor(10 * SECOND);
+        Version version =
+                cluster.openSession(0).putValue(ScriptedCluster.getKeys(0).getFirst());
+        cluster.runFor(5 * SECOND);
+        assertThat(cluster.getDiagnostics(leavingId).replicas())
+                .allMatch(replica -> replica.status().phase() == ReplicaPhase.RECOVERING);
+        cluster.getCluster().getNodes().stream()
+                .filter(other -> other != node && other.isRunning())
+                .forEach(SimulatedNode::cutPower);
+
+        ClusterMap leaving = initial.createSuccessor(initial.getShards().stream()
+                .map(shard -> changeRole(shard, leavingId, Role.LEAVING))
+                .toList());
+        List<Shard> shards = leaving.getShards().stream()
+                .map(shard -> removeMember(shard, leavingId, false))
+                .toList();
+        for (ClusterMap map : List.of(leaving, leaving.createSuccessor(shards).createSuccessor(shards))) {
+            node.runAction(protocol -> protocol.installMap(map));
+            cluster.runFor(SECOND);
+            assertThat(node.getProtocol().getMap().getEpoch()).isEqualTo(map.getEpoch());
+        }
+
+        assertThat(node.getRows()).anyMatch(row -> row.version().equals(version));
     }
 
     private static Shard changeRole(Shard shard, int nodeId, Role role) {

@@ -61,7 +61,7 @@ final class DeadNodeList {
         OriginStream stream = replica.findStream(nodeId);
         return stream != null
                 && stream.getComplete() != Watermarks.SEALED
-                && !replica.isCollecting()
+                && replica.isInitialized()
                 && next.getShards().stream()
                         .anyMatch(shard -> shard.findMember(nodeId) == null
                                 && next.isDescendant(
