@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.map.Node;
 import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.simulator.host.MessageFilter;
 import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.Scope;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -101,6 +104,110 @@ class AggregatorTest {
 
         assertThat(listSiteNodeIds().filter(id -> id != firstId))
                 .allMatch(id -> cluster.getFrontierLagMicros(id) < SECOND);
+    }
+
+    @Test
+    void keepsANodeLiveWhoseLinkToTheAggregatorFails() {
+        int aggregatorId = findAggregatorId();
+        int nodeId = listSiteNodeIds().filter(id -> id != aggregatorId).min().orElseThrow();
+        cluster.startWorkload(ScriptedCluster.getKeys(0), 2);
+        cluster.runFor(SECOND);
+
+        dropDirectedLink(10 * SECOND, nodeId, aggregatorId);
+
+        assertLiveFor(10 * SECOND, nodeId);
+        assertThat(cluster.getCount("event.route_changed")).isOne();
+        cluster.runFor(6 * SECOND);
+        assertThat(cluster.getDiagnostics(nodeId).relayIdsByPeerId()).isEmpty();
+        assertThat(countProbes(3 * SECOND)).isZero();
+    }
+
+    @Test
+    void admitsANodeThatStartsWithAFailedLinkToTheAggregator() {
+        int aggregatorId = findAggregatorId();
+        int nodeId = listSiteNodeIds().filter(id -> id != aggregatorId).min().orElseThrow();
+        cluster.injectFault(NodeAction.KILL, 2 * SECOND, nodeId);
+        dropDirectedLink(OUTAGE_MICROS, nodeId, aggregatorId);
+
+        cluster.runFor(6 * SECOND);
+
+        assertLiveFor(8 * SECOND, nodeId);
+    }
+
+    /** The first candidate takes over when it receives no view. The old aggregator follows it, and its reports are lost. */
+    @Test
+    void keepsAnAggregatorLiveWhoseLinkToItsSuccessorFails() {
+        int firstId = findAggregatorId();
+        cluster.injectFault(NodeAction.KILL, 2 * SECOND, firstId);
+        cluster.runFor(6 * SECOND);
+        int secondId = findAggregatorId();
+        dropDirectedLink(OUTAGE_MICROS, secondId, firstId);
+
+        cluster.runFor(3 * SECOND);
+
+        assertThat(findAggregatorId()).isEqualTo(firstId);
+        assertLiveFor(8 * SECOND, secondId);
+    }
+
+    @Test
+    void keepsAllNodesLiveWhenEachLinkOfASiteFailsInOneDirection() {
+        int[] nodeIds = listSiteNodeIds().toArray();
+        for (boolean isAscending : List.of(true, false)) {
+            for (int senderId : nodeIds) {
+                listSiteNodeIds()
+                        .filter(id -> isAscending ? id > senderId : id < senderId)
+                        .forEach(id -> dropDirectedLink(8 * SECOND, senderId, id));
+            }
+            cluster.runFor(3 * SECOND);
+            assertLiveFor(5 * SECOND, nodeIds);
+            cluster.runFor(3 * SECOND);
+        }
+    }
+
+    /** The nodes' first messages to their registrars open on-demand routes, which carry probes for three failure timeouts. */
+    @Test
+    void sendsNoProbeForAPauseOrATakeover() {
+        cluster.runFor(3 * ProtocolConfig.DEFAULT.failureTimeoutMicros());
+        assertThat(cluster.getCount("event.route_changed")).isZero();
+        assertThat(countProbes(10 * SECOND)).isZero();
+        int aggregatorId = findAggregatorId();
+        for (int nodeId : listSiteNodeIds().toArray()) {
+            cluster.injectFault(NodeAction.PAUSE, 700 * MILLISECOND, nodeId);
+            assertThat(countProbes(2 * SECOND)).isZero();
+        }
+        cluster.injectFault(NodeAction.KILL, 2 * SECOND, aggregatorId);
+        assertThat(countProbes(6 * SECOND)).isZero();
+    }
+
+    private void dropDirectedLink(long durationMicros, int senderId, int receiverId) {
+        cluster.injectFault(
+                Fault.LinkAction.dropMessages(Scope.ofNodes(receiverId), Fault.Direction.OUTBOUND),
+                durationMicros,
+                senderId);
+    }
+
+    private void assertLiveFor(long durationMicros, int... nodeIds) {
+        for (long elapsedMicros = 0; elapsedMicros < durationMicros; elapsedMicros += 20 * MILLISECOND) {
+            cluster.runFor(20 * MILLISECOND);
+            assertThat(cluster.getDiagnostics(0).liveNodes().stream().toArray())
+                    .as("live nodes after %d microseconds", elapsedMicros)
+                    .contains(nodeIds);
+        }
+    }
+
+    private int countProbes(long durationMicros) {
+        var probeCount = new AtomicInteger();
+        cluster.getCluster().setFilter(new MessageFilter() {
+            @Override
+            public PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
+                if (message instanceof PeerMessage.RouteProbe) {
+                    probeCount.incrementAndGet();
+                }
+                return message;
+            }
+        });
+        cluster.runFor(durationMicros);
+        return probeCount.get();
     }
 
     private long measureMaxLagMicros() {

@@ -26,6 +26,9 @@ import java.util.TreeMap;
 final class Aggregator {
     private record HeardReport(Holdings holdings, long heardAtMicros) {}
 
+    /** The hash of the {@link NodeStates} that a node has, and the round and the time at which it was reported. */
+    private record ReportedHash(long statesHash, long sequence, long heardAtMicros) {}
+
     private static final long NEVER = -1;
     /** The number of ticks for which one node of a silent site is probed. */
     private static final int PROBE_TICKS = 4;
@@ -37,8 +40,7 @@ final class Aggregator {
     private final RoundSchedule schedule;
     private final int incarnation;
     private final Map<Integer, HeardReport> reportsByNodeId = new TreeMap<>();
-    /** The hash of the {@link NodeStates} that each node of the site has. */
-    private final Map<Integer, Long> statesHashByNodeId = new HashMap<>();
+    private final Map<Integer, ReportedHash> hashesByNodeId = new HashMap<>();
 
     private final SummaryTable summaries;
     private final ShardBounds shardBounds = new ShardBounds();
@@ -88,7 +90,7 @@ final class Aggregator {
     }
 
     void handleNodeReport(int senderId, PeerMessage.NodeReport report) {
-        statesHashByNodeId.put(senderId, report.statesHash());
+        hashesByNodeId.put(senderId, new ReportedHash(report.statesHash(), sequence, node.getMonotonicMicros()));
         reportedAtSequence = senderId == node.id() ? reportedAtSequence : sequence;
         Holdings holdings = report.holdings();
         if (holdings == null) {
@@ -123,13 +125,24 @@ final class Aggregator {
         var view = new PeerMessage.FrontierView(
                 node.getMap().getEpoch(), frontier, states, connectedSinceMicros != NEVER, resigning, aggregatorIds);
         PeerMessage.FrontierView shortView = view.withStates(null);
-        Long statesHash = states.computeHash();
+        long statesHash = states.computeHash();
         for (int memberId : order.getOwnSiteNodeIds()) {
             if (memberId != node.id()) {
-                node.sendMessage(memberId, statesHash.equals(statesHashByNodeId.get(memberId)) ? shortView : view);
+                node.sendMessage(memberId, hasRecentlyReported(memberId, statesHash) ? shortView : view);
             }
         }
         return view;
+    }
+
+    /** A silent node is sent the states again, from which its {@link ReportDeliveryMonitor} infers that its reports are lost. */
+    private boolean hasRecentlyReported(int memberId, long statesHash) {
+        ReportedHash reported = hashesByNodeId.get(memberId);
+        return reported != null
+                && reported.statesHash() == statesHash
+                && (sequence - reported.sequence() <= 1
+                        || node.getMonotonicMicros() - reported.heardAtMicros()
+                                <= SummaryTable.DIRECT_SILENCE_TICKS
+                                        * node.config().tickMicros());
     }
 
     /** If only this machine has lost its links, a successor reconnects the site. Silence of its own site shows that sooner. */

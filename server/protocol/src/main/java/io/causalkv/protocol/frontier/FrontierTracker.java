@@ -26,6 +26,7 @@ public final class FrontierTracker {
     private final TakeoverOrder order;
     private final RoundSchedule schedule;
     private final TickClock takeoverClock;
+    private final ReportDeliveryMonitor delivery;
     private @Nullable Aggregator aggregator;
     private int aggregatorId = NO_AGGREGATOR;
     private PeerMessage.FrontierView view =
@@ -50,6 +51,7 @@ public final class FrontierTracker {
         schedule = new RoundSchedule(node);
         viewAtMicros = node.getMonotonicMicros();
         takeoverClock = new TickClock(node.host().clock(), node.config().tickMicros());
+        delivery = new ReportDeliveryMonitor(node, takeoverClock);
         postponeTakeover();
     }
 
@@ -179,6 +181,7 @@ public final class FrontierTracker {
         if (aggregator != null) {
             aggregator.handleNodeReport(node.id(), report);
         } else if (aggregatorId != NO_AGGREGATOR) {
+            delivery.recordReport(holdings != null);
             node.sendMessage(aggregatorId, report);
         }
     }
@@ -233,9 +236,21 @@ public final class FrontierTracker {
                 || aggregatorId == NO_AGGREGATOR
                 || isCurrentSilent
                 || isBetterView(senderId, offered)) {
+            if (senderId != aggregatorId) {
+                delivery.handleAggregatorChange();
+            }
             aggregator = null;
             aggregatorId = senderId;
+            NodeStates previousStates = states;
             adoptView(offered);
+            if (offered.states() == null) {
+                delivery.recordAcknowledgment();
+            } else if (states.equals(previousStates) || !runningNodes.contains(node.id())) {
+                delivery.checkTimeout(senderId);
+            } else {
+                // No report can have named the new states yet.
+                delivery.resetTimeout();
+            }
         }
     }
 

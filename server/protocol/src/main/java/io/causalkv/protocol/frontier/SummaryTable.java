@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 /** The latest {@link SiteSummary} of each aggregator, its owner's included, and what they prove about connectivity. */
 final class SummaryTable {
     /** The number of ticks without a direct summary after which the other aggregators relay it. */
-    private static final int DIRECT_SILENCE_TICKS = RoundSchedule.STATUS_INTERVAL_TICKS + 2;
+    static final int DIRECT_SILENCE_TICKS = RoundSchedule.STATUS_INTERVAL_TICKS + 2;
 
     private static final class HeardSummary {
         private SiteSummary summary;

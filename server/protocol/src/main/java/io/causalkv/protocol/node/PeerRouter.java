@@ -55,6 +55,9 @@ public final class PeerRouter {
         private long searchingSinceMicros;
 
         private long searchedAtMicros = NEVER;
+        /** When {@link #recordOutboundLoss} was last called. */
+        private long outboundLossAtMicros = NEVER;
+
         private int outboundRelayId = DIRECT;
         /** When a probe last named {@link #outboundRelayId}. */
         private long probedAtMicros = NEVER;
@@ -168,8 +171,7 @@ public final class PeerRouter {
 
     void sendMessage(int peerId, PeerMessage message) {
         recordSentMessage(peerId, message);
-        // Aggregators relay the frontier themselves.
-        if (relayedPeerIds.get(peerId) && !(message.unwrapContent() instanceof PeerMessage.FrontierMessage)) {
+        if (relayedPeerIds.get(peerId) && isRelayable(message)) {
             Route route = Objects.requireNonNull(routesByPeerId.get(peerId));
             sendEnvelope(peerId, route, route.outboundRelayId, message);
         } else {
@@ -186,6 +188,15 @@ public final class PeerRouter {
         }
     }
 
+    /** Probes the route to {@code peerId}, which is heard, but does not receive this node's reports. Call it while that lasts. */
+    public void recordOutboundLoss(int peerId) {
+        Route route = findOrCreateRoute(peerId);
+        if (route != null) {
+            recordUse(route);
+            route.outboundLossAtMicros = getNowMicros();
+        }
+    }
+
     /** Returns whether a message that came directly from {@code senderId} is from its newest known start. */
     public boolean acceptDirectMessage(int senderId, PeerMessage message) {
         boolean isConfirmed = !unconfirmedPeerIds.get(senderId);
@@ -199,7 +210,7 @@ public final class PeerRouter {
                 recordDirectMessage(route);
             }
         }
-        Route onDemandRoute = needsOnDemandRoute(senderId, message) ? findOrCreateRoute(senderId) : null;
+        Route onDemandRoute = needsOnDemandRoute(senderId, message, false) ? findOrCreateRoute(senderId) : null;
         if (onDemandRoute != null) {
             recordUse(onDemandRoute);
             if (isConfirmed) {
@@ -250,7 +261,7 @@ public final class PeerRouter {
             }
             return false;
         }
-        if (needsOnDemandRoute(peerId, envelope.content())) {
+        if (needsOnDemandRoute(peerId, envelope.content(), true)) {
             recordUse(route);
         }
         return isCurrent;
@@ -282,6 +293,7 @@ public final class PeerRouter {
         boolean isUp = runningNodes.contains(peerId) || isRecent(route.heardAtMicros);
         boolean isInDoubt = route.outboundRelayId != DIRECT
                 || isRecent(route.inboundHeardAtMicros)
+                || isRecent(route.outboundLossAtMicros)
                 || (isUp && !isHeardDirectly(route));
         if (shardPeerIds.get(peerId)) {
             return isInDoubt;
@@ -292,15 +304,24 @@ public final class PeerRouter {
         return isInUse && (isInDoubt || (isUp && getNowMicros() - route.directSentAtMicros > silenceMicros / 2));
     }
 
-    /** Aggregators relay the frontier themselves, and a status to a node that shares no shard is one of many clock samples. */
-    private boolean needsOnDemandRoute(int peerId, PeerMessage message) {
+    /** Aggregators relay summaries themselves, and a node that receives no view becomes an aggregator. */
+    private static boolean isRelayable(PeerMessage message) {
+        PeerMessage content = message.unwrapContent();
+        return content instanceof PeerMessage.NodeReport || !(content instanceof PeerMessage.FrontierMessage);
+    }
+
+    /** A report only keeps up a route that has a relay, and a status to a node that shares no shard is one of many clock samples. */
+    private boolean needsOnDemandRoute(int peerId, PeerMessage message, boolean isRelayed) {
         return !shardPeerIds.get(peerId)
                 && !(message instanceof PeerMessage.Status)
-                && !(message.unwrapContent() instanceof PeerMessage.FrontierMessage);
+                && (isRelayed
+                        ? isRelayable(message)
+                        : !(message.unwrapContent() instanceof PeerMessage.FrontierMessage));
     }
 
     private void recordSentMessage(int peerId, PeerMessage message) {
-        Route route = needsOnDemandRoute(peerId, message) ? findOrCreateRoute(peerId) : null;
+        Route route =
+                needsOnDemandRoute(peerId, message, relayedPeerIds.get(peerId)) ? findOrCreateRoute(peerId) : null;
         if (route == null) {
             return;
         }
@@ -367,8 +388,9 @@ public final class PeerRouter {
         if (relayedPeerIds.get(peerId)) {
             sendEnvelope(peerId, route, route.outboundRelayId, probe);
         }
-        boolean isPathUnknown =
-                isRecent(route.probedAtMicros) ? route.outboundRelayId == NO_PATH : !isHeardDirectly(route);
+        // A peer that counts this node as slow still names the direct link, although the reports on it are lost.
+        boolean isPathUnknown = (isRecent(route.outboundLossAtMicros) && !relayedPeerIds.get(peerId))
+                || (isRecent(route.probedAtMicros) ? route.outboundRelayId == NO_PATH : !isHeardDirectly(route));
         if (isPathUnknown) {
             route.searchingSinceMicros = isRecent(route.searchedAtMicros) ? route.searchingSinceMicros : getNowMicros();
             route.searchedAtMicros = getNowMicros();
@@ -411,9 +433,11 @@ public final class PeerRouter {
         route.directHeardAtMicros = getNowMicros();
     }
 
+    /** A peer that is heard through a relay is not stalled, so the longer timeout of a slow peer does not apply to it. */
     private boolean isHeardDirectly(Route route) {
         long timeoutMicros = config.failureTimeoutMicros();
-        boolean isSlow = route.directHeardAtMicros - route.stalledAtMicros < SLOW_PERIOD_TIMEOUTS * timeoutMicros;
+        boolean isSlow = route.directHeardAtMicros - route.stalledAtMicros < SLOW_PERIOD_TIMEOUTS * timeoutMicros
+                && !isHeardThroughRelay(route);
         return getNowMicros() - route.directHeardAtMicros <= (isSlow ? timeoutMicros : silenceMicros);
     }
 
