@@ -21,3 +21,5 @@
 - **Defects:** A paced checkpoint that stalled catch-ups was [removed earlier](paused_peer_large_writes_heap.md). A [purge pass](lone_del_of_wide_hash.md) could delay the opening of a
   catch-up's cursor in the same way, and no longer does; the run was not repeated with that fix. One of the 27 replicas received its rows twice, since a second
   catch-up began while they were deferred. It was not the last to finish, and the cause was not traced.
+- **Test:** `LargeTransferTest.isExpectedToFailToConvergeInTimeIfTheBacklogExceedsTheLinkCapacity` scales the first bound down to 10 MiB on a link of 256 KiB/s.
+  It shows that the time grows with the backlog. It does not show which resource limited the benchmark.

@@ -13,16 +13,20 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.site.SiteSession;
+import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Fault.Direction;
 import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.Scope;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Known issues, whose causes are in journal/simulator-findings.md. Each test ends with a refusal of a request that the running
+ * Known issues, whose causes are in journal/simulator-findings.md unless a test names another page. Each test ends with a refusal of a request that the running
  * replicas could serve. With a fix, that request succeeds.
  */
 class AvoidableRefusalTest {
@@ -105,6 +109,51 @@ class AvoidableRefusalTest {
         cluster.runFor(10 * SECOND);
 
         assertRefused(cluster.sendRequest(0, cluster.createPut(KEY)), ErrorCode.ISOLATED);
+    }
+
+    /** See journal/bugs/client_reaches_no_replica.md. */
+    @Test
+    void isExpectedToFailToServeAClientThatReachesOnlyANodeWithoutAReplica() {
+        ScriptedCluster cluster = startWithSettledKey();
+        Scope clientSite = Scope.ofSites(List.of(ScriptedCluster.MAP.getSites().get(5)));
+        ScriptedCluster.Session session = cluster.openSession(5);
+        assertThat(session.getValue(KEY).value()).isNotNull();
+        LinkAction dropMessages = LinkAction.dropMessages(Scope.ofNodes(0, 1, 2), Direction.BOTH);
+        cluster.testbed.faults().scheduleFault(new Fault(dropMessages, clientSite, 0, OUTAGE_MICROS));
+        cluster.runFor(10 * SECOND);
+
+        assertThat(cluster.getDiagnostics(5).liveNodes().stream().toArray()).contains(0, 1, 2, 5);
+        assertThat(cluster.openSession(4).getValue(KEY).value()).isNotNull();
+        assertThat(session.getRefusal(KEY).code()).isEqualTo(ErrorCode.UNREACHABLE);
+    }
+
+    /** See journal/bugs/restarted_survivor_refuses_site_reads.md. */
+    @Test
+    void isExpectedToFailToServeTheSiteSessionAfterARestartWithoutAQuorum() {
+        ScriptedCluster cluster = startWithSettledKey();
+        cluster.runFor(3 * SECOND);
+        cluster.injectFault(NodeAction.KILL, OUTAGE_MICROS, 1, 2, 3, 4, 5);
+        cluster.runFor(3 * SECOND);
+        assertThat(awaitSiteReadLease(cluster)).isEmpty();
+
+        cluster.injectFault(NodeAction.KILL, SECOND, 0);
+        cluster.runFor(15 * SECOND);
+
+        assertThat(sendGet(cluster, 0, Context.EMPTY)).isInstanceOf(Reply.Value.class);
+        assertThat(awaitSiteReadLease(cluster)).contains(ErrorCode.ISOLATED);
+    }
+
+    /** Returns the code with which node 0 refuses the lease, if it does. */
+    private static Optional<ErrorCode> awaitSiteReadLease(ScriptedCluster cluster) {
+        var outcomes = new ArrayList<Optional<ErrorCode>>();
+        cluster.getNode(0)
+                .runAction(protocol -> protocol.getSiteSession()
+                        .awaitLease(
+                                SiteSession.Access.READ,
+                                refusal -> outcomes.add(
+                                        Optional.ofNullable(refusal).map(each -> each.code()))));
+        cluster.runUntil(() -> !outcomes.isEmpty(), 10 * SECOND);
+        return outcomes.getFirst();
     }
 
     private static ScriptedCluster startWithSettledKey() {

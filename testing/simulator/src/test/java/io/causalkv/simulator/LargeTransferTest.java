@@ -3,6 +3,7 @@ package io.causalkv.simulator;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causalkv.client.engine.Callback;
 import io.causalkv.core.Key;
@@ -13,6 +14,7 @@ import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.simulator.host.MessageFilter;
+import io.causalkv.simulator.oracle.Violation;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -60,6 +62,22 @@ final class LargeTransferTest {
         waitForRows(keys, 54 * SECOND);
 
         assertThat(recorder.sentRowCount).isEqualTo(keys.size());
+    }
+
+    /** A known issue, scaled down: journal/bugs/convergence_after_long_outage.md. The backlog is 40 s of the link's rate. */
+    @Test
+    void isExpectedToFailToConvergeInTimeIfTheBacklogExceedsTheLinkCapacity() {
+        startCluster(ONE_SHARD, ProtocolConfig.DEFAULT);
+        writeDuringOutage(ScriptedCluster.KEYS.subList(0, 40), MIB / 4);
+        cluster.getCluster().getNetwork().setBandwidth(MIB / 4);
+
+        cluster.getNode(2).startNode();
+
+        assertThatThrownBy(() -> cluster.testbed.awaitConvergence(Testbed.CONVERGENCE_MICROS))
+                .isInstanceOfSatisfying(
+                        Violation.class,
+                        violation -> assertThat(violation.getKind()).isEqualTo(Violation.Kind.NO_CONVERGENCE));
+        cluster.testbed.awaitConvergence(20 * SECOND);
     }
 
     @Test
