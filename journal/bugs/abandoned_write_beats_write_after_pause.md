@@ -1,8 +1,15 @@
-# Abandoned write beats write after pause (open)
+# An abandoned Redis write beat a later one from the same pause
 
 - **Found by:** an independent tester (a model), on node processes.
-- **Trigger:** a client abandons a Redis write at a node that is paused for under 5 s, and writes the key again there.
-- **Symptom:** the abandoned write can win.
-- **Cause:** By reading, both writes are backdated to the start of the pause. Only one branch of `MutationWriter` waits until an open socket has been read.
-- **Status:** No fix is finished. Proposal: Wait for `isDecidedByReading` in every branch, and compare a connection's own writes by their whole version.
-- **Test:** `testing/known-bugs/run abandoned_write_beats_write_after_pause`, which is expected to fail.
+- **Symptom:** A client abandoned a `SET` at a node that was paused for under 5 s, reconnected, and wrote the key again. The second `SET` got `OK`, and lost.
+- **Cause:** The node treated both writes as possibly abandoned, and gave them the same backdated timestamp, so the random part of the versions decided.
+  Each read the key before the other was sent. Only one branch of `MutationWriter` waited to learn that the second socket was open.
+- **Fix:** A write that arrived after its contact time is no longer treated only as one that must lose.
+  - It waits until its socket has been read, in every branch. An open socket then gives it the current time.
+  - If that does not decide (a half-close, a backlog, repeated pauses), it is dated at its arrival instead of up to 0.5 s before.
+  - Such writes are sent after their versions were chosen, so the frontier does not show them to each other. `DelayedWrites` does, and the second is refused.
+  - A connection recognizes its own writes by their whole version, since two connections can choose the same timestamp.
+- **Cost:** After every pause of 250 ms or more, Redis writes wait for about a second, unless their connection has just had a reply. A half-closed client waits for the
+  frontier instead, and gets `TIMEOUT` if another connection has written the key, or if a replica has just failed. Throughput was not measured.
+- **Not covered:** `DelayedWrites` knows one node. A half-closed later write at a second node that was paused at the same time can still lose.
+- **Test:** `AbandonedWriteTest.losesToALaterWriteFromTheSamePause`, `ClientPresenceTest.tellsLaterWritesFromEarlierAndOwnOnes`.

@@ -37,11 +37,11 @@ final class ClientPresence {
     /** For how long a reply stands for a connected client while the end of the input may be hidden. At most the shortest pause. */
     private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** If the contact time precedes its arrival by less than this, a write that is dated at it loses only to concurrent ones. */
+    /**
+     * If the contact time precedes its arrival by less than this, a write may be dated at it. At most the shortest pause, and
+     * well below the second by which an import's versions precede its start.
+     */
     private static final long RECENT_CONTACT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-    /** Half of the second by which an import's versions precede its start. The rest is for clock error. */
-    private static final long MAX_BACKDATING_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private static final long NONE = Long.MAX_VALUE;
 
@@ -49,8 +49,8 @@ final class ClientPresence {
     private final Supplier<@Nullable Pause> pauseFinder;
     private final BooleanSupplier acknowledgmentCheck;
 
-    /** The timestamps of the connection's own writes that may be above {@link #contactMicros}. */
-    private Set<Long> ownTimestamps = Set.of();
+    /** The versions of the connection's own writes that may be above {@link #contactMicros}. */
+    private Set<Version> ownVersions = Set.of();
 
     /** {@link #NONE} while the client is connected. */
     private long contactNanos = NONE;
@@ -166,7 +166,7 @@ final class ClientPresence {
         }
         if (contactNanos == NONE) {
             evidenceNanos = clock.getAsLong();
-            ownTimestamps = Set.of();
+            ownVersions = Set.of();
         } else {
             probeNanos = Math.min(probeNanos, clock.getAsLong());
         }
@@ -258,8 +258,8 @@ final class ClientPresence {
         detectPause();
         if (contactNanos != NONE && contactMicros == NONE && nowMicros > 0) {
             contactMicros = nowMicros - (clock.getAsLong() - contactNanos) / 1000;
-            ownTimestamps = new HashSet<>(ownTimestamps);
-            ownTimestamps.removeIf(timestamp -> timestamp <= contactMicros);
+            ownVersions = new HashSet<>(ownVersions);
+            ownVersions.removeIf(version -> version.timestamp() <= contactMicros);
         }
         return Math.min(nowMicros, contactMicros);
     }
@@ -270,11 +270,12 @@ final class ClientPresence {
     }
 
     /**
-     * Returns the lowest cluster time for a write that was read by {@code inputNanos}: it exceeds the versions of every
-     * import that began before the write was sent. Returns 0 if the write can no longer be acknowledged.
+     * Returns the lowest cluster time for a write that was read by {@code inputNanos}: its arrival, because it must beat
+     * the imports and abandoned writes from before it was sent. Returns 0 if the contact time is about as late, or if the
+     * write can no longer be acknowledged.
      */
     long computeMinVersionTime(long inputNanos, long nowMicros) {
-        return computeArrivalTime(inputNanos - MAX_BACKDATING_NANOS, nowMicros);
+        return inputNanos - contactNanos < RECENT_CONTACT_NANOS ? 0 : computeArrivalTime(inputNanos, nowMicros);
     }
 
     /** Returns {@code inputNanos} as cluster time, or 0 if a write can no longer be acknowledged. */
@@ -290,16 +291,14 @@ final class ClientPresence {
     void recordOwnWrite(Version version) {
         if ((contactNanos != NONE || backlogStartNanos != NONE)
                 && (contactMicros == NONE || version.timestamp() > contactMicros)) {
-            ownTimestamps = ownTimestamps.isEmpty() ? new HashSet<>() : ownTimestamps;
-            ownTimestamps.add(version.timestamp());
+            ownVersions = ownVersions.isEmpty() ? new HashSet<>() : ownVersions;
+            ownVersions.add(version);
         }
     }
 
     /** Returns whether another connection wrote {@code version} after the contact time. */
     boolean isLaterWrite(Version version, long nowMicros) {
-        return mayHaveLeft()
-                && version.timestamp() > limitVersionTime(nowMicros)
-                && !ownTimestamps.contains(version.timestamp());
+        return mayHaveLeft() && version.timestamp() > limitVersionTime(nowMicros) && !ownVersions.contains(version);
     }
 
     private void limitContactTime(long maxNanos) {
@@ -315,6 +314,6 @@ final class ClientPresence {
         firstRefusalNanos = NONE;
         acceptsReplies = false;
         afterLongPause &= newNanos != NONE;
-        ownTimestamps = newNanos == NONE && backlogStartNanos == NONE ? Set.of() : ownTimestamps;
+        ownVersions = newNanos == NONE && backlogStartNanos == NONE ? Set.of() : ownVersions;
     }
 }

@@ -26,9 +26,13 @@ import org.jspecify.annotations.Nullable;
  * If that is later, as in every pipeline, the keys are read first. Nothing is written if another connection has changed one
  * since the contact time. Otherwise the versions only need to exceed those that were read, and stay at the contact time.
  *
- * <p>Some versions must be later: one that may be acknowledged is at most {@link ClientPresence#computeMinVersionTime a
- * bounded time} before its arrival, and one that cannot be backdated exceeds the session's positions. The read then first
- * waits until the frontier covers all writes of the keys with lower versions, which may be in flight or undecided.
+ * <p>A command that arrived after the contact time may itself be the later write of a client, and must then win. It waits
+ * until the socket has been read to its end, which shows whether its client is connected.
+ *
+ * <p>Some versions must be later: such a command is {@link ClientPresence#computeMinVersionTime dated at its arrival} if the
+ * socket does not show that, and one that cannot be backdated exceeds the session's positions. The read then first
+ * waits until the frontier covers all writes of the keys with lower versions, which may be in flight or undecided. The
+ * writes that wait in the same way at this node find each other in {@link DelayedWrites}.
  *
  * <p>Before it refuses a client that may still be connected, it waits until the socket shows that.
  */
@@ -58,6 +62,11 @@ final class MutationWriter {
     private static final Failure UNVERIFIED = new Failure(
             ErrorCode.TIMEOUT,
             "not written, because the client may have left, and unreachable replicas may have a later write of the key");
+
+    private static final Failure KEY_CHANGED = new Failure(
+            ErrorCode.TIMEOUT,
+            "not written, because the key has changed since the client closed its side of the connection, or since the"
+                    + " node was paused");
 
     /** @param frontier null if it has not reached the requested timestamp */
     private record Coverage(@Nullable Context frontier, boolean isQuorumUnreachable) {}
@@ -117,14 +126,16 @@ final class MutationWriter {
         long floor = Math.max(computeVersionFloor(), minMicros);
         if (isExpired) {
             writeUnlessAbandoned();
+        } else if (inputNanos > checkedContactNanos
+                && presence.isDecidedByReading()
+                && socketPollCount++ < MAX_SOCKET_POLLS) {
+            execution.scheduleStep(this::checkLaterWrites, POLL_MILLIS);
         } else if (!presence.mayHaveLeft()
                 || presence.canDateWrite(Math.max(sessionFloor, minMicros), inputNanos, nowMicros)) {
             sendWrites(sessionFloor);
         } else if (floor < contactMicros + VERSION_RANGE_MICROS) {
             maxCheckedTimestamp = contactMicros + VERSION_RANGE_MICROS;
             checkKeys(Context.EMPTY);
-        } else if (minMicros > sessionFloor && presence.isDecidedByReading() && socketPollCount++ < MAX_SOCKET_POLLS) {
-            execution.scheduleStep(this::checkLaterWrites, POLL_MILLIS);
         } else {
             maxCheckedTimestamp = floor + VERSION_RANGE_MICROS;
             long minTimestamp = maxCheckedTimestamp + computeTransitMicros();
@@ -199,14 +210,34 @@ final class MutationWriter {
                     long floor = backdates
                             ? Math.max(checkedFloor, storedTimestamp)
                             : execution.getSession().getMaxTimestamp();
+                    detectDelayedWrite();
+                    long minMicros = presence.computeMinVersionTime(inputNanos, engine.getClusterTimeMicros());
                     if (hasObjection()) {
                         writeUnlessAbandoned();
-                    } else if (floor >= maxCheckedTimestamp) {
+                    } else if (Math.max(floor, minMicros) >= maxCheckedTimestamp) {
                         checkLaterWrites();
                     } else {
+                        if (!frontier.equals(Context.EMPTY)) {
+                            recordDelayedWrites();
+                        }
                         sendWrites(floor);
                     }
                 });
+    }
+
+    private void detectDelayedWrite() {
+        DelayedWrites delayedWrites = execution.getServer().getDelayedWrites();
+        if (mutations.stream().anyMatch(mutation -> delayedWrites.hasLaterWrite(presence, mutation.key()))) {
+            objection = KEY_CHANGED;
+        }
+    }
+
+    /** The record outlasts every contact time that precedes it. */
+    private void recordDelayedWrites() {
+        RespServer server = execution.getServer();
+        Runnable deletion = server.getDelayedWrites()
+                .recordWrites(presence, mutations, server.getScheduler().readTime());
+        server.scheduleTask(deletion, ClientPresence.MAX_AGE_NANOS / 1_000_000);
     }
 
     /** The contact time can expire during any wait or read, so each step begins with this. */
@@ -227,10 +258,7 @@ final class MutationWriter {
                 stored -> {
                     Version version = stored.version();
                     if (version != null && presence.isLaterWrite(version, engine.getClusterTimeMicros())) {
-                        objection = new Failure(
-                                ErrorCode.TIMEOUT,
-                                "not written, because the key has changed since the client closed its side of the"
-                                        + " connection, or since the node was paused");
+                        objection = KEY_CHANGED;
                     } else if (version != null) {
                         storedTimestamp = Math.max(storedTimestamp, version.timestamp());
                     }

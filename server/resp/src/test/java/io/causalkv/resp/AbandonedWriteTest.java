@@ -12,6 +12,8 @@ import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A command that its client has abandoned at one site, and the client's next write at a distant one. */
 class AbandonedWriteTest {
@@ -36,6 +38,7 @@ class AbandonedWriteTest {
             """;
 
     private static final int KEY_COUNT = 100;
+    private static final int CLIENT_PAIR_COUNT = 20;
 
     @Test
     void losesToALaterWriteThatIsStillBeingReplicated() throws Exception {
@@ -148,6 +151,58 @@ class AbandonedWriteTest {
             assertThat(TestClusters.runUntilSuccess(
                             port, "SESSION IMPORT " + token, "SESSION IMPORT " + laterToken, "GET " + key))
                     .isEqualTo("current");
+        }
+    }
+
+    /** Both writes of each key wait in the sockets of one paused node. The later one may be refused only if half-closed. */
+    @ParameterizedTest
+    @CsvSource({"400, false", "400, true", "2000, false", "2000, true"})
+    void losesToALaterWriteFromTheSamePause(int pauseMillis, boolean isLaterHalfClosed) throws Exception {
+        try (LocalCluster cluster = LocalCluster.startTemporary(TestClusters.createSmallOptions(TOPOLOGY))) {
+            int port = TestClusters.getPort(cluster, "a");
+            TestClusters.runUntilSuccess(port, "MSET" + formatKeys(" %s initial"));
+            List<Fault> pause = List.of(Fault.of(FaultAction.PAUSE, "site:a"));
+            var clients = new ArrayList<RawClient>();
+            var acknowledgedKeys = new ArrayList<String>();
+            try {
+                cluster.injectFaults(pause);
+                for (int index = 0; index < 2 * CLIENT_PAIR_COUNT; index++) {
+                    var client = new RawClient(port);
+                    clients.add(client);
+                    boolean isLater = index % 2 == 1;
+                    // Alternate pairs use the site's session and a session of their own.
+                    String command = "SET key" + index / 2 + (isLater ? " current\r\n" : " abandoned\r\n");
+                    client.sendText((index / 2 % 2 == 0 ? "" : "SESSION RESET\r\n") + command);
+                    if (!isLater || isLaterHalfClosed) {
+                        client.shutdownOutput();
+                    }
+                }
+                Thread.sleep(pauseMillis);
+                cluster.healFaults(pause);
+                for (int index = 0; index < clients.size(); index++) {
+                    if (index / 2 % 2 == 1) {
+                        clients.get(index).readReply();
+                    }
+                    if (clients.get(index).readReply().equals("+OK") && index % 2 == 1) {
+                        acknowledgedKeys.add("key" + index / 2);
+                    }
+                }
+            } finally {
+                for (RawClient client : clients) {
+                    client.close();
+                }
+            }
+
+            if (!isLaterHalfClosed) {
+                assertThat(acknowledgedKeys).hasSize(CLIENT_PAIR_COUNT);
+            }
+            // Exceeds the delay of the frontier, after which a read shows the highest version.
+            Thread.sleep(2000);
+            for (String key : acknowledgedKeys) {
+                assertThat(TestClusters.runUntilSuccess(port, "GET " + key))
+                        .as(key)
+                        .isEqualTo("current");
+            }
         }
     }
 

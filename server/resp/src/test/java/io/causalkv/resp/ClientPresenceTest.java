@@ -226,7 +226,7 @@ class ClientPresenceTest {
     }
 
     @Test
-    void datesAWriteAtMostHalfASecondBeforeItsArrivalWhileItCanBeAcknowledged() {
+    void datesAWriteAtItsArrivalWhileItCanBeAcknowledged() {
         long pauseStartMicros = getMicros();
         pauseLoop(4000);
         presence.recordInput(true);
@@ -238,7 +238,7 @@ class ClientPresenceTest {
 
         presence.recordEndOfInput();
         assertThat(presence.isDecidedByReading()).isFalse();
-        assertThat(limiter.applyAsLong(getMicros())).isEqualTo(arrivalMicros - 500_000);
+        assertThat(limiter.applyAsLong(getMicros())).isEqualTo(arrivalMicros);
 
         presence.recordClose();
         assertThat(limiter.applyAsLong(getMicros())).isEqualTo(pauseStartMicros);
@@ -256,7 +256,7 @@ class ClientPresenceTest {
         assertThat(presence.isDecidedByReading()).isFalse();
         assertThat(presence.createVersionTimeLimiter(presence.getLastInputNanos())
                         .applyAsLong(getMicros()))
-                .isEqualTo(getMicros() - 500_000);
+                .isEqualTo(getMicros());
     }
 
     @Test
@@ -312,6 +312,8 @@ class ClientPresenceTest {
 
         assertThat(presence.isLaterWrite(earlier, getMicros())).isFalse();
         assertThat(presence.isLaterWrite(own, getMicros())).isFalse();
+        assertThat(presence.isLaterWrite(new Version(own.timestamp(), 1), getMicros()))
+                .isTrue();
         assertThat(presence.isLaterWrite(new Version(getMicros(), 0), getMicros()))
                 .isTrue();
     }
