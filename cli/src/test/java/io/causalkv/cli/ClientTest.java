@@ -12,6 +12,8 @@ import io.causalkv.client.model.ReadResult;
 import io.causalkv.client.model.WriteOutcome;
 import io.causalkv.client.token.TokenKey;
 import io.causalkv.cluster.ClusterOptions;
+import io.causalkv.cluster.Fault;
+import io.causalkv.cluster.FaultAction;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
@@ -43,11 +45,7 @@ class ClientTest {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        String topology =
-                "{name: test, sites: {a: {region: r}, b: {region: r}, c: {region: r}}, default_keyspace: {replicas: 3}}";
-        cluster = LocalCluster.startTemporary(new ClusterOptions(TopologyReader.parseText("test", topology))
-                .setHeapBytes(512 << 20)
-                .setStorageMemoryBytes(64 << 20));
+        cluster = LocalCluster.startTemporary(createOptions());
         client = createBuilder().setSite("a").setThreadCount(2).connect();
     }
 
@@ -136,6 +134,29 @@ class ClientTest {
             assertThat(resumed.getText(key)).contains("bicycle");
             assertFailure(() -> before.resumeSession(resumed.exportToken()), ErrorCode.TOKEN_INVALID);
             assertFailure(() -> after.resumeSession(client.openSession().exportToken()), ErrorCode.TOKEN_INVALID);
+        }
+    }
+
+    @Test
+    void refusesOperationsBeyondItsLimit() throws IOException {
+        Key key = Key.of("listings", "42");
+        List<Fault> pauses = Stream.of("a", "b", "c")
+                .map(site -> Fault.of(FaultAction.PAUSE, "site:" + site))
+                .toList();
+        try (var paused = LocalCluster.startTemporary(createOptions());
+                CausalKvClient limited = CausalKvClient.createBuilder()
+                        .setSeeds(paused.getSeedAddresses().toArray(String[]::new))
+                        .setThreadCount(1)
+                        .setMaxOperations(1)
+                        .connect()) {
+            paused.injectFaults(pauses);
+            Session session = limited.openSession();
+            CompletableFuture<ReadResult> first = session.getValueAsync(key);
+
+            assertFailure(() -> session.getValue(key), ErrorCode.OVERLOADED);
+
+            paused.healFaults(pauses);
+            assertThat(first.handle((_, error) -> String.valueOf(error)).join()).doesNotContain("OVERLOADED");
         }
     }
 
@@ -263,6 +284,14 @@ class ClientTest {
         assertThat(run.exitStatus()).isEqualTo(ExitStatus.BAD_INPUT);
         assertThat(run.errors()).contains("TOKEN_INVALID");
         assertThat(file).hasContent("my notes");
+    }
+
+    private static ClusterOptions createOptions() {
+        String topology =
+                "{name: test, sites: {a: {region: r}, b: {region: r}, c: {region: r}}, default_keyspace: {replicas: 3}}";
+        return new ClusterOptions(TopologyReader.parseText("test", topology))
+                .setHeapBytes(512 << 20)
+                .setStorageMemoryBytes(64 << 20);
     }
 
     private static ClientBuilder createBuilder() throws IOException {

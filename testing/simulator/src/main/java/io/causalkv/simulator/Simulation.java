@@ -205,7 +205,7 @@ public final class Simulation {
         events.runFor(Math.max(scenario.getHealMicros(), losses.getEndMicros() - events.getNowMicros()));
         testbed.awaitNoDefect(
                 destroyedCopies::findPendingRemount, Testbed.CONVERGENCE_MICROS, Violation.Kind.NO_CONVERGENCE);
-        if (cluster.getMap().getShards().stream().noneMatch(shard -> destroyedCopies.canNeedOperator(shard.id()))) {
+        if (!losses.canNeedOperator()) {
             counters.incrementSum("oracle.recoveries_without_operator");
             testbed.awaitNoDefect(losses::findPendingStep, CHANGE_TIMEOUT_MICROS, Violation.Kind.NO_CONVERGENCE);
             return false;

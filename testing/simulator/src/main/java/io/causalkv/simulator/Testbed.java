@@ -10,6 +10,7 @@ import io.causalkv.simulator.host.HostProfile;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.oracle.ConvergenceChecker;
 import io.causalkv.simulator.oracle.CopyChecker;
+import io.causalkv.simulator.oracle.VersionChecker;
 import io.causalkv.simulator.oracle.Violation;
 import io.causalkv.simulator.oracle.WriteLedger;
 import io.causalkv.simulator.runtime.Environment;
@@ -34,6 +35,7 @@ record Testbed(
         var ledger = new WriteLedger(keys, environment.counters());
         var cluster = new SimulatedCluster(environment, map, config, host, ledger);
         cluster.addObserver(new CopyChecker(cluster, ledger));
+        cluster.addObserver(new VersionChecker());
         return new Testbed(
                 environment, ledger, cluster, new FaultInjector(cluster), new ConvergenceChecker(cluster, ledger));
     }

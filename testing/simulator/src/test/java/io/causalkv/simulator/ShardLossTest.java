@@ -395,6 +395,27 @@ class ShardLossTest {
                         failure -> assertThat(failure.code()).isEqualTo(ErrorCode.WRITE_ABORTED));
     }
 
+    /** A known issue: journal/bugs/l3_remounted_without_host_records.md. With its fix, the read succeeds with no acceptance. */
+    @Test
+    void isExpectedToFailToRecoverWithoutAnOperatorIfAllVolumesMoveToNewHosts() {
+        writeWhileNode2IsDown();
+
+        restartNodes(SimulatedNode::replaceHost, 0, 1, 2, 3, 4);
+
+        assertRefusedEverywhere(ErrorCode.RECOVERING, 0, 1, 2);
+        assertThat(cluster.getCount("event.rollback_detected")).isPositive();
+    }
+
+    @Test
+    void needsNoOperatorIfAllVolumesMoveToNewHostsWithTheirHostRecords() {
+        Version version = writeWhileNode2IsDown();
+
+        restartNodes(SimulatedNode::clearMemory, 0, 1, 2, 3, 4);
+
+        assertThat(writer.getValue(MESSAGE).version()).isEqualTo(version);
+        assertThat(cluster.getCount("event.rollback_detected")).isZero();
+    }
+
     @Test
     void keepsAllWritesIfAllVolumesMoveWithoutTheirHostRecords() {
         Version version = writeWhileNode2IsDown();
@@ -422,14 +443,15 @@ class ShardLossTest {
         assertThat(cluster.getCount("event.copies_missing")).isZero();
     }
 
-    @Test
-    void continuesAboveTheTimeOfWipedDisksWhoseHostsHaveRecordedIt() {
+    @ParameterizedTest
+    @CsvSource({"-3600,90", "-30,40"})
+    void continuesAboveTheTimeOfWipedDisksWhoseHostsHaveRecordedIt(long errorSeconds, long lagSeconds) {
         writeWhileNode2IsDown();
         cluster.getNode(5).killNode();
-        cluster.runFor(40 * SECOND);
+        cluster.runFor(lagSeconds * SECOND);
         Version lost = writer.putValue(MESSAGE);
         IntStream.of(3, 4).forEach(nodeId -> cluster.getNode(nodeId).killNode());
-        stepWallClocks(-30 * SECOND);
+        stepWallClocks(errorSeconds * SECOND);
         restartNodes(SimulatedNode::wipeDisk, 0, 1);
         cluster.getNode(5).startNode();
 

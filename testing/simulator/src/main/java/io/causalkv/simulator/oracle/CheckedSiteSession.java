@@ -105,12 +105,7 @@ public final class CheckedSiteSession {
         @Override
         public void handleReadFailed(
                 long readStartMicros, List<Key> keys, CausalPast readPast, Context token, Failure failure) {
-            // The past that the registrars may have lost can have had any write of a replica that is down.
-            boolean mayNeedLostPast = !rebootedRegistrars.hasTrustedMajority()
-                    && !keys.stream()
-                            .flatMap(key -> cluster.getReplicas(key).stream())
-                            .allMatch(faults::isHealthy);
-            if (faults.isHealthy(node) && !mayNeedLostPast) {
+            if (faults.isHealthy(node) && !rebootedRegistrars.explainsRefusal(keys, failure.code())) {
                 listener.handleReadFailed(readStartMicros, keys, readPast, token, failure);
             }
         }

@@ -10,6 +10,9 @@ public interface FaultHistory {
     /** Returns whether no active fault takes {@code node} down. */
     boolean isHealthy(SimulatedNode node);
 
+    /** Returns whether an active or ended fault has taken {@code node} down. */
+    boolean hasHadOutage(SimulatedNode node);
+
     /**
      * Returns for how long both nodes were up between the previous outage of {@code survivor} and the current one of
      * {@code failed}, or {@link Long#MAX_VALUE} if {@code survivor} had no earlier outage.

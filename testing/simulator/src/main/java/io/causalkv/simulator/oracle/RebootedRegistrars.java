@@ -2,11 +2,14 @@ package io.causalkv.simulator.oracle;
 
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
 import io.causalkv.protocol.site.Registrars;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -32,6 +35,21 @@ final class RebootedRegistrars {
     /** Returns whether a majority of the registrars is healthy, and has no reason to doubt its records. */
     boolean hasTrustedMajority() {
         return Registrars.selectFor(cluster.getMap(), siteId).hasMajority(this::isTrusted);
+    }
+
+    /** Returns whether the open bug of journal/bugs/rebooted_site_refuses_session.md explains a read's refusal with {@code code}. */
+    boolean explainsRefusal(List<Key> keys, ErrorCode code) {
+        return code == ErrorCode.REPLICA_BEHIND
+                && !hasTrustedMajority()
+                && Registrars.selectFor(cluster.getMap(), siteId).nodeIds().stream()
+                        .anyMatch(unrecoveredIds::get)
+                && keys.stream().map(cluster::getReplicas).anyMatch(this::canHaveUndecidedPositions);
+    }
+
+    /** The only replica that has failed is fenced by the others. With a second outage, that fence can be missing, or a gap open. */
+    private boolean canHaveUndecidedPositions(List<SimulatedNode> replicas) {
+        return !replicas.stream().allMatch(faults::isHealthy)
+                && replicas.stream().filter(faults::hasHadOutage).count() >= 2;
     }
 
     /** A registrar recovers while no node is down, or from a trusted member of every majority. */

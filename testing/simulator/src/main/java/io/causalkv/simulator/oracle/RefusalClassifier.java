@@ -17,6 +17,8 @@ record RefusalClassifier(SimulatedCluster cluster, WriteLedger ledger, FaultHist
     /** The time that a restarted replica needs to verify its disk and catch up. */
     private static final long CATCH_UP_MICROS = SECOND;
 
+    private static final long MAX_ACTIVATION_DELAY_MICROS = SECOND;
+
     /** Returns the name of the counter for the refusal, or null if nothing explains it. */
     @Nullable
     String findCause(List<Key> keys, CausalPast past, Context token) {
@@ -55,11 +57,16 @@ record RefusalClassifier(SimulatedCluster cluster, WriteLedger ledger, FaultHist
         return isWritableAt(key, Long.MAX_VALUE);
     }
 
-    /** As {@link #isWritable}, but without the members whose activation takes effect after {@code position}. */
+    /**
+     * As {@link #isWritable}, but without the members whose activation takes effect after {@code position}, and at most
+     * {@link #MAX_ACTIVATION_DELAY_MICROS} from now.
+     */
     boolean isWritableAt(Key key, long position) {
+        long maxStartPosition = cluster.getClusterTimeMicros() + MAX_ACTIVATION_DELAY_MICROS;
         return cluster.spansTwoGroups(
                 cluster.getShard(key).members().stream()
-                        .filter(member -> member.isActive() && member.startPosition() <= position)
+                        .filter(member -> member.isActive()
+                                && (member.startPosition() <= position || member.startPosition() > maxStartPosition))
                         .map(member -> cluster.getNode(member.nodeId()))
                         .filter(faults::isHealthy)
                         .toList(),

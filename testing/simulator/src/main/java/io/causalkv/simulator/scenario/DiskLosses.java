@@ -44,6 +44,8 @@ public final class DiskLosses {
     private final DestroyedCopies destroyedCopies;
 
     private long endMicros;
+    private boolean hasSequence;
+    private int destroyedCount;
 
     public DiskLosses(SimulatedCluster cluster, FaultInjector faults, DestroyedCopies destroyedCopies) {
         this.destroyedCopies = destroyedCopies;
@@ -57,6 +59,7 @@ public final class DiskLosses {
 
     /** Schedules a {@link DiskLossSequence}. The users may stop soon after it, so that they replace few lost writes. */
     public void scheduleSequence(Workload workload) {
+        hasSequence = true;
         long lossMicros = new DiskLossSequence(cluster, this, random).scheduleFaults();
         if (random.drawChance(0.7)) {
             scheduleStep(
@@ -110,6 +113,12 @@ public final class DiskLosses {
         return endMicros;
     }
 
+    /** Returns whether a shard may need an acceptance. Simultaneous losses must have destroyed two disks, or one and a block. */
+    public boolean canNeedOperator() {
+        return (hasSequence || destroyedCount >= 2 || environment.counters().getSum("fault.damaged_blocks") > 0)
+                && cluster.getMap().getShards().stream().anyMatch(shard -> destroyedCopies.canNeedOperator(shard.id()));
+    }
+
     /** See {@link TopologyChanger#findPendingStep}. */
     public Optional<String> findPendingStep() {
         return changer.findPendingStep();
@@ -138,6 +147,7 @@ public final class DiskLosses {
 
     void scheduleLoss(SimulatedNode node, Outcome outcome, long startMicros) {
         environment.counters().incrementSum("disk_loss", outcome);
+        destroyedCount += outcome == Outcome.WIPED || outcome == Outcome.REMOVED ? 1 : 0;
         scheduleStep(startMicros, node + " loses its disk, and will be " + outcome, () -> {
             node.cutPower();
             node.unmountVolume();

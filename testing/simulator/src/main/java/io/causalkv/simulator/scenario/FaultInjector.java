@@ -55,6 +55,11 @@ public final class FaultInjector implements FaultHistory {
     }
 
     @Override
+    public boolean hasHadOutage(SimulatedNode node) {
+        return !isHealthy(node) || endedFaults.stream().anyMatch(fault -> takesDown(fault, node));
+    }
+
+    @Override
     public long computeLastOverlapMicros(SimulatedNode survivor, SimulatedNode failed) {
         long failedAtMicros = activeFaults.stream()
                 .filter(fault -> takesDown(fault, failed))

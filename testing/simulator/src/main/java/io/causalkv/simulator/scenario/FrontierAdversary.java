@@ -1,6 +1,7 @@
 package io.causalkv.simulator.scenario;
 
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 
 import io.causalkv.core.context.Cap;
 import io.causalkv.core.context.Context;
@@ -8,6 +9,7 @@ import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.ProtocolNode;
+import io.causalkv.protocol.ShardCondition;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.runtime.Environment;
@@ -24,17 +26,21 @@ public final class FrontierAdversary {
     private final long maxIntervalMicros;
     private final double capProbability;
 
-    /** A limit above the start of a founder's stream would make one of these count as lost. */
+    /** Whether a limit may pass the start of a founder's stream before its shard exists, which then counts as lost. */
+    private final boolean passesUncreatedShards;
+    /** The shards whose founders are capped to prevent that. */
     private final List<Shard> uncreatedShards;
 
     public FrontierAdversary(SimulatedCluster cluster, boolean startsCold) {
-        uncreatedShards = new ArrayList<>(startsCold ? cluster.getMap().getShards() : List.of());
         this.cluster = cluster;
         environment = cluster.getEnvironment();
         random = environment.random().splitSource();
         maxLagMicros = random.drawOne(20, 200, 800) * MILLISECOND;
         maxIntervalMicros = random.drawOne(30, 200, 1000) * MILLISECOND;
         capProbability = random.drawOne(0.0, 0.2, 0.5);
+        passesUncreatedShards = startsCold && random.nextBoolean();
+        uncreatedShards = new ArrayList<>(
+                startsCold && !passesUncreatedShards ? cluster.getMap().getShards() : List.of());
     }
 
     public void runUntil(long endMicros) {
@@ -43,8 +49,22 @@ public final class FrontierAdversary {
                 SimulatedNode node = random.drawElement(cluster.getNodes());
                 node.runAction(protocol -> raiseFrontier(node, protocol));
                 runUntil(endMicros);
+            } else if (passesUncreatedShards) {
+                environment
+                        .events()
+                        .scheduleRepeating(SECOND / 2, () -> cluster.getNodes().forEach(this::acceptLosses));
             }
         });
+    }
+
+    /** Creates the shards that a forged frontier has passed. This excuses no write. */
+    private void acceptLosses(SimulatedNode node) {
+        node.runAction(protocol -> protocol.listShardConditions().stream()
+                .filter(ShardCondition::lost)
+                .forEach(shard -> {
+                    environment.counters().incrementSum("oracle.acceptances_after_forged_frontier");
+                    protocol.declareLoss(shard.shardId(), true);
+                }));
     }
 
     private void raiseFrontier(SimulatedNode node, ProtocolNode protocol) {

@@ -64,6 +64,11 @@ public final class PromiseScope implements FaultHistory {
     }
 
     @Override
+    public boolean hasHadOutage(SimulatedNode node) {
+        return !isHealthy(node) || injector.hasHadOutage(node);
+    }
+
+    @Override
     public long computeLastOverlapMicros(SimulatedNode survivor, SimulatedNode failed) {
         Change failure = lastChangesByNodeId.getOrDefault(failed.getId(), NO_CHANGE);
         long returnMicros =
