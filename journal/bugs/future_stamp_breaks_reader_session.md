@@ -1,8 +1,8 @@
-# Future stamp breaks reader session (open)
+# An invented stamp made the requests of a write's readers malformed
 
 - **Found by:** an independent tester (a model), on node processes.
-- **Trigger:** a write with an invented token that has a future time origin and 508 caps.
-- **Symptom:** a session that reads it gets `ERR` at other nodes.
-- **Cause:** A regression of [stamps](w2_old_disk_merged_token.md#stamps): `ContextValidator` checks neither the time nor the size of a provenance.
-- **Status:** No fix is finished. Proposal: Check both.
-- **Test:** `testing/known-bugs/run future_stamp_breaks_reader_session`, which is expected to fail.
+- **Symptom:** a write had an operand with a future time origin and 508 caps. The requests of a session that read it then failed to decode.
+- **Cause:** neither the time nor the size of a provenance was bounded.
+- **Fix:** a future provenance gets `TOKEN_FROM_FUTURE`. Operands with over 256 caps or 256 KiB of caps together become one with `Stamp.OLDEST` and no cap.
+- **Cost:** such a union is refused every shard with an open gap.
+- **Tests:** `ReusedTimeTest.refusesTokenWithAFutureTimeOrigin`, `ProvenanceTest.keepsAUnionDecodableIfAnOperandHasManyOrLargeCaps`.

@@ -22,4 +22,4 @@ After a reboot the stream still resumes with a gap that ends too low. Waiting fo
 - **Fixed: the stale read.** A token's [stamp](w2_old_disk_merged_token.md#stamps) has its time origin. One from before the restart that covers any position of the origin above its disk is refused the shard, even above the gap.
   The gap stays in the table until the peers have copied the holder's offer. Cost: that of the stamps. A session that ran on while cut-off nodes restarted from their clocks can be refused too, until the gap closes.
   Tests: `ReusedTimeTest.refusesTokenOfTheReusedTimeUntilThePeersHaveTheLostWrites`, `servesEarlierTokenAfterAPowerLossFromWhichOneNodeDoesNotReturn`.
-- **Not covered:** a token [with a later time origin](later_time_origin_reads_stale.md) or without a stamp; and one that names a later gap of the lost period, if all nodes restart a second time before a node has seen it.
+- **Not covered:** a token without a stamp, and the limits of the [fix for other time origins](later_time_origin_reads_stale.md).

@@ -1,8 +1,8 @@
-# Stalled log stamp refuses shards (open)
+# A node with a stalled log gave its site's past an old stamp
 
 - **Found by:** an independent tester (a model), on node processes.
-- **Trigger:** one disk is full, and the other nodes restart together.
-- **Symptom:** that site's session and its readers are refused unchanged keys.
-- **Cause:** A regression of [stamps](w2_old_disk_merged_token.md#stamps). By reading, `ContextStamper.stampPast` puts the logged time origin on the heard frontier.
-- **Status:** No fix is finished. Proposal: Stamp it with the heard time origin and gaps.
-- **Test:** `testing/known-bugs/run stalled_log_stamp_refuses_shards`, which is expected to fail.
+- **Symptom:** one disk was full, and the other nodes restarted. That site's session, and the readers of its writes, were refused unchanged keys.
+- **Cause:** the past had the heard frontier and the logged time origin, so other nodes took it for a token of reused time.
+- **Fix:** while the log is stalled or lacks the time origin, a past above the logged frontier names no time origin.
+- **Cost:** such a past is not checked for reused time.
+- **Test:** `SiteSessionTest.servesOnAStalledLogAfterTheOtherNodesRestartWithANewTimeOrigin`.

@@ -1,5 +1,6 @@
 package io.causalkv.core.context;
 
+import io.causalkv.core.Limits;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -16,6 +17,12 @@ import java.util.TreeMap;
 public record Provenance(Stamp stamp, List<Operand> operands) {
     public static final Provenance NONE = new Provenance(Stamp.NONE, List.of());
     public static final int MAX_OPERAND_COUNT = 16;
+
+    /** For all operands together. Each takes two of the fields that the encoding of a context allows for caps. */
+    private static final int MAX_OPERAND_CAP_COUNT = 256;
+
+    /** The size of those caps. It leaves most of {@link Limits#MAX_CONTEXT_CAP_BYTES} to the context's own. */
+    private static final int MAX_OPERAND_CAP_BYTES = Limits.MAX_CONTEXT_CAP_BYTES / 4;
 
     private static final Comparator<Stamp> STAMP_ORDER =
             Comparator.comparingLong(Stamp::timeOriginMicros).thenComparingLong(Stamp::gapEnd);
@@ -40,12 +47,33 @@ public record Provenance(Stamp stamp, List<Operand> operands) {
     public static Provenance of(Stamp stamp, List<Operand> operands) {
         var operandsByStamp = new TreeMap<Stamp, Operand>(STAMP_ORDER);
         operands.forEach(operand -> operandsByStamp.merge(operand.stamp, operand, Operand::uniteWith));
-        return new Provenance(
+        List<Operand> united = operandsByStamp.size() <= MAX_OPERAND_COUNT
+                ? List.copyOf(operandsByStamp.values())
+                : List.of(operands.stream().reduce(new Operand(Stamp.OLDEST, Context.EMPTY, 0), Operand::uniteWith));
+        if (united.stream().mapToInt(operand -> operand.limits.getCapCount()).sum() <= MAX_OPERAND_CAP_COUNT
+                && united.stream()
+                                .mapToInt(operand -> operand.limits.getByteCount())
+                                .sum()
+                        <= MAX_OPERAND_CAP_BYTES) {
+            return new Provenance(stamp, united);
+        }
+        return of(
                 stamp,
-                operandsByStamp.size() <= MAX_OPERAND_COUNT
-                        ? List.copyOf(operandsByStamp.values())
-                        : List.of(operands.stream()
-                                .reduce(new Operand(Stamp.OLDEST, Context.EMPTY, 0), Operand::uniteWith)));
+                united.stream()
+                        .map(operand -> new Operand(
+                                Stamp.OLDEST, Context.of(0, operand.limits.getTimestamp()), operand.maxPosition))
+                        .toList());
+    }
+
+    /** Returns the highest time origin of a stamp, or position of an operand. */
+    public long getMaxPosition() {
+        long position = stamp.timeOriginMicros();
+        for (int index = 0; index < operands.size(); index++) {
+            Operand operand = operands.get(index);
+            position = Math.max(position, operand.stamp.timeOriginMicros());
+            position = Math.max(position, Math.max(operand.maxPosition, operand.limits.getTimestamp()));
+        }
+        return position;
     }
 
     /** Returns the provenance of the union of two contexts. */

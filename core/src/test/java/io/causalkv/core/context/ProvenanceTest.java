@@ -8,8 +8,11 @@ import io.causalkv.core.wire.ContextCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ProvenanceTest {
     private static final Stamp BEFORE_GAP = new Stamp(10, 0);
@@ -43,6 +46,21 @@ class ProvenanceTest {
 
         assertThat(united.listOperands())
                 .containsExactly(new Provenance.Operand(Stamp.OLDEST, Context.of(0, 116), 116));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"508,0", "120,65000"})
+    void keepsAUnionDecodableIfAnOperandHasManyOrLargeCaps(int capCount, int firstNodeId) {
+        List<Cap> caps = IntStream.range(0, capCount)
+                .mapToObj(index -> new Cap(100 + index, NodeSet.of(firstNodeId + index)))
+                .toList();
+        Context united = Context.of(0, 1000, caps)
+                .withProvenance(Provenance.of(BEFORE_GAP))
+                .uniteWith(LATER);
+
+        assertThat(ContextCodec.readClientContext(encodeContext(united))).isEqualTo(united);
+        assertThat(united.listOperands())
+                .containsExactly(new Provenance.Operand(Stamp.OLDEST, Context.of(0, 1000), 1000));
     }
 
     @Test

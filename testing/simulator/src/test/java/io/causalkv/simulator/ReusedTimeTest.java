@@ -4,9 +4,12 @@ import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.context.Provenance;
+import io.causalkv.core.context.Stamp;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
@@ -18,9 +21,9 @@ import io.causalkv.simulator.scenario.Fault.Direction;
 import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.Scope;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,6 +42,7 @@ class ReusedTimeTest {
     private final ScriptedCluster cluster = ScriptedCluster.startCluster(MAP, ProtocolConfig.DEFAULT);
     private final ScriptedCluster.Session writer = cluster.openSession(0);
     private boolean compactsToken;
+    private boolean restartsAfterImage;
 
     /** The holder learns of the gap from the frontier, and restarts before a status arrives. */
     @ParameterizedTest
@@ -90,19 +94,32 @@ class ReusedTimeTest {
         reader.checked.importToken(writer.checked);
         Context token = (mergesToken ? reader : writer).checked.getState().getContext();
 
-        var answeredVersions = new ArrayList<Version>();
-        long endMicros = cluster.getCluster().getTrueTimeMicros() + 20 * SECOND;
-        while (cluster.getCluster().getTrueTimeMicros() < endMicros) {
-            for (int nodeId : List.of(0, 2)) {
-                if (cluster.sendGet(nodeId, LOST_KEYS.getLast(), token, Request.ReadMode.LATEST)
-                        instanceof Reply.Value value) {
-                    answeredVersions.add(value.version());
-                }
-            }
-            cluster.runFor(10 * MILLISECOND);
-        }
+        assertThat(collectAnsweredVersions(token, 20 * SECOND)).containsExactly(lost.getLast());
+    }
 
-        assertThat(new HashSet<>(answeredVersions)).containsExactly(lost.getLast());
+    /** The token's time origin is above the cluster's until node 5 returns and starts a third one. */
+    @Test
+    void refusesTokenWithATimeOriginOfTheLostPeriod() {
+        restartsAfterImage = true;
+        List<Version> lost = loseWrites(50 * SECOND, () -> {});
+        cluster.runFor(12 * SECOND);
+        Context token = writer.checked.getState().getContext();
+
+        assertThat(collectAnsweredVersions(token, 43 * SECOND)).containsExactly(lost.getLast());
+    }
+
+    @Test
+    void refusesTokenWithAFutureTimeOrigin() {
+        long nowMicros = cluster.getCluster().getTrueTimeMicros();
+        Context token = Context.of(0, nowMicros - SECOND)
+                .withProvenance(Provenance.of(new Stamp(nowMicros + 3600 * SECOND, 0)));
+
+        for (Context context : List.of(token, token.uniteWith(Context.of(0, 1)))) {
+            assertThat(cluster.sendGet(0, OTHER_SHARD_KEY, context, Request.ReadMode.LATEST))
+                    .isInstanceOfSatisfying(
+                            Reply.Failure.class,
+                            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.TOKEN_FROM_FUTURE));
+        }
     }
 
     @Test
@@ -129,7 +146,11 @@ class ReusedTimeTest {
         List.of(2, 3, 4).forEach(nodeId -> cluster.getNode(nodeId).cutPower());
         cluster.runFor(SECOND);
         cluster.getNode(0).takeBackup();
-        cluster.runFor(19 * SECOND);
+        cluster.runFor(10 * SECOND);
+        if (restartsAfterImage) {
+            cluster.injectFault(NodeAction.POWER_LOSS, SECOND, 0, 1, 5);
+        }
+        cluster.runFor(9 * SECOND);
         List<Version> lost = LOST_KEYS.stream().map(writer::putValue).toList();
         cluster.runFor(SECOND);
         if (compactsToken) {
@@ -147,6 +168,22 @@ class ReusedTimeTest {
         isolateHolderFromPeers(10 * SECOND);
         cluster.runFor(9900 * MILLISECOND);
         return lost;
+    }
+
+    /** Returns the versions of the last lost key with which nodes 0 and 2 answer {@code token} for {@code durationMicros}. */
+    private Set<Version> collectAnsweredVersions(Context token, long durationMicros) {
+        var answeredVersions = new HashSet<Version>();
+        long endMicros = cluster.getCluster().getTrueTimeMicros() + durationMicros;
+        while (cluster.getCluster().getTrueTimeMicros() < endMicros) {
+            for (int nodeId : List.of(0, 2)) {
+                if (cluster.sendGet(nodeId, LOST_KEYS.getLast(), token, Request.ReadMode.LATEST)
+                        instanceof Reply.Value value) {
+                    answeredVersions.add(value.version());
+                }
+            }
+            cluster.runFor(10 * MILLISECOND);
+        }
+        return answeredVersions;
     }
 
     private void isolateHolderFromPeers(long durationMicros) {

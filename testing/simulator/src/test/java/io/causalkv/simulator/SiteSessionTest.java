@@ -505,6 +505,29 @@ class SiteSessionTest {
         assertThat(maxRequestDotCount).isBetween(1, 32);
     }
 
+    /** Node 2 stays down, so the gaps stay open. The site's node does not log the new time origin. */
+    @Test
+    void servesOnAStalledLogAfterTheOtherNodesRestartWithANewTimeOrigin() {
+        startSite(1);
+        Version expected = putValue(FIRST_NODE, MESSAGE).orElseThrow();
+        cluster.runFor(SECOND);
+        cluster.injectFault(NodeAction.DISK_STALL, 90 * SECOND, FIRST_NODE);
+        cluster.injectFault(NodeAction.KILL, 90 * SECOND, 2);
+        cluster.runFor(4 * SECOND);
+        cluster.cutLinks(5 * SECOND, FIRST_NODE, 0, 1, 3, 4);
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND, 0, 1, 3, 4);
+        cluster.runFor(12 * SECOND);
+        for (int index = 0; index < 3; index++) {
+            assertThat(putValue(FIRST_NODE, LISTING)).isPresent();
+            cluster.runFor(SECOND);
+        }
+
+        assertThat(getVersion(FIRST_NODE, MESSAGE)).contains(expected);
+        ScriptedCluster.Session reader = cluster.openSession(3);
+        reader.getValue(LISTING);
+        assertThat(reader.getValue(MESSAGE).version()).isEqualTo(expected);
+    }
+
     /** The frontier passes through the positions of the gap, but no write was lost in it. */
     @Test
     void servesOnAStalledLogWhileAnOriginRestartsWithAGap() {

@@ -5,7 +5,6 @@ import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.context.Provenance;
-import io.causalkv.core.context.Stamp;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -71,10 +70,12 @@ public final class UnverifiedLimits {
     }
 
     /**
-     * Adds a shard dot for each gap in which an operand of {@code context} may cover lost writes. If the operand is from before
-     * {@code timeOriginMicros}, those can lie above the gap, and so does the dot.
+     * Adds a shard dot for each gap in which an operand of {@code context} may cover lost writes. If the operand has another
+     * time origin, those can lie above the gap, and so does the dot.
+     *
+     * @param maxOriginMicros see {@link TimeOrigins#mayBeIssuedWithoutGap}
      */
-    public Context addOperandDots(Context context, long timeOriginMicros) {
+    public Context addOperandDots(Context context, TimeOrigins timeOrigins, long maxOriginMicros) {
         if (ranges.isEmpty() || context.getProvenance().equals(Provenance.NONE)) {
             return context;
         }
@@ -82,7 +83,8 @@ public final class UnverifiedLimits {
         for (Provenance.Operand operand : context.listOperands()) {
             for (OriginRange entry : ranges) {
                 GapTable.Range range = entry.range;
-                if (precedesGap(operand.stamp(), range, timeOriginMicros) && exceedsDisk(operand, context, entry)) {
+                if (timeOrigins.mayBeIssuedWithoutGap(operand.stamp(), entry.origin, range, maxOriginMicros)
+                        && exceedsDisk(operand, context, entry)) {
                     extended = extended.addDot(Dot.forShard(
                             entry.origin,
                             Math.max(range.end(), Math.min(operand.maxPosition(), context.getMaxPosition())),
@@ -110,13 +112,6 @@ public final class UnverifiedLimits {
     /** Returns the highest end of a range, or 0. */
     public long getMaxEnd() {
         return ranges.isEmpty() ? 0 : ranges.getLast().range.end();
-    }
-
-    /** A stamp with a higher gap end may be from another run, unless the range too is from before the time origin. */
-    private static boolean precedesGap(Stamp stamp, GapTable.Range range, long timeOriginMicros) {
-        return stamp.precedesTimeOrigin(timeOriginMicros)
-                && (stamp.gapEnd() < range.end()
-                        || (range.start() < timeOriginMicros && timeOriginMicros < range.end()));
     }
 
     /** Returns whether {@code operand} covers a position of the origin that its intact disk cannot have had before the gap. */

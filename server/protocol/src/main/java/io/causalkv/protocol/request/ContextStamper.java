@@ -35,9 +35,9 @@ public final class ContextStamper {
         service.accept(stamped.withContext(removeStamp(context)), reply -> onReply.accept(stampReply(reply, hasStamp)));
     }
 
-    /** Returns {@code past}, which has no stamp, as a context of this node. */
-    public Context stampPast(Context past) {
-        return stampContext(past, true);
+    /** Stamps {@code past}. Unless {@code isLogCurrent}, its limits may be from a time origin that this node has not logged. */
+    public Context stampPast(Context past, boolean isLogCurrent) {
+        return stampContext(past, isLogCurrent);
     }
 
     private Context removeStamp(Context context) {

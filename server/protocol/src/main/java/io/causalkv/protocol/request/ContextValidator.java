@@ -31,7 +31,9 @@ public final class ContextValidator {
                     "the token has " + context.getCapCount() + " caps and " + context.getDotCount()
                             + " dots; the limits are " + Limits.MAX_CONTEXT_CAPS + " and " + Limits.MAX_CONTEXT_DOTS);
         }
-        long aheadMicros = context.getMaxPosition() - node.clock().getTimeMicros();
+        long aheadMicros =
+                Math.max(context.getMaxPosition(), context.getProvenance().getMaxPosition())
+                        - node.clock().getTimeMicros();
         if (aheadMicros > node.config().maxVersionAgeMicros() + node.config().maxClockAheadMicros()
                 && node.clock().isEstablished()) {
             return Refusal.of(

@@ -67,7 +67,10 @@ final class Guard {
             long locator,
             long locatorMask,
             boolean lastResort) {
-        Context context = state.addGapDots(replica.hasGap() ? addOwnGapDots(state, replica, requested) : requested);
+        Context checked = state.addGapDots(replica.hasGap() ? addOwnGapDots(state, replica, requested) : requested);
+        // This also refuses a time origin that the node may still log. The session does not keep those dots.
+        Context context =
+                state.getGaps().getUnverifiedLimits().addOperandDots(checked, state.getTimeOrigins(), Long.MAX_VALUE);
         MissingWrites missing = null;
         for (int index = 0; index < context.getDotCount(); index++) {
             Dot dot = context.getDot(index);
@@ -125,7 +128,7 @@ final class Guard {
                 }
                 if (!context.getProvenance().operands().isEmpty()) {
                     extended = UnverifiedLimits.ofRange(stream.getOrigin(), range)
-                            .addOperandDots(extended, state.getTimeOriginMicros());
+                            .addOperandDots(extended, state.getTimeOrigins(), Long.MAX_VALUE);
                 }
             }
         }

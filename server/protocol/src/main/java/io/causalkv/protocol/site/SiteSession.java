@@ -88,7 +88,7 @@ public final class SiteSession {
      */
     public @Nullable Context findPast(Access access) {
         Context past = commands == null ? null : commands.findPast(access);
-        return past == null ? null : stamper.stampPast(past);
+        return past == null ? null : stampPast(past);
     }
 
     /** Returns the known past without the bound that {@link #findPast} adds for reads, or null under a lease for writes. */
@@ -97,7 +97,13 @@ public final class SiteSession {
             return null;
         }
         Context past = environment.frontier().addGapDots(commands.getKnownPast());
-        return stamper.stampPast(past);
+        return stampPast(past);
+    }
+
+    private Context stampPast(Context past) {
+        boolean isLogCurrent = !SiteFrontier.isLogStalled(node)
+                && node.clock().getOriginMicros() <= node.state().getTimeOriginMicros();
+        return stamper.stampPast(past, isLogCurrent);
     }
 
     /** Reports when {@link #findPast} should be tried again. */

@@ -2,7 +2,6 @@ package io.causalkv.protocol.state;
 
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
-import io.causalkv.core.context.Stamp;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.DeletionRule;
 import io.causalkv.core.map.LocatorRanges;
@@ -23,6 +22,7 @@ import io.causalkv.protocol.message.ReplicaPhase;
 import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.protocol.message.SettledRows;
+import io.causalkv.protocol.message.TimeOrigins;
 import io.causalkv.protocol.message.UnverifiedLimits;
 import io.causalkv.protocol.message.Watermarks;
 import java.util.ArrayList;
@@ -59,6 +59,7 @@ public final class DurableState {
 
     private final LogSalvage salvage;
     private final UnseenGaps unseenGaps = new UnseenGaps(this);
+    private final TimeOrigins timeOrigins = new TimeOrigins();
     private final RowWatchers rowWatchers = new RowWatchers();
     private final List<LongSupplier> bufferSizes = new ArrayList<>();
     private ClusterMap map;
@@ -176,15 +177,23 @@ public final class DurableState {
         return unseenGaps;
     }
 
-    /** See {@link UnverifiedLimits#addGapDots} and {@link UnverifiedLimits#addOperandDots}. */
+    /**
+     * See {@link UnverifiedLimits#addGapDots} and {@link UnverifiedLimits#addOperandDots}. A later time origin that the frontier has
+     * passed is from another run, because the node would have logged it.
+     */
     public Context addGapDots(Context context) {
         UnverifiedLimits unverified = gaps.getUnverifiedLimits();
-        return unverified.addOperandDots(unverified.addGapDots(context), getTimeOriginMicros());
+        return unverified.addOperandDots(
+                unverified.addGapDots(context), timeOrigins, getFrontier().getTimestamp());
     }
 
-    /** Returns the logged time origin, or a position above that of {@link Stamp#OLDEST} if no release has logged one. */
+    public TimeOrigins getTimeOrigins() {
+        return timeOrigins;
+    }
+
+    /** See {@link TimeOrigins#getCurrentMicros}. */
     public long getTimeOriginMicros() {
-        return Math.max(diskHistory.timeOriginMicros(), Stamp.OLDEST.timeOriginMicros() + 1);
+        return timeOrigins.getCurrentMicros();
     }
 
     /** Returns whether {@code limits}, which are part of this node's frontier, may replace {@code dot}. */
@@ -418,7 +427,10 @@ public final class DurableState {
                     retainCopy(old, resetReplica(old), getLocators(old));
                 }
             }
-            case DiskHistory history -> diskHistory = history;
+            case DiskHistory history -> {
+                diskHistory = history;
+                timeOrigins.raiseOrigin(history.timeOriginMicros(), gaps);
+            }
             case LogRecord.FirstStarted _ -> firstStart = true;
             case LogRecord.PhaseChanged changed -> {
                 Replica replica = findReplica(changed.shardId());
