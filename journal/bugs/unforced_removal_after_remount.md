@@ -1,8 +1,8 @@
-# Unforced removal after remount (open)
+# A removal after a remount lost writes without `--force`
 
 - **Found by:** an independent tester (a model), on node processes.
-- **Trigger:** two replicas ran without their volumes, and the third dies and is replaced after their remount.
-- **Symptom:** no `--force` is needed, and the shard answers `DATA_LOST`.
-- **Cause:** `LossRisk.isRecovering` ignores `Remount.lackedOriginIds`.
-- **Status:** No fix is finished. Proposal: Report those ids, and count a member that lacks a dead node's stream as a lost copy.
-- **Test:** `testing/known-bugs/run unforced_removal_after_remount`, which is expected to fail.
+- **Symptom:** two replicas ran without their volumes, and the third died before their remount. `replace-node` accepted its removal, and the shard answered `DATA_LOST`.
+- **Cause:** a remounted replica reported itself as whole, although it had acknowledged writes on another volume.
+- **Fix:** reports carry `Remount.lackedOriginIds`, in entries that earlier releases ignore. `LossRisk` counts a member that lacks writes of a lost one as a lost copy, as the replicas do (`LostCopies`).
+- **Cost:** such a removal needs `--force` even if no write was made meanwhile.
+- **Tests:** `ChangeStepperTest.countsARemountedMemberAsALostCopyOnlyIfItLacksWritesOfTheDeadOne`, `ControlCodecTest`.

@@ -7,6 +7,7 @@ import static io.causalkv.core.wire.Fields.writeList;
 import io.causalkv.control.ControlCommands.Start;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
+import io.causalkv.core.Limits;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.wire.ClusterMapCodec;
 import io.causalkv.core.wire.ContextCodec;
@@ -148,17 +149,30 @@ record ControlCodec<T>(BiConsumer<ByteBuf, T> writer, Function<ByteBuf, T> reade
                 .writeLong(replica.maxReceived())
                 .writeBoolean(replica.awaitsCheckpoint())
                 .writeBoolean(replica.hasGap());
-        writeEntries(output, replica.completeByOrigin(), ByteBuf::writeLong);
+        // A lacked origin is an entry under the complement of its id, which earlier releases ignore.
+        var entries = new TreeMap<>(replica.completeByOrigin());
+        replica.lackedOriginIds().stream().forEach(originId -> entries.put(~originId, 0L));
+        writeEntries(output, entries, ByteBuf::writeLong);
     }
 
     private static ReplicaProgress readReplica(ByteBuf input) {
+        boolean initialized = input.readBoolean();
+        boolean collecting = input.readBoolean();
+        long maxReceived = input.readLong();
+        boolean awaitsCheckpoint = input.readBoolean();
+        boolean hasGap = input.readBoolean();
+        var entries = new TreeMap<>(readEntries(input, ByteBuf::readLong));
+        int[] lackedOriginIds = entries.subMap(~Limits.MAX_NODE_ID, 0).keySet().stream()
+                .mapToInt(key -> ~key)
+                .toArray();
         return new ReplicaProgress(
-                input.readBoolean(),
-                input.readBoolean(),
-                input.readLong(),
-                input.readBoolean(),
-                input.readBoolean(),
-                readEntries(input, ByteBuf::readLong));
+                initialized,
+                collecting,
+                maxReceived,
+                awaitsCheckpoint,
+                hasGap,
+                Map.copyOf(entries.tailMap(0)),
+                NodeSet.of(lackedOriginIds));
     }
 
     private static void writeStart(ByteBuf output, Start start) {

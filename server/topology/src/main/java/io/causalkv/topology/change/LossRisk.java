@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * A shard that has lost its copies at two or more sites. A write is acknowledged once two sites have it, so the writes
  * that had reached only these nodes are lost if the dead ones are removed.
  *
- * @param nodeIds the members that are dead, or have lost their disks and not yet recovered
+ * @param nodeIds the members that are dead, or have lost their disks and not yet recovered, or lack writes of such a
+ *     member after a remount
  * @param recoverable false if no active member with data is left to copy the shard from; force cannot help then
  */
 public record LossRisk(int shardId, List<Integer> nodeIds, boolean recoverable) {
@@ -51,9 +52,13 @@ public record LossRisk(int shardId, List<Integer> nodeIds, boolean recoverable) 
                         && !deadNodes.contains(member.nodeId())
                         && !isWiped(shard, reports.get(member.nodeId())));
         long lostSiteCount = lostNodeIds.stream().map(map::getSiteOf).distinct().count();
-        return lostSiteCount < 2 && recoverable
+        List<Integer> nodeIds = shard.members().stream()
+                .map(Member::nodeId)
+                .filter(nodeId -> lostNodeIds.contains(nodeId) || lacksWrites(shard, reports.get(nodeId), lostNodeIds))
+                .toList();
+        return lostSiteCount < 2 && nodeIds.equals(lostNodeIds) && recoverable
                 ? Optional.empty()
-                : Optional.of(new LossRisk(shard.id(), lostNodeIds, recoverable));
+                : Optional.of(new LossRisk(shard.id(), nodeIds, recoverable));
     }
 
     /** Returns whether a change to {@code target} may proceed despite this risk. */
@@ -89,6 +94,12 @@ public record LossRisk(int shardId, List<Integer> nodeIds, boolean recoverable) 
         }
         ReplicaProgress replica = report.replicas().get(shard.id());
         return replica == null || !replica.initialized() || replica.collecting();
+    }
+
+    /** Returns whether the second copy of a write of one of {@code originIds} may be on another volume of the node. */
+    private static boolean lacksWrites(Shard shard, @Nullable NodeProgress report, List<Integer> originIds) {
+        ReplicaProgress replica = report == null ? null : report.replicas().get(shard.id());
+        return replica != null && originIds.stream().anyMatch(replica.lackedOriginIds()::contains);
     }
 
     /** A DEAD member's stream is sealed only after the other members hold every write that had a copy on it. */

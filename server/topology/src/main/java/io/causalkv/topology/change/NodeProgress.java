@@ -1,5 +1,6 @@
 package io.causalkv.topology.change;
 
+import io.causalkv.core.context.NodeSet;
 import java.util.Map;
 
 /**
@@ -17,6 +18,7 @@ public record NodeProgress(int epoch, Map<Integer, ReplicaProgress> replicas) {
      * @param awaitsCheckpoint whether a sealed stream has an entry that is not yet durable in the version store
      * @param hasGap whether the watermarks of some stream skip positions of which another member may hold writes
      * @param completeByOrigin the {@code complete} watermark of each stream; {@link #SEALED} once it has ended
+     * @param lackedOriginIds the origins whose writes the node may have acknowledged with another volume, and has not copied since
      */
     public record ReplicaProgress(
             boolean initialized,
@@ -24,7 +26,8 @@ public record NodeProgress(int epoch, Map<Integer, ReplicaProgress> replicas) {
             long maxReceived,
             boolean awaitsCheckpoint,
             boolean hasGap,
-            Map<Integer, Long> completeByOrigin) {
+            Map<Integer, Long> completeByOrigin,
+            NodeSet lackedOriginIds) {
         public static final long SEALED = Long.MAX_VALUE;
 
         long getComplete(int origin) {

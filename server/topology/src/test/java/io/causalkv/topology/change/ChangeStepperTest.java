@@ -123,7 +123,13 @@ class ChangeStepperTest {
             reports.get(nodeId)
                     .replicas()
                     .replaceAll((_, replica) -> new ReplicaProgress(
-                            true, false, replica.maxReceived(), true, false, replica.completeByOrigin()));
+                            true,
+                            false,
+                            replica.maxReceived(),
+                            true,
+                            false,
+                            replica.completeByOrigin(),
+                            NodeSet.EMPTY));
         }
 
         cluster.runStep(reports);
@@ -237,9 +243,14 @@ class ChangeStepperTest {
         replaceUntil(3, Role.JOINING);
 
         assertThat(runStepWith(
-                        3, replica -> new ReplicaProgress(false, true, 0, false, false, replica.completeByOrigin())))
+                        3,
+                        replica -> new ReplicaProgress(
+                                false, true, 0, false, false, replica.completeByOrigin(), NodeSet.EMPTY)))
                 .isEqualTo(createWait(3, Condition.COPY));
-        assertThat(runStepWith(3, _ -> new ReplicaProgress(true, true, 0, false, false, Map.of(0, 1L, 1, 1L, 2, 1L))))
+        assertThat(runStepWith(
+                        3,
+                        _ -> new ReplicaProgress(
+                                true, true, 0, false, false, Map.of(0, 1L, 1, 1L, 2, 1L), NodeSet.EMPTY)))
                 .isEqualTo(createWait(3, Condition.COPY));
     }
 
@@ -249,7 +260,9 @@ class ChangeStepperTest {
         long maxReceived = cluster.nowMicros + 60_000_000;
 
         runStepWith(
-                1, replica -> new ReplicaProgress(true, false, maxReceived, false, false, replica.completeByOrigin()));
+                1,
+                replica -> new ReplicaProgress(
+                        true, false, maxReceived, false, false, replica.completeByOrigin(), NodeSet.EMPTY));
 
         assertThat(findMember(3)).extracting(Member::startPosition).containsExactly(maxReceived);
     }
@@ -260,7 +273,9 @@ class ChangeStepperTest {
         cluster.nowMicros += 5_000_000;
 
         assertThat(runStepWith(
-                        3, replica -> new ReplicaProgress(true, true, 0, false, false, replica.completeByOrigin())))
+                        3,
+                        replica -> new ReplicaProgress(
+                                true, true, 0, false, false, replica.completeByOrigin(), NodeSet.EMPTY)))
                 .isEqualTo(createWait(3, Condition.STREAM_START));
     }
 
@@ -271,7 +286,9 @@ class ChangeStepperTest {
         assertThat(runStepWith(2, replica -> withComplete(replica, 0, cluster.nowMicros)))
                 .isEqualTo(createWait(2, Condition.SEAL));
         assertThat(runStepWith(
-                        2, replica -> new ReplicaProgress(true, false, 0, true, false, replica.completeByOrigin())))
+                        2,
+                        replica -> new ReplicaProgress(
+                                true, false, 0, true, false, replica.completeByOrigin(), NodeSet.EMPTY)))
                 .isEqualTo(createWait(2, Condition.CHECKPOINT));
         cluster.runStep();
         assertThat(findMember(0)).isEmpty();
@@ -283,7 +300,9 @@ class ChangeStepperTest {
         replaceUntil(0, Role.LEAVING);
         long lastPosition = cluster.nowMicros + 60_000_000;
         runStepWith(
-                0, replica -> new ReplicaProgress(true, false, lastPosition, false, false, replica.completeByOrigin()));
+                0,
+                replica -> new ReplicaProgress(
+                        true, false, lastPosition, false, false, replica.completeByOrigin(), NodeSet.EMPTY));
 
         while (cluster.nowMicros < lastPosition) {
             assertThat(cluster.runStep()).isEqualTo(createWait(1, Condition.HANDOVER));
@@ -299,7 +318,9 @@ class ChangeStepperTest {
         replaceUntil(0, Role.LEAVING);
 
         assertThat(runStepWith(
-                        1, replica -> new ReplicaProgress(true, true, 0, false, false, replica.completeByOrigin())))
+                        1,
+                        replica -> new ReplicaProgress(
+                                true, true, 0, false, false, replica.completeByOrigin(), NodeSet.EMPTY)))
                 .isEqualTo(createWait(1, Condition.STREAM_START));
     }
 
@@ -334,7 +355,9 @@ class ChangeStepperTest {
         replaceUntil(0, Role.LEAVING);
 
         assertThat(runStepWith(
-                        2, replica -> new ReplicaProgress(true, false, 0, false, true, replica.completeByOrigin())))
+                        2,
+                        replica -> new ReplicaProgress(
+                                true, false, 0, false, true, replica.completeByOrigin(), NodeSet.EMPTY)))
                 .isEqualTo(createWait(2, Condition.HANDOVER));
     }
 
@@ -361,7 +384,7 @@ class ChangeStepperTest {
                 .createTarget();
 
         for (int stepCount = 0; stepCount < 5; stepCount++) {
-            runStepWith(1, _ -> new ReplicaProgress(false, true, 0, false, false, Map.of()));
+            runStepWith(1, _ -> new ReplicaProgress(false, true, 0, false, false, Map.of(), NodeSet.EMPTY));
         }
         assertThat(findMember(3)).extracting(Member::role).containsExactly(Role.JOINING);
         assertThat(findMember(4)).isNotEmpty();
@@ -424,8 +447,19 @@ class ChangeStepperTest {
                 cluster.createPlanner().replaceNode(0, NONE).markDead(0).createTarget();
         cluster.runStep();
 
-        assertThat(runStepWith(1, _ -> new ReplicaProgress(false, true, 0, false, false, Map.of())))
+        assertThat(runStepWith(1, _ -> new ReplicaProgress(false, true, 0, false, false, Map.of(), NodeSet.EMPTY)))
                 .isEqualTo(createWait(0, Condition.FORCE));
+    }
+
+    @Test
+    void countsARemountedMemberAsALostCopyOnlyIfItLacksWritesOfTheDeadOne() {
+        cluster.target =
+                cluster.createPlanner().replaceNode(0, NONE).markDead(0).createTarget();
+        cluster.runStep();
+
+        assertThat(runStepWith(1, replica -> withLackedOrigin(replica, 0))).isEqualTo(createWait(0, Condition.FORCE));
+        assertThat(runStepWith(1, replica -> withLackedOrigin(replica, 2))).isInstanceOf(Step.Install.class);
+        assertThat(findMember(0)).extracting(Member::role).containsExactly(Role.DEAD);
     }
 
     @Test
@@ -435,7 +469,7 @@ class ChangeStepperTest {
         cluster.target = planner.createTarget();
         cluster.runStep();
 
-        assertThat(runStepWith(2, _ -> new ReplicaProgress(false, true, 0, false, false, Map.of())))
+        assertThat(runStepWith(2, _ -> new ReplicaProgress(false, true, 0, false, false, Map.of(), NodeSet.EMPTY)))
                 .isEqualTo(createWait(0, Condition.FORCE));
     }
 
@@ -506,7 +540,12 @@ class ChangeStepperTest {
     private static ReplicaProgress withComplete(ReplicaProgress replica, int origin, long complete) {
         var completeByOrigin = new HashMap<>(replica.completeByOrigin());
         completeByOrigin.put(origin, complete);
-        return new ReplicaProgress(true, false, replica.maxReceived(), false, false, completeByOrigin);
+        return new ReplicaProgress(true, false, replica.maxReceived(), false, false, completeByOrigin, NodeSet.EMPTY);
+    }
+
+    private static ReplicaProgress withLackedOrigin(ReplicaProgress replica, int origin) {
+        return new ReplicaProgress(
+                true, false, replica.maxReceived(), false, false, replica.completeByOrigin(), NodeSet.of(origin));
     }
 
     private static Step createWait(int nodeId, Condition condition) {

@@ -86,7 +86,13 @@ final class ModelCluster {
                         .put(
                                 shard.id(),
                                 new ReplicaProgress(
-                                        true, member.role() == Role.JOINING, nowMicros, false, false, streams));
+                                        true,
+                                        member.role() == Role.JOINING,
+                                        nowMicros,
+                                        false,
+                                        false,
+                                        streams,
+                                        NodeSet.EMPTY));
             }
         }
         reports.keySet().removeAll(downNodeIds);

@@ -231,6 +231,7 @@ public final class TopologyChanger {
                 status.getMaxReceived(),
                 replica.awaitsCheckpoint(),
                 status.hasGap(),
-                status.streams().stream().collect(Collectors.toMap(Watermarks::origin, Watermarks::complete)));
+                status.streams().stream().collect(Collectors.toMap(Watermarks::origin, Watermarks::complete)),
+                status.loss().remount().lackedOriginIds());
     }
 }
