@@ -167,6 +167,11 @@ public final class DiskTracker {
         primaryDiskId = history.diskId();
         acknowledgedOriginIds = NodeSet.EMPTY;
         saveRecord();
+        return isPrimary();
+    }
+
+    /** Returns whether the durable host record names this disk as the primary. */
+    public boolean isPrimary() {
         return savedRecord.primaryDiskId() == history.diskId();
     }
 

@@ -98,9 +98,7 @@ public final class StreamCollector {
         }
         // Once any stream of the node has continued, its original disk counts as rolled back, in all shards. So none
         // continues while some shard may still need that disk.
-        if (node.state().getReplicas().stream()
-                        .noneMatch(other ->
-                                other.getSelf().hasStream() && other.getPhase().mayLackAcknowledgedWrites())
+        if (node.state().getReplicas().stream().noneMatch(this::mayNeedOriginalDisk)
                 && node.disk().tryBecomePrimary()) {
             OriginStream stream = Objects.requireNonNull(replica.findStream(node.id()));
             long received = stream.getReceived();
@@ -112,6 +110,13 @@ public final class StreamCollector {
                     .stageRecord(new LogRecord.PhaseChanged(
                             replica.getShard().id(), ReplicaPhase.COLLECTED, ReplicaPhase.OPEN));
         }
+    }
+
+    /** A replica that has reset itself on the primary disk, after a {@link ForkDetector fork}, still has its rows and writes. */
+    private boolean mayNeedOriginalDisk(Replica replica) {
+        return replica.getSelf().hasStream()
+                && replica.getPhase().mayLackAcknowledgedWrites()
+                && !(replica.getLoss().remount().isAheadOfPeers() && node.disk().isPrimary());
     }
 
     private void collectDeadStream(Replica replica, Member member) {

@@ -77,7 +77,9 @@ final class Guard {
             boolean matches = dot.isShardDot()
                     ? state.getMap().isDescendant(replica.getShard().id(), dot.getShardId())
                     : matchesLocator(dot, locator, locatorMask);
-            if (matches && ((!replica.holdsDot(dot) && !isFenced(state, replica, dot)) || mayAwaitOffer(state, dot))) {
+            if (matches
+                    && ((!replica.holdsDot(dot) && !isFenced(state, replica, dot))
+                            || mayAwaitOffer(state, replica, dot))) {
                 missing = MissingWrites.addDot(missing, dot, true);
             }
         }
@@ -148,8 +150,10 @@ final class Guard {
                 && dot.position() <= replica.getReadablePosition(stream);
     }
 
-    private static boolean mayAwaitOffer(DurableState state, Dot dot) {
+    /** An offer after the dot's position has its writes, even if another shard keeps the origin's gaps in the table. */
+    private static boolean mayAwaitOffer(DurableState state, Replica replica, Dot dot) {
         return dot.isShardDot()
+                && replica.getLoss().offeredAtMicros() <= dot.position()
                 && state.getGaps().getUnverifiedLimits().mayAwaitOffer(dot, state.getTimeOriginMicros());
     }
 
