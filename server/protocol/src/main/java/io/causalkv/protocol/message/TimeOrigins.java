@@ -1,5 +1,6 @@
 package io.causalkv.protocol.message;
 
+import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Stamp;
 import java.util.TreeMap;
 
@@ -10,9 +11,13 @@ import java.util.TreeMap;
 public final class TimeOrigins {
     private static final int MAX_EARLIER_ORIGIN_COUNT = 16;
 
-    /** The gap table as it was when the next origin replaced each earlier one. */
-    private final TreeMap<Long, GapTable> gapsByEarlierOrigin = new TreeMap<>();
+    /** Nodes that restart together choose origins within this interval, and issue stamps with them until the highest has spread. */
+    private static final long MAX_ORIGIN_SPREAD_MICROS = 3_000_000;
 
+    /** The node's frontier and gap table when the next origin replaced an earlier one. */
+    private record FinalState(Context frontier, GapTable gaps) {}
+
+    private final TreeMap<Long, FinalState> statesByEarlierOrigin = new TreeMap<>();
     private long currentMicros = Stamp.OLDEST.timeOriginMicros() + 1;
 
     /** Returns the logged time origin, or a position above that of {@link Stamp#OLDEST} if no release has logged one. */
@@ -20,13 +25,13 @@ public final class TimeOrigins {
         return currentMicros;
     }
 
-    /** Applies a logged {@code originMicros}. {@code gaps} is the table at that point of the log. */
-    public void raiseOrigin(long originMicros, GapTable gaps) {
+    /** Applies a logged {@code originMicros}. {@code frontier} and {@code gaps} are those at that point of the log. */
+    public void raiseOrigin(long originMicros, Context frontier, GapTable gaps) {
         if (originMicros > currentMicros) {
-            gapsByEarlierOrigin.put(currentMicros, gaps);
+            statesByEarlierOrigin.put(currentMicros, new FinalState(frontier, gaps));
             currentMicros = originMicros;
-            if (gapsByEarlierOrigin.size() > MAX_EARLIER_ORIGIN_COUNT) {
-                gapsByEarlierOrigin.pollFirstEntry();
+            if (statesByEarlierOrigin.size() > MAX_EARLIER_ORIGIN_COUNT) {
+                statesByEarlierOrigin.pollFirstEntry();
             }
         }
     }
@@ -38,16 +43,37 @@ public final class TimeOrigins {
      */
     boolean mayBeIssuedWithoutGap(Stamp stamp, int origin, GapTable.Range range, long maxOriginMicros) {
         long stampMicros = stamp.timeOriginMicros();
-        if (!stamp.precedesTimeOrigin(currentMicros)) {
-            return currentMicros < stampMicros
-                    && stampMicros <= maxOriginMicros
-                    && range.mayEndBelowLostWrites(currentMicros);
+        if (stampMicros == 0 || stampMicros == currentMicros) {
+            return false;
+        }
+        // Only a gap inside which cluster time has restarted can end below lost writes.
+        long restartMicros = findNextOrigin(range.start() + 1);
+        boolean hasRestart = restartMicros < range.end();
+        if (stampMicros > currentMicros) {
+            return hasRestart && stampMicros <= maxOriginMicros;
         }
         if (stamp.gapEnd() < range.end() || (range.start() < currentMicros && currentMicros < range.end())) {
             return true;
         }
-        // A higher gap end may be that of a gap of the lost period.
-        GapTable gaps = gapsByEarlierOrigin.get(stampMicros);
-        return gaps == null ? stampMicros > range.end() : !gaps.knowsGap(origin, range.end());
+        // The stamp's gap end is from the lost period if its origin precedes that restart or belongs to no later one.
+        if (hasRestart
+                && (stampMicros < restartMicros
+                        || findNextOrigin(stampMicros) - stampMicros > MAX_ORIGIN_SPREAD_MICROS)) {
+            return true;
+        }
+        // A node that ran in the lost period has passed the gap without knowing it.
+        FinalState state = statesByEarlierOrigin.get(stampMicros);
+        return state != null
+                && state.frontier.getLimit(origin) >= range.end()
+                && !state.gaps.knowsGap(origin, range.end());
+    }
+
+    /** Returns the lowest known origin at or above {@code position}, or {@link Long#MAX_VALUE}. */
+    private long findNextOrigin(long position) {
+        Long earlierMicros = statesByEarlierOrigin.ceilingKey(position);
+        if (earlierMicros != null) {
+            return earlierMicros;
+        }
+        return position <= currentMicros ? currentMicros : Long.MAX_VALUE;
     }
 }

@@ -429,7 +429,7 @@ public final class DurableState {
             }
             case DiskHistory history -> {
                 diskHistory = history;
-                timeOrigins.raiseOrigin(history.timeOriginMicros(), gaps);
+                timeOrigins.raiseOrigin(history.timeOriginMicros(), getFrontier(), gaps);
             }
             case LogRecord.FirstStarted _ -> firstStart = true;
             case LogRecord.PhaseChanged changed -> {
