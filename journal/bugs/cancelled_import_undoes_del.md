@@ -1,8 +1,10 @@
-# Cancelled import undoes DEL (open)
+# A cancelled import undid a DEL
 
 - **Found by:** an independent tester (a model), on node processes.
-- **Trigger:** `imports cancel` within 30 s of an import's start.
-- **Symptom:** its last fields bring back deleted hashes.
-- **Cause:** `PartitionTombstones` checks only the versions of an active hold, and the items are then admitted as ordinary writes. A cancelled restore probably shares this.
-- **Status:** No fix is finished. Proposal: Mark an import's writes, and refuse them after the cancellation.
-- **Test:** `testing/known-bugs/run cancelled_import_undoes_del`, which is expected to fail.
+- **Symptom:** after `imports cancel` within 30 s of an import's start, its last fields brought back deleted hashes.
+- **Cause:** `PartitionTombstones` checked only the versions of an active hold. The command learns of a cancellation up to a second
+  after the nodes, which admitted its items meanwhile as ordinary writes. A cancelled restore, also of lost shards, took the same path.
+- **Fix:** the origin refuses, with `VERSION_EXPIRED`, a put with a sort key that has the timestamp, keyspace and context of a
+  cancelled hold's items (`HoldTable.matchesUnfinishedImport`). A finished import needs no refusal: a late write repeats a version that `DEL` has seen.
+- **Cost:** a session's first write is refused too if it has a sort key, its timestamp lies in the hold's 16 ms, and it arrives after the cancellation.
+- **Test:** `PartitionTombstoneTest.refusesAFieldOfACancelledImportButAdmitsASessionWriteOfTheSameTimestamp`.

@@ -135,6 +135,36 @@ class PartitionTombstoneTest {
                 .isInstanceOf(Reply.Done.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesAFieldOfACancelledImportButAdmitsASessionWriteOfTheSameTimestamp(boolean returnsLostWrites) {
+        Reply earlierWrite = cluster.sendRequest(0, cluster.createPut(FIELD));
+        cluster.runFor(3 * SECOND);
+        var imported = new Version(cluster.getCluster().getTrueTimeMicros() - SECOND, 0);
+        long minTimestamp = returnsLostWrites ? PurgeHold.OLDEST_TIMESTAMP : imported.timestamp();
+        PurgeHold hold = PurgeHold.createActive("carts", "", minTimestamp, imported.timestamp(), 1);
+        sendHold(hold);
+        sendHold(hold.withEnd(0));
+        Request.Write write = cluster.createWrite(FIELD, false, imported);
+        Context itemContext = returnsLostWrites ? PurgeHold.RETURNED_WRITE_CONTEXT : Context.EMPTY;
+
+        assertThat(cluster.sendRequest(0, write.withContext(itemContext)))
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.VERSION_EXPIRED));
+        assertThat(cluster.sendRequest(0, write.withContext(((Reply.Done) earlierWrite).context())))
+                .isInstanceOf(Reply.Done.class);
+    }
+
+    @Test
+    void admitsAFieldThatASecondProcessRepeatsAfterTheImportHasFinished() {
+        Version imported = beginImport();
+        sendHold(createHold(imported).withFinishedPart(0));
+
+        assertThat(cluster.sendRequest(0, cluster.createWrite(FIELD, false, imported)))
+                .isInstanceOf(Reply.Done.class);
+    }
+
     private void deletePartitionAndLoseShard() {
         var deletion = new Version(cluster.getCluster().getTrueTimeMicros(), 0);
         assertThat(cluster.sendRequest(0, cluster.createWrite(TOMBSTONE, true, deletion)))

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A deletion that knows the import's hold also removes the items that an origin admitted before the tombstone reached it.
  * One that does not know it cannot, so the origin first waits for all writes from before the hold had propagated.
+ * Deletions stop their second pass after a cancellation, so the origin then refuses the import's items.
  */
 public final class PartitionTombstones {
     /** Not valid UTF-8, so it is no text key, and neither is any prefix of it. */
@@ -56,7 +57,17 @@ public final class PartitionTombstones {
     /** Passes {@code request} to the {@link WriteService}, after a check if it is imported. */
     public void handleWrite(Request.Write request, Consumer<Reply> onReply) {
         Key key = request.key();
-        if (!holds.isImported(request.version())
+        boolean isImported = holds.isImported(request.version());
+        if (!isImported
+                && request.value() != null
+                && node.state().getHolds().matchesUnfinishedImport(key, request.version(), request.context())) {
+            onReply.accept(new Reply.Failure(
+                    request.id(),
+                    ErrorCode.VERSION_EXPIRED,
+                    "timestamp " + request.version().timestamp() + " belongs to an import that was cancelled"));
+            return;
+        }
+        if (!isImported
                 || request.value() == null
                 || !key.isWellFormed()
                 || key.getSortKey().length == 0) {

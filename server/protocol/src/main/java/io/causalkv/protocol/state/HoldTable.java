@@ -1,6 +1,8 @@
 package io.causalkv.protocol.state;
 
+import io.causalkv.core.Key;
 import io.causalkv.core.Version;
+import io.causalkv.core.context.Context;
 import io.causalkv.protocol.message.LogRecord.HoldPropagated;
 import io.causalkv.protocol.message.PurgeHold;
 import io.causalkv.protocol.message.Watermarks;
@@ -45,6 +47,18 @@ public final class HoldTable {
                 .toList();
     }
 
+    /** Returns the active holds, and the cancelled ones whose end position is at least {@code position}. */
+    public List<PurgeHold> listUnfinishedHolds(long position) {
+        int firstIndex = countHoldsEndedBy(position - 1);
+        return firstIndex == endedHolds.size()
+                ? activeHolds
+                : Stream.concat(
+                                activeHolds.stream(),
+                                endedHolds.subList(firstIndex, endedHolds.size()).stream()
+                                        .filter(hold -> !hold.isFinished()))
+                        .toList();
+    }
+
     /** Returns the number of holds that may still limit a horizon of {@code replicas}. */
     public int countLimitingHolds(List<Replica> replicas) {
         return holdsByName.size() - countObsoleteHolds(replicas);
@@ -75,6 +89,27 @@ public final class HoldTable {
             }
         }
         return false;
+    }
+
+    /**
+     * Returns whether a put of {@code key} may be an item with a sort key of an active or a cancelled import. A finished
+     * import has no item left to add: a late write repeats a version that a deletion has seen.
+     *
+     * @param context the put's dependencies. Of a session's writes, only the first can have those of an item
+     */
+    public boolean matchesUnfinishedImport(Key key, Version version, Context context) {
+        boolean isReturned = context.getTimestamp() == PurgeHold.RETURNED_WRITE_CONTEXT.getTimestamp();
+        if (!isReturned && context.getMaxPosition() > 0) {
+            return false;
+        }
+        List<PurgeHold> holds = listUnfinishedHolds(version.timestamp());
+        return !holds.isEmpty()
+                && key.isWellFormed()
+                && key.getSortKey().length > 0
+                && holds.stream()
+                        .anyMatch(hold -> hold.returnsLostWrites() == isReturned
+                                && hold.includesVersion(version)
+                                && hold.includesKeyspace(key));
     }
 
     /**
@@ -152,8 +187,12 @@ public final class HoldTable {
         for (Replica replica : replicas) {
             minHorizon = Math.min(minHorizon, replica.getPurgeHorizon());
         }
+        return countHoldsEndedBy(minHorizon);
+    }
+
+    private int countHoldsEndedBy(long position) {
         int count = endedHolds.size();
-        while (count > 0 && endedHolds.get(count - 1).endPosition() > minHorizon) {
+        while (count > 0 && endedHolds.get(count - 1).endPosition() > position) {
             count--;
         }
         return count;
