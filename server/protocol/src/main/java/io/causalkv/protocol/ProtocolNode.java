@@ -47,6 +47,7 @@ import io.causalkv.protocol.request.GetService;
 import io.causalkv.protocol.request.LegacyReplies;
 import io.causalkv.protocol.request.ParkedRequests;
 import io.causalkv.protocol.request.PartitionTombstones;
+import io.causalkv.protocol.request.PendingImports;
 import io.causalkv.protocol.request.ReadAdmission;
 import io.causalkv.protocol.request.ScanService;
 import io.causalkv.protocol.request.WriteService;
@@ -113,6 +114,7 @@ public final class ProtocolNode {
     private final ScanService scans;
     private final WriteService writes;
     private final PartitionTombstones partitionTombstones;
+    private final PendingImports pendingImports;
     private final SiteSession siteSession;
 
     private List<Replica> knownReplicas = List.of();
@@ -164,7 +166,8 @@ public final class ProtocolNode {
         scans = new ScanService(node, readAdmission, compactor);
         writes = new WriteService(node, frontier, verifier, streams, compactor, parked, holds);
         partitionTombstones = new PartitionTombstones(node, holds, readAdmission, gets, writes);
-        resubmitter = new Resubmitter(node, peers, frontier, writes);
+        pendingImports = new PendingImports(node, partitionTombstones::isQuorumUnreachable);
+        resubmitter = new Resubmitter(node, peers, frontier, partitionTombstones, writes);
     }
 
     /** Applies one record of the log. Call it for each, in order, before {@link #start()}. */
@@ -242,6 +245,10 @@ public final class ProtocolNode {
     /** Returns a part of the frontier that covers {@code context} and reaches {@code minTimestamp}, or null if none does. */
     public @Nullable Context findCoveringFrontier(Context context, long minTimestamp) {
         return compactor.findCoveringFrontier(context, minTimestamp);
+    }
+
+    public PendingImports getPendingImports() {
+        return pendingImports;
     }
 
     /** Returns whether the nodes that do not report may be a working side of a partition. */

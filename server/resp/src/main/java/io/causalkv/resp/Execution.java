@@ -8,8 +8,8 @@ import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
-import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.ProtocolNode;
+import io.causalkv.protocol.request.PendingImports;
 import io.causalkv.server.security.Principal;
 import io.causalkv.server.security.Right;
 import java.util.ArrayDeque;
@@ -86,13 +86,7 @@ final class Execution {
 
     /** Returns the limits in {@code frontier} of the replicas of {@code key} whose latest writes it omits. */
     long[] listReplicaCaps(Key key, Context frontier) {
-        Shard shard = Objects.requireNonNull(getEngine().getMap()).findShard(key.getLocator());
-        return shard == null
-                ? new long[0]
-                : shard.members().stream()
-                        .mapToLong(member -> frontier.getLimit(member.nodeId()))
-                        .filter(limit -> limit < frontier.getTimestamp())
-                        .toArray();
+        return PendingImports.listReplicaCaps(Objects.requireNonNull(getEngine().getMap()), key, frontier);
     }
 
     /** Charges memory to the command until its reply is sent, or throws if there is none. */

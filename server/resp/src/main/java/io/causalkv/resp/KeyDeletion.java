@@ -11,8 +11,8 @@ import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.context.Context;
-import io.causalkv.protocol.message.PurgeHold;
 import io.causalkv.protocol.request.PartitionTombstones;
+import io.causalkv.protocol.request.PendingImports;
 import io.causalkv.server.security.Right;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * it cannot: one may be on its way here.
  *
  * <p>It also writes each partition's {@link PartitionTombstones tombstone}, which stops an import's later fields. While
- * an import of fields into its keyspace is unfinished, a second pass deletes those that a replica admitted before the tombstone reached it.
+ * an import of fields into its keyspace is {@link PendingImports pending}, a second pass deletes those that a replica admitted before the tombstone reached it.
  */
 final class KeyDeletion {
     private static final int MAX_ROUND_RANGES = 32;
@@ -57,12 +57,12 @@ final class KeyDeletion {
 
     private final Set<Key> existingPartitions = new HashSet<>();
 
-    /** The partitions in which an unfinished import may write fields. */
+    /** The partitions in which a pending import may write fields. */
     private final Set<KeyRange> importedPartitions = new LinkedHashSet<>();
 
     private long batchBytes;
 
-    /** The highest version of the imports that were unfinished during the first pass, or 0. */
+    /** The highest version of the imports that were pending during the first pass, or 0. */
     private long maxImportTimestamp;
 
     /** In the second pass, a frontier that covers the imported items. */
@@ -85,17 +85,19 @@ final class KeyDeletion {
     }
 
     private void detectImport(Runnable continuation) {
-        execution.queryProtocol(protocol -> protocol.getPurgeHolds().listPossibleHolds(), holds -> {
-            for (PurgeHold hold : holds) {
-                for (KeyRange partition : partitions) {
-                    if (hold.includesKeyspace(partition.start())) {
-                        importedPartitions.add(partition);
-                        maxImportTimestamp = Math.max(maxImportTimestamp, hold.maxTimestamp());
+        execution.queryProtocol(
+                protocol -> partitions.stream()
+                        .mapToLong(partition -> protocol.getPendingImports().findMaxTimestamp(partition.start()))
+                        .toArray(),
+                timestamps -> {
+                    for (int index = 0; index < timestamps.length; index++) {
+                        if (timestamps[index] > 0) {
+                            importedPartitions.add(partitions.get(index));
+                            maxImportTimestamp = Math.max(maxImportTimestamp, timestamps[index]);
+                        }
                     }
-                }
-            }
-            continuation.run();
-        });
+                    continuation.run();
+                });
     }
 
     private void startPass() {
@@ -200,21 +202,38 @@ final class KeyDeletion {
         awaitFrontier(
                 execution.getSession().getContext().getMaxPosition(),
                 FRONTIER_POLL_COUNT,
-                _ -> awaitFrontier(execution.getEngine().getClusterTimeMicros(), FRONTIER_POLL_COUNT, frontier -> {
-                    importedPartitions.forEach(partition -> checkReplicasReached(partition.start(), frontier));
-                    importFrontier = frontier;
-                    startPass();
-                }));
+                _ -> startSecondPass(execution.getEngine().getClusterTimeMicros(), FRONTIER_POLL_COUNT));
     }
 
-    /** Two replicas that the frontier omits may be cut off together, and commit imported fields without the tombstone. */
-    private void checkReplicasReached(Key key, Context frontier) {
+    /** Waits for a frontier that omits no imported field. A fence lifts the cap of one unreachable replica, but not of two. */
+    private void startSecondPass(long minTimestamp, int pollCount) {
+        List<Key> keys = importedPartitions.stream().map(KeyRange::start).toList();
+        awaitFrontier(
+                minTimestamp,
+                pollCount,
+                frontier -> execution.queryProtocol(
+                        protocol -> keys.stream()
+                                .filter(key -> protocol.getPendingImports().mayOmitFields(key, frontier))
+                                .findFirst(),
+                        omittedKey -> {
+                            if (omittedKey.isEmpty()) {
+                                importFrontier = frontier;
+                                startPass();
+                                return;
+                            }
+                            checkFenceIsPossible(omittedKey.get(), frontier, pollCount);
+                            execution.scheduleStep(
+                                    () -> startSecondPass(minTimestamp, pollCount - 1), FRONTIER_POLL_MILLIS);
+                        }));
+    }
+
+    private void checkFenceIsPossible(Key key, Context frontier, int pollCount) {
         int cappedCount = execution.listReplicaCaps(key, frontier).length;
-        if (cappedCount > 1) {
+        if (cappedCount > 1 || pollCount == 0) {
             throw new InvalidInputException(
                     ErrorCode.UNREACHABLE,
-                    cappedCount + " replicas of key " + key + " are unreachable, and may take the fields of an"
-                            + " unfinished import; repeat the command when they have returned or the import has ended");
+                    cappedCount + " replicas of key " + key + " are unreachable, and may have fields of an import;"
+                            + " repeat the command when they have returned or have been removed");
         }
     }
 

@@ -140,16 +140,6 @@ public final class PurgeHolds {
         return propagation.findPosition(hold, key);
     }
 
-    /** Returns the active holds. A node without a replica gets no statuses, so it assumes that an import has just begun. */
-    public List<PurgeHold> listPossibleHolds() {
-        if (!node.state().getReplicas().isEmpty()) {
-            return table.getActiveHolds();
-        }
-        long timestamp =
-                Math.max(1, node.clock().getTimeMicros() - node.config().maxClockAheadMicros());
-        return List.of(PurgeHold.createActive("unknown", "", timestamp, timestamp, 1));
-    }
-
     public boolean isImported(Version version) {
         return table.admitsVersion(version);
     }

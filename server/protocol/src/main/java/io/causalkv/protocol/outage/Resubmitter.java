@@ -11,6 +11,7 @@ import io.causalkv.protocol.message.ReplicaStatus;
 import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.PeerMonitor;
+import io.causalkv.protocol.request.PartitionTombstones;
 import io.causalkv.protocol.request.WriteService;
 import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -45,13 +47,20 @@ public final class Resubmitter {
     private final LocalNode node;
     private final PeerMonitor peers;
     private final FrontierTracker tracker;
+    private final PartitionTombstones tombstones;
     private final WriteService writes;
     private Map<WriteId, Long> retryAtMicros = new HashMap<>();
 
-    public Resubmitter(LocalNode node, PeerMonitor peers, FrontierTracker tracker, WriteService writes) {
+    public Resubmitter(
+            LocalNode node,
+            PeerMonitor peers,
+            FrontierTracker tracker,
+            PartitionTombstones tombstones,
+            WriteService writes) {
         this.node = node;
         this.peers = peers;
         this.tracker = tracker;
+        this.tombstones = tombstones;
         this.writes = writes;
     }
 
@@ -76,14 +85,17 @@ public final class Resubmitter {
     /** Any one of the undecided {@code attempts} of a write can hold the purge horizons for it. */
     private void resubmitWrite(List<UndecidedWrite> attempts) {
         WriteId id = attempts.getFirst().getId();
-        writes.handleResubmission(
-                attempts.getFirst().entry, attempts.stream().anyMatch(this::isPurgeBlocked), reply -> {
-                    if (!(reply instanceof Reply.Failure failure)) {
-                        retryAtMicros.replace(id, FINISHED);
-                    } else if (failure.code() != ErrorCode.VERSION_EXPIRED) {
-                        retryAtMicros.replace(id, node.getMonotonicMicros() + node.getTimeoutMicros() / 4);
-                    }
-                });
+        Consumer<Reply> onReply = reply -> {
+            if (!(reply instanceof Reply.Failure failure)) {
+                retryAtMicros.replace(id, FINISHED);
+            } else if (failure.code() != ErrorCode.VERSION_EXPIRED) {
+                retryAtMicros.replace(id, node.getMonotonicMicros() + node.getTimeoutMicros() / 4);
+            }
+        };
+        tombstones.checkResubmission(
+                attempts.getFirst().entry,
+                entry -> writes.handleResubmission(entry, attempts.stream().anyMatch(this::isPurgeBlocked), onReply),
+                onReply);
     }
 
     /**

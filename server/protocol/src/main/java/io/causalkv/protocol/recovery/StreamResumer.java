@@ -23,6 +23,7 @@ import java.util.Objects;
 /**
  * Resumes this node's streams after a start. The disk may be an old copy, and only the other members of a shard can
  * prove that it is not. If one of them has not answered, the stream resumes with a {@link StreamGap}. So does a stream with undecided writes: their clients may have been told that they committed, and the gap commits them once they have a second copy.
+ * {@link UndecidedImports} has the exception.
  */
 public final class StreamResumer {
     /** Bounds the size of a status when a node restarts repeatedly while a peer is down. */
@@ -30,6 +31,7 @@ public final class StreamResumer {
 
     private final LocalNode node;
     private final PeerMonitor peers;
+    private final UndecidedImports undecidedImports;
 
     /** The highest position of this node's own streams in the replayed log. A lost entry is above it. */
     private long diskPosition;
@@ -40,6 +42,7 @@ public final class StreamResumer {
     public StreamResumer(LocalNode node, PeerMonitor peers) {
         this.node = node;
         this.peers = peers;
+        undecidedImports = new UndecidedImports(node, peers);
     }
 
     /** Suspends the streams that the replayed log has left open. */
@@ -82,6 +85,9 @@ public final class StreamResumer {
         if (getHighestOwnLimit() > maxLimit
                 && !haveAllPassedOtherStreams(
                         replica, Math.min(getHighestOwnLimit(), node.clock().getEstablishedTimeMicros()))) {
+            return;
+        }
+        if (!undecidedImports.resolveFields(replica, stream)) {
             return;
         }
         if (unansweredIds.isEmpty()

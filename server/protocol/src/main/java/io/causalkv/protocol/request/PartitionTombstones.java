@@ -9,6 +9,7 @@ import io.causalkv.core.map.Node;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.backup.PurgeHolds;
+import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.PurgeHold;
 import io.causalkv.protocol.node.GroupQuorum;
 import io.causalkv.protocol.node.LocalNode;
@@ -67,10 +68,7 @@ public final class PartitionTombstones {
                     "timestamp " + request.version().timestamp() + " belongs to an import that was cancelled"));
             return;
         }
-        if (!isImported
-                || request.value() == null
-                || !key.isWellFormed()
-                || key.getSortKey().length == 0) {
+        if (!isImported || request.value() == null || !key.isWellFormed() || key.getSortKey().length == 0) {
             writes.handleWrite(request, onReply);
             return;
         }
@@ -96,7 +94,29 @@ public final class PartitionTombstones {
                         "a deletion of the partition cannot be excluded until the loss has ended: "
                                 + failure.message()));
             } else {
-                writes.handleWrite(isSuperseded(request, reply) ? toDelete(request) : request, onReply);
+                writes.handleWrite(isSuperseded(request.version(), reply) ? toDelete(request) : request, onReply);
+            }
+        });
+    }
+
+    /**
+     * Passes another origin's undecided {@code entry} to {@code onChecked}, or a tombstone in its place if it is imported and
+     * its partition was deleted. If the partition's tombstone cannot be read, {@code onFailure} gets the refusal.
+     */
+    public void checkResubmission(Entry.Write entry, Consumer<Entry.Write> onChecked, Consumer<Reply> onFailure) {
+        if (!node.state().getHolds().isImportedField(entry)) {
+            onChecked.accept(entry);
+            return;
+        }
+        var get = new Request.Get(0, createKey(entry.key()), Context.EMPTY, Request.ReadMode.LATEST, true, false);
+        gets.handleGet(get, reply -> {
+            if (reply instanceof Reply.Failure) {
+                onFailure.accept(reply);
+            } else if (isSuperseded(entry.version(), reply)) {
+                onChecked.accept(new Entry.Write(
+                        entry.position(), entry.key(), toDeleteVersion(entry.version()), null, entry.dependencies()));
+            } else {
+                onChecked.accept(entry);
             }
         });
     }
@@ -153,16 +173,20 @@ public final class PartitionTombstones {
                 || (replica != null && admission.isInLostRange(replica, key.getLocator()));
     }
 
-    private static boolean isSuperseded(Request.Write request, Reply reply) {
+    private static boolean isSuperseded(Version version, Reply reply) {
         return reply instanceof Reply.Value stored
                 && stored.value() == null
                 && stored.version() != null
-                && stored.version().isNewerThan(request.version());
+                && stored.version().isNewerThan(version);
     }
 
     /** The version stays inside the import's hold, and wins over the value that another attempt may have written. */
+    private static Version toDeleteVersion(Version version) {
+        return new Version(version.timestamp(), Long.MAX_VALUE);
+    }
+
     private static Request.Write toDelete(Request.Write request) {
-        var version = new Version(request.version().timestamp(), Long.MAX_VALUE);
-        return new Request.Write(request.id(), request.key(), null, version, request.context());
+        return new Request.Write(
+                request.id(), request.key(), null, toDeleteVersion(request.version()), request.context());
     }
 }

@@ -3,6 +3,7 @@ package io.causalkv.protocol.state;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
+import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.LogRecord.HoldPropagated;
 import io.causalkv.protocol.message.PurgeHold;
 import io.causalkv.protocol.message.Watermarks;
@@ -110,6 +111,11 @@ public final class HoldTable {
                         .anyMatch(hold -> hold.returnsLostWrites() == isReturned
                                 && hold.includesVersion(version)
                                 && hold.includesKeyspace(key));
+    }
+
+    /** See {@link #matchesUnfinishedImport}. */
+    public boolean isImportedField(Entry.Write entry) {
+        return entry.value() != null && matchesUnfinishedImport(entry.key(), entry.version(), entry.dependencies());
     }
 
     /**
