@@ -1,8 +1,9 @@
-# TLS half close after handshake (open)
+# A Redis client that half-closed directly after its TLS handshake got no reply
 
 - **Found by:** an independent tester (a model), on node processes.
-- **Trigger:** a Redis client sends commands and half-closes directly after its TLS 1.3 handshake.
-- **Symptom:** no reply on about 6% of connections of a busy node.
-- **Cause:** `setAutoRead` in `TlsHandshake.passToPort` fails with `ENOENT`, probably because Netty has removed the half-closed socket from epoll.
-- **Status:** No fix is finished. Proposal: Handle that state as `HalfClosedFlusher` does.
-- **Test:** `testing/known-bugs/run tls_half_close_after_handshake`, which is expected to fail.
+- **Symptom:** On a busy node, about 6% of such TLS 1.3 connections were closed without a reply.
+- **Cause:** The handshake thread registered the socket with the node's loop, and only then added the listener that passes it to its port. If the loop polled
+  the socket in between, Netty saw the half-close and removed the socket from epoll. Enabling reads then failed with `ENOENT`.
+- **Fix:** The listener is added before the registration, so it runs in the same task.
+- **Cost:** None.
+- **Test:** `TlsHandshakeTest`.

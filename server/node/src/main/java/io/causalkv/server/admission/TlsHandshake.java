@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.ssl.SslContext;
@@ -107,12 +108,13 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
 
     private void registerWithNodeLoop(ChannelHandlerContext context) {
         if (channel.isOpen()) {
-            // A failed registration closes the channel.
-            nodeLoop.register(channel).addListener(result -> {
+            // A listener that is added later may run only after the loop has polled the socket. If that is half-closed,
+            // Netty has then removed it from epoll, and fails the next read. A failed registration closes the channel.
+            nodeLoop.register(new DefaultChannelPromise(channel, nodeLoop).addListener(result -> {
                 if (result.isSuccess() && channel.isOpen()) {
                     passToPort(context);
                 }
-            });
+            }));
         }
     }
 
