@@ -6,15 +6,11 @@ import io.causalkv.client.model.CausalKvException;
 import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
-import io.causalkv.core.context.Context;
-import io.causalkv.core.context.Dot;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.wire.Reply;
-import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.VersionStore.RowCursor;
-import io.causalkv.protocol.message.PurgeHold;
 import io.causalkv.protocol.message.Row;
 import io.causalkv.server.NodeContext;
 import io.causalkv.server.admin.AdminClient;
@@ -139,9 +135,11 @@ final class RetainedRowSender {
     /** Returns the failures of {@code rows}. Each attempt goes to the next member if the last had any. */
     private Map<Row, IOException> attemptWrites(List<Row> rows) {
         var failures = new LinkedHashMap<Row, IOException>();
+        int featureLevel = lostItems.map().getProperties().featureLevel();
         try (NodeConnection member = connector.apply(members.get(failureCount % members.size()))) {
-            List<CompletableFuture<Reply.Done>> replies =
-                    rows.stream().map(row -> sendRow(member, row)).toList();
+            List<CompletableFuture<Reply.Done>> replies = rows.stream()
+                    .map(row -> member.sendRequest(id -> row.toReturnedWrite(id, featureLevel), Reply.Done.class))
+                    .toList();
             for (int index = 0; index < rows.size(); index++) {
                 try {
                     AdminClient.awaitResult(replies.get(index));
@@ -180,14 +178,5 @@ final class RetainedRowSender {
 
     private static boolean isCausedByRow(IOException failure) {
         return failure.getCause() instanceof CausalKvException refusal && ROW_ERRORS.contains(refusal.getCode());
-    }
-
-    private static CompletableFuture<Reply.Done> sendRow(NodeConnection member, Row row) {
-        // A request may list only positions below its version.
-        Context dependencies = PurgeHold.RETURNED_WRITE_CONTEXT.addDots(row.residualDots().stream()
-                .filter(dot -> dot.position() < row.version().timestamp())
-                .toArray(Dot[]::new));
-        return member.sendRequest(
-                id -> new Request.Write(id, row.key(), row.value(), row.version(), dependencies), Reply.Done.class);
     }
 }

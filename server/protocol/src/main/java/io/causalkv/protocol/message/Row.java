@@ -3,6 +3,8 @@ package io.causalkv.protocol.message;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Dot;
+import io.causalkv.core.wire.Request;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,20 @@ import org.jspecify.annotations.Nullable;
 public record Row(Key key, Version version, byte @Nullable [] value, long position, List<Dot> residualDots) {
     public boolean isTombstone() {
         return value == null;
+    }
+
+    /**
+     * Returns the request that writes this row back to a shard that has lost it. The dependencies of a backdated write may
+     * be above its version. At a {@code featureLevel} without such writes, a request may list only positions below it.
+     */
+    public Request.Write toReturnedWrite(long requestId, int featureLevel) {
+        Dot[] dots = residualDots.stream()
+                .filter(dot ->
+                        featureLevel >= Request.Write.BACKDATING_FEATURE_LEVEL || dot.position() < version.timestamp())
+                .toArray(Dot[]::new);
+        boolean isBackdated = Arrays.stream(dots).anyMatch(dot -> dot.position() >= version.timestamp());
+        return new Request.Write(
+                requestId, key, value, version, PurgeHold.RETURNED_WRITE_CONTEXT.addDots(dots), isBackdated);
     }
 
     /** Returns the approximate encoded size. */
