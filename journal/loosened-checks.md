@@ -46,3 +46,27 @@ An independent reviewer (a model), who wrote none of them, judged each loosened 
 An earlier draft of the oracle ran the 2,500 seeds of `VOLUME_FAULTS` from 2000. Seed 3042 was a false alarm of that draft. Two others failed
 checks that had not changed, both after a restart of all nodes with wrong clocks and with replicas still down: 2334 [hides a write](bugs/write_hidden_at_restarted_sole_survivors.md), and 3108 refuses a scan.
 The cause of 3108 was not found, and that seed passes at 5bb1cdc9, where its execution may differ.
+
+## Tests that have lost lines since c407f588
+
+Another independent reviewer (a model) read the changes to all 72 files. Those not named here only follow a signature, move a helper or add cases.
+
+| test or oracle | verdict |
+| --- | --- |
+| `CheckedSiteSession` | **Narrowed.** It decided from the injected faults, but excused any failed read of a shard with a replica down, even with no reboot. Now only `REPLICA_BEHIND`, with a rebooted registrar and a second replica that has been down. Seed 1398 needs that for [its bug](bugs/rebooted_site_refuses_session.md), and so do writes |
+| `WriteLedger` | **Restored** as `VersionChecker`. One version on two keys was no longer detected |
+| `DiskLosses` | **Restored** for `DISK_LOSSES`, where one destroyed disk beside a remount could excuse an operator, by the product's log. No seed of 500 from 74000000 needed that. `VOLUME_FAULTS` still reads the log, to narrow an excuse that was unconditional |
+| `FrontierAdversary` | **Restored** for half of the cold starts. It had stopped passing uncreated shards, which [now count as lost](bugs/rebuilt_hosts_serve_empty_shard.md): 25 of 500 seeds did not recover. With an acceptance that excuses no write, none fails. The other half still asks the nodes which shards exist |
+| `LivenessChecker`, `RefusalClassifier` | **Narrowed.** A refused write was excused until any start position that the product chose; now for at most 1 s |
+| `ShardLossTest` | **Restored.** The move of all volumes had come to need an operator with no known issue; it is an expected failure now. Wiped disks with intact hosts again meet clocks that are an hour behind |
+| `ClientTest` | **Restored.** Nothing showed that the builder's operation limit refuses anything. The test of direct memory has the same fault and requires more |
+| `SiteSessionTest` | As strict: the power loss of a whole site has its original assertions, beside the kill. `takeVolumeBackup` is the former `takeBackup` |
+| `FenceTest`, `CompoundFaultTest`, `UnloggedCommitTest` | As strict: the originals run at feature level 2, and level 3 is added. There a fenced write may return only at a new position |
+| `LossChecker`, `Simulation`, `Workload` | Stricter: purged deletes are probed, and fewer losses excused. One seed in 7 keeps cluster time over a restart, as real nodes do, and 70% of old disks are images, which are harder to detect |
+| `SeedTest` | As strict: the old seeds and assertions stay. Its new run of `HIDDEN_ROLLBACK` tolerates any hidden write or refusal, which is wider than [the bug](bugs/write_above_cap_stays_hidden.md) |
+| `StreamGapTest`, `DistantHashTest` | As strict: a helper moved |
+| `ModelCluster` | As strict: each shard must stay writable, where a mean could hide one |
+| `RoutingTest`, `ControlPlaneTest`, `ProtocolNodeTest`, `BackupDirectoryTest`, `LogRecoveryTest`, `RegressionTest` | Kept: each follows an intended change, such as one tick for a map before `UNKNOWN_HOME`, or removes a race of the test |
+| b7b50a1e, `AbandonedWriteTest` | As strict. Its delay fell from 600 to 400 ms, but a stall now begins the failure earlier. With the wait for a capped replica disabled, it failed 3 of 3 runs, and its former schedule 2 of 3. With that wait, both passed 3 of 3 |
+
+[Guarantees](../docs/guarantees.md) had qualified four promises, and presented new shortfalls as limits. The promises have their wording again, and the shortfalls are open bugs in the README.
