@@ -16,9 +16,17 @@
 
 Without a reboot it is [detected](w2_old_disk_merged_token.md#what-the-evidence-detects), and the loss is reported (`MachineImageTest.reportsALossIfOneHolderIsWipedAndTheOtherIsRestoredWithoutAReboot`).
 
-With a reboot it is open. Both copies of the write are gone, and the nodes have the same state and inputs as after a power loss in which one disk failed. Only the writer's token differs. No code was tried for either option:
+With a reboot it is open. Both copies of the write are gone, and the nodes have the same state and inputs as after a power loss in which one disk failed. Only the writer's token differs. There are two options:
 
 | option | cost |
 | --- | --- |
 | count the rebooted replica as a second lost copy | Exact. But whenever a peer reboots while a disk is replaced, or a dead node is removed after a power loss, the shard refuses all reads until `accept-loss` |
 | keep the skipped positions in the gap table for good, and refuse the tokens that name them | Refuses nobody else, but misses merged tokens. Open ranges now hold back purges, topology changes, the cache and the site's session, so it needs a new kind of range |
+
+The second was built, and not adopted. The gap table kept the last 16 ranges that an origin had skipped while a member had no data, and a token with a dot or limit in one got `DATA_LOST`.
+The script no longer reproduced (1 run). But seed 1071, one of 300 of `VOLUME_FAULTS`, then refused a session after the recovery, and all 8 cases of a scripted simulator test got a value instead of a refusal. Neither was traced.
+
+Two variants were compared on paper only:
+
+- Count the rebooted replica only if the third member had stopped earlier. That misses an image from the moment of that stop, and a shutdown of one node after another, with one failed disk, would need `accept-loss`.
+- Refuse a token only if its stamp precedes the range, since truncated frontiers have limits inside a closed one. It also needs a range for the wiped member's stream, and a new format of the gap table.
