@@ -106,6 +106,18 @@ class ForcedRemovalTest {
             await().atMost(TIMEOUT)
                     .until(() -> Files.readString(Path.of(returning.logFile()))
                             .contains("event=" + event + " shard=" + shard.id() + " " + detail));
+            if (damagedNode == DamagedNode.RETURNING) {
+                // The first process has repaired the table, so the next one finds no damage.
+                cluster.stopNode(returning.id());
+                Path logFile = Path.of(returning.logFile());
+                int logLength = Files.readString(logFile).length();
+                cluster.startNode(returning.id());
+                String laterLog = await().atMost(TIMEOUT)
+                        .until(
+                                () -> Files.readString(logFile).substring(logLength),
+                                log -> log.contains("_returned shard=" + shard.id() + " "));
+                assertThat(laterLog).doesNotContain("event=lost_writes_returned");
+            }
             runSuccessfully(cluster, "accept-loss", "--all");
             assertThat(session.getValues(keys))
                     .extracting(ReadResult::getText)

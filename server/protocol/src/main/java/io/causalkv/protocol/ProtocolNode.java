@@ -493,9 +493,9 @@ public final class ProtocolNode {
         return node.host().store().openSortedCursor(getMap().getLocators(id -> id == shardId));
     }
 
-    /** Returns whether the store has dropped damaged blocks since this start, also of a shard that the node has left. */
-    public boolean hasFoundDamage() {
-        return node.state().getDamageCount() > 0;
+    /** Returns whether this node was removed as dead, and the rows that it kept may lack a write that it acknowledged. */
+    public boolean mayLackRetainedRows() {
+        return node.state().mayLackRetainedRows();
     }
 
     public PurgeHolds getPurgeHolds() {

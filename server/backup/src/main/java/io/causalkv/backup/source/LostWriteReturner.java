@@ -98,7 +98,11 @@ final class LostWriteReturner {
                 OptionalLong newestTimestamp = sender.findMaxTimestamp();
                 if (newestTimestamp.isEmpty()) {
                     returnedExtents.put(extent.shardId(), extent);
-                    LOGGER.info("event=no_rows_to_return shard={}", extent.shardId());
+                    if (mayLackRows()) {
+                        unloggedRowCounts.put(extent.shardId(), 0L);
+                    } else {
+                        LOGGER.info("event=no_rows_to_return shard={}", extent.shardId());
+                    }
                     continue;
                 }
                 sendersByExtent.put(extent, sender);
@@ -148,17 +152,17 @@ final class LostWriteReturner {
 
     /** Operators accept the loss after this event, so it waits until the extent can no longer grow. */
     private void logCompleteReturns(List<Report> reports) throws IOException {
-        boolean isDamaged = AdminClient.awaitResult(node.queryProtocol(ProtocolNode::hasFoundDamage));
+        boolean mayLackRows = mayLackRows();
         for (int shardId : List.copyOf(unloggedRowCounts.keySet())) {
             if (!reports.isEmpty()
                     && reports.stream()
                             .noneMatch(report ->
                                     report.status().findCopyingShardIds().contains(shardId))) {
                 Long rowCount = unloggedRowCounts.remove(shardId);
-                if (isDamaged) {
+                if (mayLackRows) {
                     LOGGER.warn(
-                            "event=lost_writes_not_returned shard={} cause=\"the store has damaged blocks; {} intact"
-                                    + " rows were written\"",
+                            "event=lost_writes_not_returned shard={} cause=\"the store has damaged or missing data;"
+                                    + " {} intact rows were written\"",
                             shardId,
                             rowCount);
                 } else {
@@ -166,6 +170,10 @@ final class LostWriteReturner {
                 }
             }
         }
+    }
+
+    private boolean mayLackRows() throws IOException {
+        return AdminClient.awaitResult(node.queryProtocol(ProtocolNode::mayLackRetainedRows));
     }
 
     /** Returns a hold up to {@code maxTimestamp}, or none for 0. It reuses that of a failed attempt, and cancels any other. */

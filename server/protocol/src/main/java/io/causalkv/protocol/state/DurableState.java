@@ -84,6 +84,8 @@ public final class DurableState {
     private final List<LogRecord.StoreDamaged> unloggedDamage = new ArrayList<>();
 
     private long damageCount;
+    /** A node that was removed as dead has no replica that could record its missing ranges. */
+    private boolean mayLackRetainedRows;
 
     public DurableState(int nodeId, ClusterMap initialMap, ProtocolConfig config, VersionStore store) {
         this.nodeId = nodeId;
@@ -303,6 +305,10 @@ public final class DurableState {
         return damageCount;
     }
 
+    public boolean mayLackRetainedRows() {
+        return mayLackRetainedRows;
+    }
+
     /** Applies {@code damage} before it is durable, which only makes the node refuse more. */
     public void anticipateDamage(LogRecord.StoreDamaged damage) {
         damageCount++;
@@ -324,6 +330,7 @@ public final class DurableState {
     }
 
     private void resetReplayedState() {
+        mayLackRetainedRows |= !mayDeleteCopies(map);
         pastsBySiteId.clear();
         receivedEntries.values().forEach(salvage::retainWrites);
         receivedEntries.clear();
@@ -469,6 +476,9 @@ public final class DurableState {
         var records = new ArrayList<LogRecord>();
         records.add(new PeerMessage.MapUpdate(map));
         records.add(diskHistory);
+        if (mayLackRetainedRows) {
+            records.add(new LogRecord.StoreDamaged(LocatorRanges.EMPTY, 0));
+        }
         if (!gaps.isEmpty()) {
             records.add(new LogRecord.GapsAdvanced(gaps.listOriginGaps()));
             records.addAll(unseenGaps.listRecords());
@@ -538,6 +548,7 @@ public final class DurableState {
     }
 
     private void applyDamage(LogRecord.StoreDamaged damage) {
+        mayLackRetainedRows |= !mayDeleteCopies(map);
         for (Replica replica : replicas) {
             replica.getMissingData()
                     .addMissingRanges(
@@ -612,6 +623,10 @@ public final class DurableState {
         if (mapLogged && newMap.getEpoch() <= map.getEpoch()) {
             return;
         }
+        mayLackRetainedRows = !mayDeleteCopies(newMap)
+                && (mayLackRetainedRows
+                        || salvage.isActive()
+                        || replicas.stream().anyMatch(DurableState::mayLackOwnWrites));
         var successors = new @Nullable Replica[newMap.getShards().size()];
         var discardedShardIds = new BitSet();
         var keptShardIds = new BitSet();
@@ -663,6 +678,13 @@ public final class DurableState {
         Context epochOnly = Context.of(newMap.getEpoch(), 0);
         raiseFrontiers(epochOnly, epochOnly);
         salvage.handleReplicasChanged();
+    }
+
+    /** Returns whether {@code replica} may lack a write that it has acknowledged. Rows that a catch-up has deferred are no such writes. */
+    private static boolean mayLackOwnWrites(Replica replica) {
+        return (replica.getSelf().hasStream() && replica.getPhase().mayLackAcknowledgedWrites())
+                || replica.getMissingParts().stream()
+                        .anyMatch(part -> part.floors().isEmpty());
     }
 
     /** The {@link DeletionRule} proves nothing about the writes that the other members gave up with a dead node. */
