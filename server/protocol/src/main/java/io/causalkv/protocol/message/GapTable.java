@@ -20,7 +20,7 @@ public final class GapTable {
      * The positions above {@code start} and below {@code end} in the origin's stream of one shard.
      *
      * @param maxLimit see {@link StreamGap}
-     * @param rolledBack whether a node had a frontier with an unverified limit when it learned of the gap. That proves the
+     * @param rolledBack whether a node had a frontier with a limit above {@code maxLimit} when it learned of the gap. That proves the
      *     old disk, and the node's rows may depend on the lost writes
      */
     public record Range(int shardId, long start, long maxLimit, long end, boolean rolledBack) {
@@ -51,13 +51,19 @@ public final class GapTable {
      * @param openRanges the other gaps, in ascending order
      */
     public record OriginGaps(int origin, long closedThrough, List<Range> openRanges) {
-        /** Returns these gaps as a node must record them whose frontier has {@code limit} for the origin. */
-        public OriginGaps markRollbacks(long limit) {
+        /**
+         * Returns these gaps as a node must record them whose frontier has {@code limit} for the origin, and whose table is {@code
+         * known}. A frontier that has passed a gap without knowing it is from a lost period whose time was reused.
+         */
+        public OriginGaps markRollbacks(long limit, GapTable known) {
             return new OriginGaps(
                     origin,
                     closedThrough,
                     openRanges.stream()
                             .map(range -> range.isUnverified(limit)
+                                            || (range.maxLimit < range.end
+                                                    && range.end <= limit
+                                                    && !known.knowsGap(origin, range.end))
                                     ? new Range(range.shardId, range.start, range.maxLimit, range.end, true)
                                     : range)
                             .toList());

@@ -105,7 +105,9 @@ public final class UnverifiedLimits {
         return ranges.stream()
                 .anyMatch(entry -> entry.origin == shardDot.origin()
                         && entry.range.shardId() == shardDot.getShardId()
-                        && entry.range.end() <= shardDot.position()
+                        && (entry.range.end() <= shardDot.position()
+                                || (entry.range.rolledBack()
+                                        && entry.range.toShardDot(entry.origin).equals(shardDot)))
                         && entry.range.mayEndBelowLostWrites(timeOriginMicros));
     }
 
@@ -147,12 +149,15 @@ public final class UnverifiedLimits {
         return frontier.truncateAt(position);
     }
 
-    /** Returns {@code frontier} with each unverified limit lowered to the {@code maxLimit} of its gap. */
+    /**
+     * Returns {@code frontier} with each unverified limit lowered to the {@code maxLimit} of its gap. A limit in a rolled-back gap
+     * stays, because it gives the readers of rows from the lost period their shard dot.
+     */
     public Context lowerFrontier(Context frontier) {
         Context lowered = frontier;
         for (int index = ranges.size() - 1; index >= 0; index--) {
             OriginRange entry = ranges.get(index);
-            if (entry.range.isUnverified(lowered.getLimit(entry.origin))) {
+            if (!entry.range.rolledBack() && entry.range.isUnverified(lowered.getLimit(entry.origin))) {
                 var caps = new ArrayList<>(lowered.getCaps());
                 caps.add(new Cap(entry.range.maxLimit(), NodeSet.of(entry.origin)));
                 lowered = Context.of(lowered.getEpoch(), lowered.getTimestamp(), caps);

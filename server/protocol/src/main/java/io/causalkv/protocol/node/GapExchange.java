@@ -51,7 +51,7 @@ public final class GapExchange {
                 ? additions
                 : additions.stream()
                         .filter(gaps -> !table.includesGaps(gaps))
-                        .map(gaps -> gaps.markRollbacks(state.getFrontier().getLimit(gaps.origin())))
+                        .map(gaps -> gaps.markRollbacks(state.getFrontier().getLimit(gaps.origin()), table))
                         .toList();
         if (!changes.isEmpty()) {
             table = table.uniteWith(changes);

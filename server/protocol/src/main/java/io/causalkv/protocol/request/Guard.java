@@ -150,10 +150,10 @@ final class Guard {
                 && dot.position() <= replica.getReadablePosition(stream);
     }
 
-    /** An offer after the dot's position has its writes, even if another shard keeps the origin's gaps in the table. */
+    /** A copied offer from after the dot's position has its writes, even if another shard keeps the origin's gaps in the table. */
     private static boolean mayAwaitOffer(DurableState state, Replica replica, Dot dot) {
         return dot.isShardDot()
-                && replica.getLoss().offeredAtMicros() <= dot.position()
+                && (replica.getLoss().offeredAtMicros() <= dot.position() || !replica.hasAllRows())
                 && state.getGaps().getUnverifiedLimits().mayAwaitOffer(dot, state.getTimeOriginMicros());
     }
 

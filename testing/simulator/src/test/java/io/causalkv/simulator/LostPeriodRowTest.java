@@ -1,0 +1,95 @@
+package io.causalkv.simulator;
+
+import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.core.Key;
+import io.causalkv.core.Version;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.simulator.scenario.Fault;
+import io.causalkv.simulator.scenario.Fault.NodeAction;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Node 0 reboots from an image, with clocks that are 20 s behind. Only node 1 has the message of that period, in shard 0. Node 3
+ * returns with the row of a later edit, in shard 1.
+ */
+class LostPeriodRowTest {
+    private static final ClusterMap MAP = ScriptedCluster.createMap(List.of(List.of(0, 1, 2), List.of(3, 1, 2)));
+    private static final Key MESSAGE = ScriptedCluster.getKeys(0).getFirst();
+    private static final Key EDIT = ScriptedCluster.getKeys(1).getFirst();
+
+    private final ScriptedCluster cluster = ScriptedCluster.startCluster(MAP, ProtocolConfig.DEFAULT);
+    private final ScriptedCluster.Session writer = cluster.openSession(0);
+    private Version message;
+    private Version edit;
+
+    /** With {@code isHolderFenced}, node 1 is down when the image is taken. */
+    @ParameterizedTest
+    @CsvSource({"false,8", "true,8", "false,30", "true,30"})
+    void refusesTheMessageToAReaderOfTheEditUntilItsHolderReturns(boolean isHolderFenced, int editDownSeconds) {
+        restartFromImage(isHolderFenced, editDownSeconds);
+        cluster.runFor(editDownSeconds * SECOND);
+
+        assertThat(collectMessageVersions((70 - editDownSeconds) * SECOND)).containsExactly(message);
+    }
+
+    /** Returns as nodes 0 and 2 start. Node 1 returns 44 s later. */
+    private void restartFromImage(boolean isHolderFenced, int editDownSeconds) {
+        writer.putValue(MESSAGE);
+        writer.putValue(EDIT);
+        cluster.runFor(2 * SECOND);
+        if (isHolderFenced) {
+            cluster.injectFault(NodeAction.KILL, 6100 * MILLISECOND, 1);
+        }
+        cluster.runFor(6 * SECOND);
+        List.of(2, 4, 5).forEach(nodeId -> cluster.getNode(nodeId).cutPower());
+        cluster.getNode(0).takeBackup();
+        cluster.runFor(16 * SECOND);
+        message = writer.putValue(MESSAGE);
+        cluster.runFor(2 * SECOND);
+        writer.moveToSite(3);
+        edit = writer.putValue(EDIT);
+        cluster.runFor(2 * SECOND);
+
+        cluster.injectFault(new Fault.ClockSkew(-20 * SECOND), 300 * SECOND, 0, 2, 4, 5);
+        cluster.injectFault(NodeAction.KILL, 45 * SECOND, 1);
+        cluster.injectFault(NodeAction.KILL, editDownSeconds * SECOND, 3);
+        cluster.injectFault(NodeAction.OLD_DISK, SECOND, 0);
+        cluster.runFor(SECOND);
+        List.of(2, 4, 5).forEach(nodeId -> cluster.getNode(nodeId).startNode());
+    }
+
+    /** Returns the versions of the message that new sessions get for {@code durationMicros}, after they have read the edit. */
+    private Set<Version> collectMessageVersions(long durationMicros) {
+        var answeredVersions = new HashSet<Version>();
+        long endMicros = cluster.getCluster().getTrueTimeMicros() + durationMicros;
+        while (cluster.getCluster().getTrueTimeMicros() < endMicros) {
+            for (int editNodeId : List.of(2, 3)) {
+                if (sendGet(editNodeId, EDIT, Context.EMPTY) instanceof Reply.Value read
+                        && edit.equals(read.version())) {
+                    for (int nodeId : List.of(0, 2)) {
+                        if (sendGet(nodeId, MESSAGE, read.context()) instanceof Reply.Value value) {
+                            answeredVersions.add(value.version());
+                        }
+                    }
+                }
+            }
+            cluster.runFor(10 * MILLISECOND);
+        }
+        return answeredVersions;
+    }
+
+    private Reply sendGet(int nodeId, Key key, Context context) {
+        return cluster.sendGet(nodeId, key, context, Request.ReadMode.LATEST);
+    }
+}
