@@ -47,6 +47,14 @@ class CausalKvCommandTest {
     }
 
     @Test
+    void refusesADirectoryAsAnInputFile() {
+        CommandResult result = runCommand("token", "decode", "--token-file", directory.toString());
+
+        assertThat(result.exitStatus()).isEqualTo(ExitStatus.BAD_INPUT);
+        assertThat(result.errors()).contains(directory + " is a directory");
+    }
+
+    @Test
     void failsIfItsOutputCannotBeWritten() {
         var closedOutput = new PrintWriter(new StringWriter());
         closedOutput.close();

@@ -77,7 +77,7 @@ public final class Sockets {
                             address.getHostString(),
                             address.getPort(),
                             protocolName,
-                            cause.getMessage()),
+                            address.isUnresolved() ? "the address cannot be resolved" : cause.getMessage()),
                     cause);
         }
         return bound.channel();

@@ -58,6 +58,9 @@ public record NodeConfig(
 
     /** Reads {@link #clusterMapFile}, which must contain this node. */
     public ClusterMap readInitialMap() throws IOException {
+        if (Files.isDirectory(clusterMapFile)) {
+            throw new IllegalArgumentException("cluster_map_file %s is a directory".formatted(clusterMapFile));
+        }
         ClusterMap map;
         try {
             map = ClusterMapCodec.fromBytes(Files.readAllBytes(clusterMapFile));

@@ -64,12 +64,16 @@ public final class NodeConfigFile {
     }
 
     /** Checks the paths of a valid {@code file} against this host. Throws an {@link IllegalArgumentException} with the line of a wrong one. */
-    public static void checkPaths(Path file) {
+    public static void checkPaths(Path file) throws IOException {
         YamlMapping root = readRoot(file);
         YamlValue dataDirectory = root.getValue("data_directory");
         for (Path path = parsePath(file, dataDirectory); path != null; path = path.getParent()) {
             if (Files.exists(path) && !Files.isDirectory(path)) {
                 throw dataDirectory.createError(path + " is not a directory");
+            } else if (Files.isSymbolicLink(path) && !Files.exists(path)) {
+                // Not bad input, so that a supervisor restarts the node until the volume is mounted.
+                throw new IOException("data_directory: the target %s of the symbolic link %s does not exist"
+                        .formatted(Files.readSymbolicLink(path), path));
             }
         }
         root.findValue("security_directory").ifPresent(value -> {

@@ -116,6 +116,25 @@ class NodeConfigFileTest {
     }
 
     @Test
+    void namesTheMissingTargetOfADataDirectoryLink() throws IOException {
+        Files.createSymbolicLink(directory.resolve("link"), Path.of("unmounted"));
+        Path file = Files.writeString(directory.resolve("node.yaml"), "data_directory: link/data");
+
+        assertThatThrownBy(() -> NodeConfigFile.checkPaths(file))
+                .isInstanceOf(IOException.class)
+                .hasMessageContainingAll("data_directory", "unmounted", "does not exist");
+    }
+
+    @Test
+    void refusesADirectoryAsTheClusterMapFile() throws IOException {
+        NodeConfig config = parseText("node_id: 0\ndata_directory: data\ncluster_map_file: .");
+
+        assertThatThrownBy(config::readInitialMap)
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContainingAll("cluster_map_file", "is a directory");
+    }
+
+    @Test
     void acceptsAnIpv6ListenAddress() throws IOException {
         assertThat(parseText(REQUIRED_KEYS + "listen_address: '::1'").listenAddress())
                 .isEqualTo("::1");

@@ -9,8 +9,11 @@ import java.nio.file.Path;
 public final class TextFile {
     private TextFile() {}
 
-    /** Returns the text without a byte order mark. Throws an {@link IllegalArgumentException} that names {@code file} if it is not UTF-8. */
+    /** Returns the text without a byte order mark. Throws an {@link IllegalArgumentException} that names {@code file} if it is a directory or not UTF-8. */
     public static String readText(Path file) throws IOException {
+        if (Files.isDirectory(file)) {
+            throw new IllegalArgumentException(file + " is a directory, not a file");
+        }
         return Utf8.decodeText("file " + file, Files.readAllBytes(file)).replaceFirst("\\A\uFEFF", "");
     }
 }
