@@ -82,6 +82,9 @@ final class ClientPresence {
     /** Whether the contact time is the start of a pause that most clients do not wait for, and that the connection has seen. */
     private boolean afterLongPause;
 
+    /** When the kernel received the last data of the input, which a paused node reads much later. */
+    private long lastReceiptNanos = NONE;
+
     private long firstRefusalNanos = NONE;
     private boolean inputEnded;
     private boolean closed;
@@ -139,6 +142,11 @@ final class ClientPresence {
         inputEnded = true;
         Pause pause = pauseFinder.get();
         limitContactTime(pause == null ? clock.getAsLong() : pause.startNanos());
+    }
+
+    /** Records that the input has ended, and that the kernel received the last of its data {@code ageNanos} ago. */
+    void recordInputAge(long ageNanos) {
+        lastReceiptNanos = Math.min(lastReceiptNanos, clock.getAsLong() - ageNanos);
     }
 
     void recordClose() {
@@ -257,7 +265,7 @@ final class ClientPresence {
     long limitVersionTime(long nowMicros) {
         detectPause();
         if (contactNanos != NONE && contactMicros == NONE && nowMicros > 0) {
-            contactMicros = nowMicros - (clock.getAsLong() - contactNanos) / 1000;
+            contactMicros = toClusterTime(contactNanos, nowMicros);
             ownVersions = new HashSet<>(ownVersions);
             ownVersions.removeIf(version -> version.timestamp() <= contactMicros);
         }
@@ -278,9 +286,13 @@ final class ClientPresence {
         return inputNanos - contactNanos < RECENT_CONTACT_NANOS ? 0 : computeArrivalTime(inputNanos, nowMicros);
     }
 
-    /** Returns {@code inputNanos} as cluster time, or 0 if a write can no longer be acknowledged. */
+    /** Returns the cluster time by which a command read by {@code inputNanos} had arrived, or 0 if it can no longer be acknowledged. */
     long computeArrivalTime(long inputNanos, long nowMicros) {
-        return closed ? 0 : nowMicros - (clock.getAsLong() - inputNanos) / 1000;
+        return closed ? 0 : toClusterTime(Math.min(inputNanos, lastReceiptNanos), nowMicros);
+    }
+
+    long toClusterTime(long timeNanos, long nowMicros) {
+        return nowMicros - (clock.getAsLong() - timeNanos) / 1000;
     }
 
     /** Returns the function from cluster time to the version time of a write that was read by {@code inputNanos}. */

@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,17 @@ final class ClientState {
         }
         EpollTcpInfo info = socket.tcpInfo();
         return info.state() == TCP_ESTABLISHED && info.unacked() == 0;
+    }
+
+    /** After a pause, only the kernel's times order the commands of this connection and those at other paused nodes. */
+    void recordEndOfInput(Channel channel) {
+        presence.recordEndOfInput();
+        if (server.getScheduler().findRecentPause() != null
+                && channel instanceof EpollSocketChannel socket
+                && socket.isOpen()) {
+            presence.recordInputAge(
+                    TimeUnit.MILLISECONDS.toNanos(socket.tcpInfo().lastDataRecv()));
+        }
     }
 
     /** Restores the state of a new connection. */

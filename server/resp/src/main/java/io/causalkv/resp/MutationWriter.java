@@ -133,12 +133,15 @@ final class MutationWriter {
         } else if (!presence.mayHaveLeft()
                 || presence.canDateWrite(Math.max(sessionFloor, minMicros), inputNanos, nowMicros)) {
             sendWrites(sessionFloor);
-        } else if (floor < contactMicros + VERSION_RANGE_MICROS) {
+        } else if (minMicros == 0 && floor < contactMicros + VERSION_RANGE_MICROS) {
             maxCheckedTimestamp = contactMicros + VERSION_RANGE_MICROS;
             checkKeys(Context.EMPTY);
         } else {
             maxCheckedTimestamp = floor + VERSION_RANGE_MICROS;
-            long minTimestamp = maxCheckedTimestamp + computeTransitMicros();
+            // An abandoned write from before the arrival may have a version up to the time when another paused node
+            // read it.
+            long readMicros = minMicros == 0 ? 0 : presence.toClusterTime(inputNanos, nowMicros);
+            long minTimestamp = Math.max(maxCheckedTimestamp, readMicros) + computeTransitMicros();
             execution.queryProtocol(
                     protocol -> {
                         Context frontier = protocol.findCoveringFrontier(Context.EMPTY, minTimestamp);

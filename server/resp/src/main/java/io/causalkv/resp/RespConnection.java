@@ -139,7 +139,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter
     }
 
     private void handleEndOfInput() {
-        client.getPresence().recordEndOfInput();
+        client.recordEndOfInput(channel);
         input.endInput();
         scheduleTurn();
     }

@@ -2,9 +2,11 @@ package io.causalkv.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.cluster.ClusterOptions;
 import io.causalkv.cluster.Fault;
 import io.causalkv.cluster.FaultAction;
 import io.causalkv.cluster.LocalCluster;
+import io.causalkv.cluster.NodeInfo;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -200,6 +202,56 @@ class AbandonedWriteTest {
             Thread.sleep(2000);
             for (String key : acknowledgedKeys) {
                 assertThat(TestClusters.runUntilSuccess(port, "GET " + key))
+                        .as(key)
+                        .isEqualTo("current");
+            }
+        }
+    }
+
+    /** Both nodes have abandoned and later writes, and read the keys before either has sent one. */
+    @Test
+    void losesToAHalfClosedLaterWriteAtAnotherPausedNode() throws Exception {
+        ClusterOptions options = TestClusters.createSmallOptions(TOPOLOGY).setNodesPerSite(2);
+        try (LocalCluster cluster = LocalCluster.startTemporary(options)) {
+            List<NodeInfo> nodes = TestClusters.listNodes(cluster, "a");
+            List<Fault> pause = List.of(Fault.of(FaultAction.PAUSE, "site:a"));
+            var clients = new ArrayList<RawClient>();
+            var acknowledgedKeys = new ArrayList<String>();
+            for (NodeInfo node : nodes) {
+                TestClusters.runUntilSuccess(node.respPort(), "MSET" + formatKeys(" %s initial"));
+            }
+            try {
+                for (int index = 0; index < 2 * CLIENT_PAIR_COUNT; index++) {
+                    clients.add(new RawClient(
+                            nodes.get((index + index / CLIENT_PAIR_COUNT) % 2).respPort()));
+                    clients.getLast().runCommand("PING");
+                }
+                cluster.injectFaults(pause);
+                for (int index = 0; index < clients.size(); index++) {
+                    if (index % CLIENT_PAIR_COUNT == 0) {
+                        // Exceeds the difference between the nodes' clocks.
+                        Thread.sleep(300);
+                    }
+                    String value = index < CLIENT_PAIR_COUNT ? " abandoned" : " current";
+                    clients.get(index).sendText("SET key" + index % CLIENT_PAIR_COUNT + value + "\r\n");
+                    clients.get(index).shutdownOutput();
+                }
+                cluster.healFaults(pause);
+                for (int index = 0; index < clients.size(); index++) {
+                    if (clients.get(index).readReply().equals("+OK") && index >= CLIENT_PAIR_COUNT) {
+                        acknowledgedKeys.add("key" + index % CLIENT_PAIR_COUNT);
+                    }
+                }
+            } finally {
+                for (RawClient client : clients) {
+                    client.close();
+                }
+            }
+
+            // Exceeds the delay of the frontier, after which a read shows the highest version.
+            Thread.sleep(2000);
+            for (String key : acknowledgedKeys) {
+                assertThat(TestClusters.runUntilSuccess(nodes.getFirst().respPort(), "GET " + key))
                         .as(key)
                         .isEqualTo("current");
             }
