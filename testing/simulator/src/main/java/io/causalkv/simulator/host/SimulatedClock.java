@@ -12,6 +12,7 @@ public final class SimulatedClock implements HostClock {
     private final Environment environment;
     private long wallOffsetMicros;
     private long monotonicOffsetMicros;
+    private double monotonicRate = 1;
 
     SimulatedClock(Environment environment, long maxOffsetMicros) {
         this.environment = environment;
@@ -20,7 +21,7 @@ public final class SimulatedClock implements HostClock {
 
     @Override
     public long getMonotonicMicros() {
-        return environment.getNowMicros() + monotonicOffsetMicros;
+        return (long) (environment.getNowMicros() * monotonicRate) + monotonicOffsetMicros;
     }
 
     @Override
@@ -32,10 +33,17 @@ public final class SimulatedClock implements HostClock {
         wallOffsetMicros += deltaMicros;
     }
 
+    /** Sets the ratio of the monotonic clock's rate to the true one, without a step. At {@code rate=0} the clock stops. */
+    public void setMonotonicRate(double rate) {
+        long previousMicros = getMonotonicMicros();
+        monotonicRate = rate;
+        monotonicOffsetMicros += previousMicros - getMonotonicMicros();
+    }
+
     /** Restarts the monotonic clock at zero or at an arbitrary value. */
     void resetMonotonicClock() {
         long originMicros =
                 environment.random().nextBoolean() ? 0 : environment.random().nextLong(1L << 44);
-        monotonicOffsetMicros = originMicros - environment.getNowMicros();
+        monotonicOffsetMicros += originMicros - getMonotonicMicros();
     }
 }
