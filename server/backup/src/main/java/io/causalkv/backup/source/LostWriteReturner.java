@@ -46,6 +46,8 @@ final class LostWriteReturner {
     private final Map<Integer, LossExtent> returnedExtents = new HashMap<>();
     /** By shard id, the number of returned rows that have not been logged yet. */
     private final Map<Integer, Long> unloggedRowCounts = new TreeMap<>();
+    /** By shard id, the lost ranges for which this node's rows are too old. */
+    private final Map<Integer, LocatorRanges> skippedRangesByShardId = new HashMap<>();
 
     private record Report(ClusterMap map, List<LossExtent> extents, NodeStatus status) {}
 
@@ -90,8 +92,10 @@ final class LostWriteReturner {
             var sendersByExtent = new LinkedHashMap<LossExtent, RetainedRowSender>();
             long maxTimestamp = 0;
             for (LossExtent extent : selectOpenLosses(map, reports)) {
-                var lostItems =
-                        new LostItems(map, Map.of(extent.shardId(), limitToOwnRows(extent)), members::fetchEntries);
+                LossExtent ownExtent = limitToOwnRows(extent);
+                skippedRangesByShardId.put(
+                        extent.shardId(), extent.lostRanges().subtractRanges(ownExtent.lostRanges()));
+                var lostItems = new LostItems(map, Map.of(extent.shardId(), ownExtent), members::fetchEntries);
                 lostItems.checkImports(holds.listHolds());
                 var sender = new RetainedRowSender(node, lostItems, extent.shardId(), this::connectToNode);
                 // Removed nodes that did not know it may have acknowledged writes after the end of the loss.
@@ -165,6 +169,14 @@ final class LostWriteReturner {
                                     + " {} intact rows were written\"",
                             shardId,
                             rowCount);
+                } else if (!skippedRangesByShardId
+                        .getOrDefault(shardId, LocatorRanges.EMPTY)
+                        .isEmpty()) {
+                    LOGGER.warn(
+                            "event=lost_writes_not_returned shard={} cause=\"the node's frontier is below the purge"
+                                    + " horizon, so it fills no damaged range; {} other rows were written\"",
+                            shardId,
+                            rowCount);
                 } else {
                     LOGGER.info("event=lost_writes_returned shard={} rows={}", shardId, rowCount);
                 }
@@ -214,7 +226,7 @@ final class LostWriteReturner {
                 .forEach(extent -> extentsByShardId.merge(extent.shardId(), extent, LossExtent::uniteWith)));
         return extentsByShardId.values().stream()
                 .filter(extent -> extent.shardId() < map.getShards().size()
-                        && extent.endPosition() > 0
+                        && (extent.endPosition() > 0 || !extent.lostRanges().isEmpty())
                         && !isReturned(extent)
                         && !isParticipant(map.getShards().get(extent.shardId())))
                 .toList();
