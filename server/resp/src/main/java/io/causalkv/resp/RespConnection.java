@@ -79,6 +79,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter
     private long restrictedSinceNanos = NEVER;
     private long incompleteSinceNanos = NEVER;
     private long unsentSinceNanos = NEVER;
+    private long lastReceiveNanos;
     private long lastStartNanos;
     private long sessionBytes;
 
@@ -101,6 +102,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter
             @Override
             public void channelRead(ChannelHandlerContext first, Object message) {
                 socketReadCount++;
+                lastReceiveNanos = scheduler.readTime();
                 first.fireChannelRead(message);
             }
         });
@@ -218,10 +220,12 @@ final class RespConnection extends ChannelInboundHandlerAdapter
         restrictedSinceNanos = isRestricted() ? Math.min(restrictedSinceNanos, nowNanos) : NEVER;
         // While the connection waits for its turn, the rest of the command may already have arrived.
         long awaitedSinceNanos = wait == Wait.INPUT ? incompleteSinceNanos : NEVER;
-        long stalledSinceNanos = Math.min(restrictedSinceNanos, Math.min(awaitedSinceNanos, unsentSinceNanos));
-        if (nowNanos - stalledSinceNanos > timeoutNanos && channel.isOpen()) {
+        long stalledSinceNanos = Math.min(Math.max(awaitedSinceNanos, lastReceiveNanos), unsentSinceNanos);
+        boolean isOverdue =
+                nowNanos - Math.min(restrictedSinceNanos, awaitedSinceNanos) > memory.getStallTimeoutNanos();
+        if ((isOverdue || nowNanos - stalledSinceNanos > timeoutNanos) && channel.isOpen()) {
             scheduler.addCount(Counter.STALLED_CONNECTIONS, 1);
-            if (stalledSinceNanos == unsentSinceNanos && client.isAuthenticated()) {
+            if (nowNanos - unsentSinceNanos > timeoutNanos && client.isAuthenticated()) {
                 LOGGER.warn(
                         "event=resp_replies_unread remote={} unsent_bytes={} waiting_input_bytes={} timeout_ms={}",
                         channel.remoteAddress(),

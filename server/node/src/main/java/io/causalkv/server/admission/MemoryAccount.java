@@ -24,7 +24,10 @@ public final class MemoryAccount {
 
     /** A connection that can hold memory. */
     public interface Holder {
-        /** Closes the connection if its client has made no progress for {@code timeoutNanos}. */
+        /**
+         * Closes the connection if its client has made no progress for {@code timeoutNanos}, or has left a request
+         * incomplete for {@link #getStallTimeoutNanos}.
+         */
         void closeIfStalled(long timeoutNanos);
     }
 
@@ -69,6 +72,11 @@ public final class MemoryAccount {
 
     public long getLimitBytes() {
         return limitBytes;
+    }
+
+    /** Returns the time that a client has for a whole request, however short of memory the node is. */
+    public long getStallTimeoutNanos() {
+        return stallTimeoutNanos;
     }
 
     public long getUsedBytes() {

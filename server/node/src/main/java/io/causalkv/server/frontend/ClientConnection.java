@@ -62,6 +62,7 @@ final class ClientConnection
     private boolean blockedByOutput;
     private boolean closed;
     private long lastUnblockNanos;
+    private long lastReceiveNanos;
     private long incompleteSinceNanos = NEVER;
     private long unsentSinceNanos = NEVER;
 
@@ -92,7 +93,8 @@ final class ClientConnection
             return;
         }
         metrics.addCount(Counter.CLIENT_RECEIVED_BYTES, chunk.readableBytes());
-        requests.addChunk(chunk, loop.getNanos());
+        lastReceiveNanos = loop.getNanos();
+        requests.addChunk(chunk, lastReceiveNanos);
         updateAccounting();
         scheduleTurn();
     }
@@ -171,14 +173,18 @@ final class ClientConnection
         } else if (nowNanos - unsentSinceNanos > timeoutNanos) {
             unsentSinceNanos = Math.max(unsentSinceNanos, nowNanos - stream.readSendIdleNanos());
         }
-        if (nowNanos - Math.min(incompleteSinceNanos, unsentSinceNanos) > timeoutNanos) {
+        boolean isFrameOverdue = nowNanos - incompleteSinceNanos > memory.getStallTimeoutNanos()
+                || nowNanos - Math.max(incompleteSinceNanos, lastReceiveNanos) > timeoutNanos;
+        if (isFrameOverdue || nowNanos - unsentSinceNanos > timeoutNanos) {
             metrics.addCount(Counter.STALLED_CONNECTIONS, 1);
-            if (incompleteSinceNanos < unsentSinceNanos) {
+            if (isFrameOverdue) {
                 sendFailure(
                         requests.peekRequestId(),
                         ErrorCode.TIMEOUT,
                         String.format(
-                                Locale.ROOT, "the frame was still incomplete after %d ms", timeoutNanos / 1_000_000));
+                                Locale.ROOT,
+                                "the frame was still incomplete after %d ms",
+                                (nowNanos - incompleteSinceNanos) / 1_000_000));
             }
             close();
         }

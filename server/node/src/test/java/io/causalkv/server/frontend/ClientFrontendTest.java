@@ -191,6 +191,33 @@ class ClientFrontendTest {
         assertThat(closeCount).hasValue(expectedCloseCount);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 60000, 0", "false, 60000, 1", "true, 1, 1"})
+    void closesAConnectionWithAnIncompleteFrameOnlyIfItIsIdleOrPastTheStallTimeout(
+            boolean sendsBytes, int stallTimeoutMillis, int expectedCloseCount) throws InterruptedException {
+        var closeCount = new AtomicInteger();
+        var limits = new ServerLimits(65_536, 65_536, 128L << 20, 32L << 20, stallTimeoutMillis, 100, 3_400, 1_700);
+        AdmissionControl control = AdmissionControl.createControl(limits, loop, metrics);
+        ByteStream.Listener connection = new ClientFrontend(
+                        loop, control, metrics, this::handleSlowly, _ -> {}, (_, reply) -> reply)
+                .acceptConnection(
+                        new StubByteStream(ByteBuf::release, closeCount::incrementAndGet),
+                        Principal.UNRESTRICTED,
+                        WireVersion.LATEST,
+                        0);
+        connection.handleChunk(Unpooled.buffer().writeInt(1000).writeZero(100));
+        control.scheduler().serveRequests();
+
+        Thread.sleep(2);
+        loop.refreshTime();
+        if (sendsBytes) {
+            connection.handleChunk(Unpooled.buffer().writeZero(1));
+        }
+        ((MemoryAccount.Holder) connection).closeIfStalled(1_000_000);
+
+        assertThat(closeCount).hasValue(expectedCloseCount);
+    }
+
     private static Request createRequest(long id) {
         return new Request.Compact(id, Context.EMPTY);
     }
