@@ -158,7 +158,15 @@ public final class ClientEngine {
     public void getRange(SessionState session, KeyRange range, Callback<List<ReadResult>> callback) {
         if (checkSession(session, range.start(), callback)) {
             long deadlineMicros = dispatcher.host.getMonotonicMicros() + dispatcher.config.timeoutMicros();
-            new RangeRead<>(dispatcher, session, range, Limits.MAX_SCAN_ITEMS, deadlineMicros, page -> page, callback)
+            new RangeRead<>(
+                            dispatcher,
+                            session,
+                            range,
+                            Limits.MAX_SCAN_ITEMS,
+                            deadlineMicros,
+                            page -> page,
+                            () -> {},
+                            callback)
                     .startSnapshot();
         }
     }
@@ -175,8 +183,27 @@ public final class ClientEngine {
             int pageLimit,
             Function<List<ReadResult>, List<T>> pageConverter,
             Callback<List<T>> callback) {
+        readRange(session, range, pageLimit, pageConverter, () -> {}, callback);
+    }
+
+    /** As the other overload. {@code restartListener} runs whenever the read drops its pages and starts a new snapshot. */
+    public <T> void readRange(
+            SessionState session,
+            KeyRange range,
+            int pageLimit,
+            Function<List<ReadResult>, List<T>> pageConverter,
+            Runnable restartListener,
+            Callback<List<T>> callback) {
         if (checkSession(session, range.start(), callback)) {
-            new RangeRead<>(dispatcher, session, range, pageLimit, RangeRead.NO_DEADLINE, pageConverter, callback)
+            new RangeRead<>(
+                            dispatcher,
+                            session,
+                            range,
+                            pageLimit,
+                            RangeRead.NO_DEADLINE,
+                            pageConverter,
+                            restartListener,
+                            callback)
                     .startSnapshot();
         }
     }

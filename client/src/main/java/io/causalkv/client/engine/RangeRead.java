@@ -36,6 +36,7 @@ final class RangeRead<T> {
     private final KeyRange range;
     private final int pageLimit;
     private final Function<List<ReadResult>, List<T>> pageConverter;
+    private final Runnable restartListener;
     private final Callback<List<T>> callback;
     private final long readDeadlineMicros;
     private List<T> items = new ArrayList<>();
@@ -48,6 +49,7 @@ final class RangeRead<T> {
             int pageLimit,
             long readDeadlineMicros,
             Function<List<ReadResult>, List<T>> pageConverter,
+            Runnable restartListener,
             Callback<List<T>> callback) {
         this.dispatcher = dispatcher;
         this.session = session;
@@ -55,6 +57,7 @@ final class RangeRead<T> {
         this.pageLimit = pageLimit;
         this.readDeadlineMicros = readDeadlineMicros;
         this.pageConverter = pageConverter;
+        this.restartListener = restartListener;
         this.callback = callback;
         context = session.getContext();
     }
@@ -155,6 +158,7 @@ final class RangeRead<T> {
                                 takeItems().size(),
                                 dispatcher.config.timeoutMicros() / 1000)));
             } else if (isContinuation && snapshotCount < MAX_SNAPSHOT_COUNT) {
+                restartListener.run();
                 startSnapshot();
             } else {
                 takeItems();

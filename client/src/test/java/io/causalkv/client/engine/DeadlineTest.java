@@ -16,6 +16,7 @@ import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -132,6 +133,39 @@ class DeadlineTest extends EngineFixture {
 
         assertThat(outcome.isDone()).isTrue();
         assertThat(outcome.getFailure().code()).isEqualTo(ErrorCode.OVERLOADED);
+    }
+
+    @Test
+    void reportsARestartBeforeThePagesOfTheNextSnapshot() {
+        var item = new Reply.Item(new byte[1], new Version(1, 0), VALUE);
+        var events = new ArrayList<String>();
+        cluster.nodes.forEach(node -> node.interceptor = request -> {
+            if (!(request instanceof Request.Scan scan)) {
+                return null;
+            }
+            return scan.snapshotId() == Request.Scan.NEW_SNAPSHOT
+                    ? new Reply.SnapshotPage(
+                            2,
+                            new Reply.Page(
+                                    scan.id(), Context.EMPTY, List.of(item), events.isEmpty() ? new byte[2] : null))
+                    : new Reply.Failure(scan.id(), ErrorCode.OVERLOADED, "the snapshot is gone");
+        });
+        var outcome = new Outcome<List<ReadResult>>();
+
+        engine.readRange(
+                session,
+                RANGE,
+                Limits.MAX_SCAN_ITEMS,
+                page -> {
+                    events.add("page");
+                    return page;
+                },
+                () -> events.add("restart"),
+                outcome);
+        cluster.runFor(1_000_000);
+
+        assertThat(events).containsExactly("page", "restart", "page");
+        assertThat(outcome.getResult()).hasSize(1);
     }
 
     @Test

@@ -29,6 +29,7 @@ final class Execution {
     private final SessionState session;
     private final ReplyQueue.Slot slot;
     private long inputNanos;
+    private long reservedBytes;
     private boolean mayHaveWritten;
 
     /** Null once the command has ended. */
@@ -89,13 +90,20 @@ final class Execution {
         return PendingImports.listReplicaCaps(Objects.requireNonNull(getEngine().getMap()), key, frontier);
     }
 
-    /** Charges memory to the command until its reply is sent, or throws if there is none. */
+    /** Charges memory to the command, or throws if there is none. At most the size of its reply stays charged after its end. */
     void reserveMemory(long byteCount) {
         slot.reserveMemory(byteCount);
+        reservedBytes += byteCount;
     }
 
     void releaseMemory(long byteCount) {
         slot.chargeMemory(-byteCount);
+        reservedBytes -= byteCount;
+    }
+
+    /** Releases all that {@link #reserveMemory} has charged. */
+    void releaseAllMemory() {
+        releaseMemory(reservedBytes);
     }
 
     /** Makes every later error of the command indeterminate. */
@@ -157,6 +165,9 @@ final class Execution {
         Consumer<RespValue> receiver = onReply;
         if (receiver != null) {
             onReply = null;
+            if (reservedBytes > 0) {
+                releaseMemory(Math.max(0, reservedBytes - reply.getByteCount()));
+            }
             receiver.accept(reply);
         }
     }

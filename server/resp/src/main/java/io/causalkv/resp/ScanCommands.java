@@ -114,6 +114,7 @@ final class ScanCommands {
                             fields,
                             Limits.MAX_SCAN_ITEMS,
                             pageConverter,
+                            execution::releaseAllMemory,
                             execution.replyWith(replyBuilder));
         }
     }

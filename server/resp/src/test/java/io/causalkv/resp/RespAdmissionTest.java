@@ -160,6 +160,44 @@ class RespAdmissionTest {
     }
 
     @Test
+    void closesOnlyAnIdleSenderWhileTheAccountIsExhausted() throws Exception {
+        TestClusters.runUntilSuccess(node.respPort(), "SET exhausting " + "x".repeat(4 << 20));
+        openClients(2);
+        RawClient steadySender = clients.get(0);
+        RawClient idleSender = clients.get(1);
+        String command = RawClient.encodeCommand("SET", "steady", "x".repeat(30));
+        var reader = new Socket();
+        reader.setReceiveBufferSize(4096);
+        reader.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), node.respPort()));
+        clients.add(new RawClient(reader));
+        clients.getLast().sendText("MGET" + " exhausting".repeat(6) + "\r\n");
+        reader.getInputStream().skipNBytes(4096);
+
+        long stalledCount = fetchMetric("stalled_connections_total");
+        idleSender.sendText(command.substring(0, 1));
+        for (int index = 0; index < command.length(); index++) {
+            steadySender.sendText(command.substring(index, index + 1));
+            reader.getInputStream().skipNBytes(4096);
+            Thread.sleep(50);
+        }
+
+        assertThat(steadySender.readReply()).isEqualTo("+OK");
+        assertThat(fetchMetric("stalled_connections_total")).isEqualTo(stalledCount + 1);
+        assertThat(idleSender.readReply()).isEqualTo("closed");
+    }
+
+    @Test
+    void chargesARunOnlyForTheValuesThatItsRepliesKeep() throws Exception {
+        TestClusters.runUntilSuccess(node.respPort(), "SET measured " + "x".repeat(2 << 20));
+        int commandCount = 64;
+
+        String reply = TestClusters.runUntilSuccess(
+                node.respPort(), "SESSION RUN  2 STRLEN measured" + " 2 STRLEN measured".repeat(commandCount - 1));
+
+        assertThat(reply.split(Integer.toString(2 << 20), -1)).hasSize(commandCount + 1);
+    }
+
+    @Test
     void completesALoneWriteBeyondTheBuffers() throws Exception {
         String pair = " " + "x".repeat(3 << 20);
 
