@@ -31,6 +31,7 @@ final class RequestWriter {
     private final Map<Long, QueuedRequest> queue = new LinkedHashMap<>();
 
     private final LongSupplier clock;
+    private final TransferProgress progress = new TransferProgress();
 
     private final BiConsumer<ByteBuf, Request> encoder;
     private final BiConsumer<Request, Reply.Failure> onRefusal;
@@ -40,6 +41,7 @@ final class RequestWriter {
     /** The rest of a large frame, on the heap. */
     private @Nullable ByteBuf remainder;
 
+    private long largeRequestId;
     private boolean draining;
 
     /** Creates a writer that passes to {@code onRefusal} each request of which it sends nothing, for lack of memory. */
@@ -67,6 +69,10 @@ final class RequestWriter {
 
     boolean tryWithdrawRequest(long id) {
         return !queue.isEmpty() && queue.remove(id) != null;
+    }
+
+    boolean isSendingRequest(long id, long timeoutMicros) {
+        return progress.isActive(id, timeoutMicros, clock.getAsLong());
     }
 
     private boolean canWrite() {
@@ -122,6 +128,7 @@ final class RequestWriter {
             } else {
                 ByteBuf frame = Unpooled.buffer(); // An unpooled heap buffer needs no release.
                 Frames.writeFrame(frame, encoder, request);
+                largeRequestId = request.id();
                 writeChunk(target, frame);
             }
         } catch (OutOfMemoryError e) {
@@ -137,6 +144,7 @@ final class RequestWriter {
     private void writeChunk(FrameWriter target, ByteBuf frame) {
         target.getBuffer().writeBytes(frame, Math.min(frame.readableBytes(), CHUNK_BYTES));
         remainder = frame.isReadable() ? frame : null;
+        progress.recordProgress(largeRequestId, frame.readerIndex(), frame.writerIndex(), clock.getAsLong());
     }
 
     private static int getPayloadSize(Request request) {
