@@ -9,7 +9,7 @@ import java.util.SequencedSet;
 /**
  * Divides the memory for whole-range reads and their snapshots, so that the readers of one partition cannot take all of it.
  *
- * <p>The shared pool has half of {@code maxUnsettledBytes}, and its only user has no limit. The reserved pool has an eighth. It
+ * <p>The shared pool has half of {@code maxUnsettledBytes}, and its largest user has no limit while the others fit it. The reserved pool has an eighth. It
  * is for the partitions whose current reads have together neither read nor kept more than that.
  */
 final class RangeMemory {
@@ -119,9 +119,18 @@ final class RangeMemory {
 
         private boolean fitsSharedPool(long newBytes) {
             long ownBytes = inReservedPool ? 0 : byteCount;
+            long otherBytes = sharedPoolBytes - ownBytes;
+            long poolBytes = node.config().maxUnsettledBytes() / 2;
             return newBytes <= ownBytes
-                    || sharedPoolBytes - ownBytes + newBytes <= node.config().maxUnsettledBytes() / 2
-                    || (sharedPoolBytes == ownBytes && !node.state().isHeapCritical());
+                    || otherBytes + newBytes <= poolBytes
+                    || (otherBytes <= poolBytes && !node.state().isHeapCritical() && isLargestInSharedPool(newBytes));
+        }
+
+        /** One read must be able to finish. Otherwise each grows until it is refused, and discards its work. */
+        private boolean isLargestInSharedPool(long newBytes) {
+            return usageByPartition.values().stream()
+                    .flatMap(usage -> usage.reservations.stream())
+                    .allMatch(other -> other.equals(this) || other.inReservedPool || other.byteCount < newBytes);
         }
 
         private long computePartitionBytes(long newBytes) {

@@ -53,6 +53,17 @@ class RangeMemoryTest {
     }
 
     @Test
+    void letsOnlyTheLargestReadExceedTheSharedPool() {
+        RangeMemory.Reservation largest = reserveBytes(1, 9 * MIB);
+        RangeMemory.Reservation smaller = reserveBytes(1, 7 * MIB);
+        assertThat(smaller.tryResize(8 * MIB)).isFalse();
+
+        assertThat(largest.tryResize(30 * MIB)).isTrue();
+
+        assertThat(smaller.tryResize(31 * MIB)).isFalse();
+    }
+
+    @Test
     void removesALongReadFromTheReservedPool() {
         reserveBytes(1, 16 * MIB);
         RangeMemory.Reservation read = reserveBytes(2, MIB);
