@@ -6,7 +6,8 @@
 - **Fix:** No hedge starts while a frame of 64 KiB or more moves at a rate that meets the deadline, and its node has not been silent for 500 ms.
   The bulk socket limits the kernel's unsent bytes, which hid that progress. If a read was hedged before its first byte and both replies arrive,
   the client closes the later one's connection, unless other operations use it. Each operation then moved 4.2 to 4.3 MB, and succeeded.
-- **Cost:** If a node stops in the middle of a large frame, the hedge comes up to about 600 ms later.
+- **Cost:** If a node stops in the middle of a large frame, the hedge waits until the bytes have stopped too, and up to about 600 ms more.
+  With the node paused after 1 MB on that link, a `put` succeeded in 8.2 s and a `get` in 10.8 s, each with the start of the JVM.
 - **Remaining limit:** Copies can still compete if the later reply shares its connection, if the request fits the socket's buffers (about 500 KiB; megabytes without
   Linux's epoll transport), or if the link delays pings by 500 ms. A node still allows 10 s for one frame.
 - **Test:** `WriteTest.hedgesOnlyAfterTheTransferOfItsFrameHasEnded`, `WriteTest.hedgesATransferToASilentNode`, `RoutingTest.cancelsAHedgeWhoseLargeReplyCompetesWithTheFirst`, `TransferProgressTest`.
