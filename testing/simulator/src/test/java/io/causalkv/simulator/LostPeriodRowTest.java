@@ -11,6 +11,8 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.ProtocolConfig;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.simulator.host.MessageFilter;
 import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import java.util.HashSet;
@@ -18,9 +20,10 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Node 0 reboots from an image, with clocks that are 20 s behind. Only node 1 has the message of that period, in shard 0. Node 3
+ * Node 0 reboots from an image. Only node 1 has the message of the lost period, in shard 0. Node 3
  * returns with the row of a later edit, in shard 1.
  */
 class LostPeriodRowTest {
@@ -33,18 +36,52 @@ class LostPeriodRowTest {
     private Version message;
     private Version edit;
 
-    /** With {@code isHolderFenced}, node 1 is down when the image is taken. */
+    /** The clocks restart 20 s behind. With {@code isHolderFenced}, node 1 is down when the image is taken. */
     @ParameterizedTest
     @CsvSource({"false,8", "true,8", "false,30", "true,30"})
     void refusesTheMessageToAReaderOfTheEditUntilItsHolderReturns(boolean isHolderFenced, int editDownSeconds) {
-        restartFromImage(isHolderFenced, editDownSeconds);
+        writeAfterImage(isHolderFenced, 16 * SECOND);
+        cluster.injectFault(new Fault.ClockSkew(-20 * SECOND), 300 * SECOND, 0, 2, 4, 5);
+        restartFromImage(editDownSeconds);
+        List.of(2, 4, 5).forEach(nodeId -> cluster.getNode(nodeId).startNode());
         cluster.runFor(editDownSeconds * SECOND);
 
         assertThat(collectMessageVersions((70 - editDownSeconds) * SECOND)).containsExactly(message);
     }
 
-    /** Returns as nodes 0 and 2 start. Node 1 returns 44 s later. */
-    private void restartFromImage(boolean isHolderFenced, int editDownSeconds) {
+    /**
+     * The clocks are correct. Node 0 opens its gap and fails before there is a quorum, so the frontier of node 2 stays below the gap.
+     * With {@code isSenderIsolated}, node 3 sends the row before a frontier message has told it of the gap.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesTheMessageToAReaderOfACopiedEdit(boolean isSenderIsolated) {
+        writeAfterImage(true, 3 * SECOND);
+        restartFromImage(9);
+        cluster.getNode(2).startNode();
+        cluster.runFor(7 * SECOND);
+        assertThat(cluster.getDiagnostics(2).replicas().getFirst().status().hasGap())
+                .isTrue();
+        cluster.injectFault(NodeAction.KILL, 37 * SECOND, 0);
+        long endMicros = cluster.getCluster().getTrueTimeMicros() + (isSenderIsolated ? 10 * SECOND : 0);
+        cluster.getCluster().setFilter(new MessageFilter() {
+            @Override
+            public PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage sent) {
+                boolean isDropped = receiverId == 3
+                        && sent instanceof PeerMessage.FrontierMessage
+                        && cluster.getCluster().getTrueTimeMicros() < endMicros;
+                return isDropped ? null : sent;
+            }
+        });
+        cluster.runFor(SECOND);
+        List.of(4, 5).forEach(nodeId -> cluster.getNode(nodeId).startNode());
+        cluster.runFor(SECOND);
+
+        assertThat(collectMessageVersions(60 * SECOND)).containsExactly(message);
+    }
+
+    /** Leaves nodes 2, 4 and 5 down. */
+    private void writeAfterImage(boolean isHolderFenced, long delayMicros) {
         writer.putValue(MESSAGE);
         writer.putValue(EDIT);
         cluster.runFor(2 * SECOND);
@@ -54,19 +91,20 @@ class LostPeriodRowTest {
         cluster.runFor(6 * SECOND);
         List.of(2, 4, 5).forEach(nodeId -> cluster.getNode(nodeId).cutPower());
         cluster.getNode(0).takeBackup();
-        cluster.runFor(16 * SECOND);
+        cluster.runFor(delayMicros);
         message = writer.putValue(MESSAGE);
         cluster.runFor(2 * SECOND);
         writer.moveToSite(3);
         edit = writer.putValue(EDIT);
         cluster.runFor(2 * SECOND);
+    }
 
-        cluster.injectFault(new Fault.ClockSkew(-20 * SECOND), 300 * SECOND, 0, 2, 4, 5);
+    /** Returns as node 0 starts. Node 1 returns 44 s later. */
+    private void restartFromImage(int editDownSeconds) {
         cluster.injectFault(NodeAction.KILL, 45 * SECOND, 1);
         cluster.injectFault(NodeAction.KILL, editDownSeconds * SECOND, 3);
         cluster.injectFault(NodeAction.OLD_DISK, SECOND, 0);
         cluster.runFor(SECOND);
-        List.of(2, 4, 5).forEach(nodeId -> cluster.getNode(nodeId).startNode());
     }
 
     /** Returns the versions of the message that new sessions get for {@code durationMicros}, after they have read the edit. */
@@ -78,7 +116,8 @@ class LostPeriodRowTest {
                 if (sendGet(editNodeId, EDIT, Context.EMPTY) instanceof Reply.Value read
                         && edit.equals(read.version())) {
                     for (int nodeId : List.of(0, 2)) {
-                        if (sendGet(nodeId, MESSAGE, read.context()) instanceof Reply.Value value) {
+                        if (cluster.getNode(nodeId).isRunning()
+                                && sendGet(nodeId, MESSAGE, read.context()) instanceof Reply.Value value) {
                             answeredVersions.add(value.version());
                         }
                     }

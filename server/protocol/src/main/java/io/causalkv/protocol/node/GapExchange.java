@@ -1,5 +1,6 @@
 package io.causalkv.protocol.node;
 
+import io.causalkv.core.context.Context;
 import io.causalkv.protocol.host.Host;
 import io.causalkv.protocol.message.GapTable;
 import io.causalkv.protocol.message.LogRecord;
@@ -65,6 +66,17 @@ public final class GapExchange {
         if (!table.getOpenRanges(origin).contains(range)) {
             addGaps(List.of(new GapTable.OriginGaps(origin, 0, List.of(range))));
         }
+    }
+
+    /** Stages a peer's rows. An unverified limit in their frontier proves a rollback, even if the peer has not learned of the gap. */
+    public void stageRows(LogRecord.RowsReceived rows) {
+        if (table.hasOpenRange()) {
+            Context frontier = rows.settled().frontier();
+            addGaps(table.listOriginGaps().stream()
+                    .map(gaps -> gaps.markRollbacks(frontier.getLimit(gaps.origin()), table))
+                    .toList());
+        }
+        commits.stageRecord(rows);
     }
 
     /** Merges the envelope's changes, and returns false if earlier ones are missing. */

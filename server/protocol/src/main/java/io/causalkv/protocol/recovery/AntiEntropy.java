@@ -168,7 +168,7 @@ public final class AntiEntropy {
                 && replica.hasAllRows()
                 && !replica.isReplaced()) {
             var settled = new SettledRows(reply.settled().frontier(), List.of(), List.of(theirs));
-            node.commits().stageRecord(new LogRecord.RowsReceived(reply.shardId(), reply.rangeEpoch(), settled, true));
+            node.gaps().stageRows(new LogRecord.RowsReceived(reply.shardId(), reply.rangeEpoch(), settled, true));
             node.reportEvent(
                     NodeEvent.Type.DIVERGENCE_REPAIRED,
                     "shard=" + reply.shardId() + " locator="

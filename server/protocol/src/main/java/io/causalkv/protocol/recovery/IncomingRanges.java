@@ -216,7 +216,7 @@ final class IncomingRanges extends IncomingTransfer {
         SettledRows settled = chunk.settled();
         if (settled != null) {
             var newer = new SettledRows(settled.frontier(), settled.bounds(), List.copyOf(newerRows));
-            node.commits().stageRecord(new LogRecord.RowsReceived(shard.id(), shard.rangeEpoch(), newer, true));
+            node.gaps().stageRows(new LogRecord.RowsReceived(shard.id(), shard.rangeEpoch(), newer, true));
             newerRows.clear();
         }
         if (chunk.end() != null) {
