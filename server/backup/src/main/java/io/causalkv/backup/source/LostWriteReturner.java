@@ -127,7 +127,7 @@ final class LostWriteReturner {
                 holds.publishHold(hold.get().withFinishedPart(0));
             }
         }
-        logCompleteReturns(reports);
+        logCompleteReturns(map, reports);
     }
 
     private boolean tryReturnRows(LossExtent extent, RetainedRowSender sender, ClusterHolds holds)
@@ -155,13 +155,16 @@ final class LostWriteReturner {
     }
 
     /** Operators accept the loss after this event, so it waits until the extent can no longer grow. */
-    private void logCompleteReturns(List<Report> reports) throws IOException {
+    private void logCompleteReturns(ClusterMap map, List<Report> reports) throws IOException {
         boolean mayLackRows = mayLackRows();
         for (int shardId : List.copyOf(unloggedRowCounts.keySet())) {
-            if (!reports.isEmpty()
-                    && reports.stream()
-                            .noneMatch(report ->
-                                    report.status().findCopyingShardIds().contains(shardId))) {
+            Map<Integer, Boolean> isCopyingByNodeId = new HashMap<>();
+            reports.stream()
+                    .map(Report::status)
+                    .filter(status -> status.hasReplica(shardId))
+                    .forEach(status -> isCopyingByNodeId.put(
+                            status.nodeId(), status.findCopyingShardIds().contains(shardId)));
+            if (CopyCompletion.isCopyComplete(map, shardId, isCopyingByNodeId)) {
                 Long rowCount = unloggedRowCounts.remove(shardId);
                 if (mayLackRows) {
                     LOGGER.warn(

@@ -26,6 +26,13 @@ public record NodeStatus(
         JsonNode diagnostics) {
     public static final String COMMAND = "status";
 
+    public boolean hasReplica(int shardId) {
+        return diagnostics
+                .path("replicas")
+                .valueStream()
+                .anyMatch(replica -> replica.path("status").path("shard_id").asInt() == shardId);
+    }
+
     /** Returns the shards of which the node is still copying rows. Until it ends, further ranges may turn out to be lost. */
     public Set<Integer> findCopyingShardIds() {
         return diagnostics
