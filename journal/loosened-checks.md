@@ -68,5 +68,6 @@ Another independent reviewer (a model) read the changes to all 72 files. Those n
 | `ModelCluster` | As strict: each shard must stay writable, where a mean could hide one |
 | `RoutingTest`, `ControlPlaneTest`, `ProtocolNodeTest`, `BackupDirectoryTest`, `LogRecoveryTest`, `RegressionTest` | Kept: each follows an intended change, such as one tick for a map before `UNKNOWN_HOME`, or removes a race of the test |
 | b7b50a1e, `AbandonedWriteTest` | As strict. Its delay fell from 600 to 400 ms, but a stall now begins the failure earlier. With the wait for a capped replica disabled, it failed 3 of 3 runs, and its former schedule 2 of 3. With that wait, both passed 3 of 3 |
+| ce6a3abc, `ClientPresenceTest` | As strict. Two exact equalities moved from 500 ms before the arrival to the arrival, which is the intended change, and a stronger bound for a write that must win. The schedules and the assertion for a reset connection are unchanged, and one assertion was added. That an abandoned write still loses with the later version rests on `AbandonedWriteTest`, and has [an exception](bugs/large_abandoned_write_at_other_paused_node.md). ad433967 changed no assertion |
 
 [Guarantees](../docs/guarantees.md) had qualified four promises, and presented new shortfalls as limits. The promises have their wording again, and the shortfalls are open bugs in the README.

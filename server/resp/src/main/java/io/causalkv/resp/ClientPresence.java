@@ -43,11 +43,29 @@ final class ClientPresence {
      */
     private static final long RECENT_CONTACT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /** The shortest pause. Outside one, the node sees an end of the input within this time of its arrival. */
+    private static final long MAX_END_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** The longest timer tick of Linux, by which {@link SocketState#inputAgeNanos} can be too high. */
+    private static final long KERNEL_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** For how long an open socket need not be queried again for the versions of one command. */
+    private static final long SOCKET_QUERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
     private static final long NONE = Long.MAX_VALUE;
+
+    /**
+     * The kernel's state of the socket, which is current even if the node has been paused.
+     *
+     * @param isEstablished false once the end of the input or a reset has arrived
+     * @param inputAgeNanos the time since the last data arrived
+     */
+    record SocketState(boolean isEstablished, long inputAgeNanos) {}
 
     private final LongSupplier clock;
     private final Supplier<@Nullable Pause> pauseFinder;
     private final BooleanSupplier acknowledgmentCheck;
+    private final Supplier<@Nullable SocketState> socketStateReader;
 
     /** The versions of the connection's own writes that may be above {@link #contactMicros}. */
     private Set<Version> ownVersions = Set.of();
@@ -85,6 +103,9 @@ final class ClientPresence {
     /** When the kernel received the last data of the input, which a paused node reads much later. */
     private long lastReceiptNanos = NONE;
 
+    /** The last time at which the kernel had not received the end of the input. */
+    private long lastEstablishedNanos = Long.MIN_VALUE;
+
     private long firstRefusalNanos = NONE;
     private boolean inputEnded;
     private boolean closed;
@@ -93,8 +114,14 @@ final class ClientPresence {
     /**
      * @param pauseFinder also refreshes {@code clock}
      * @param acknowledgmentCheck returns true only if the socket is open in both directions, and the client's kernel has acknowledged all that was sent
+     * @param socketStateReader returns null once the node has closed the socket
      */
-    ClientPresence(LongSupplier clock, Supplier<@Nullable Pause> pauseFinder, BooleanSupplier acknowledgmentCheck) {
+    ClientPresence(
+            LongSupplier clock,
+            Supplier<@Nullable Pause> pauseFinder,
+            BooleanSupplier acknowledgmentCheck,
+            Supplier<@Nullable SocketState> socketStateReader) {
+        this.socketStateReader = socketStateReader;
         this.acknowledgmentCheck = acknowledgmentCheck;
         this.clock = clock;
         this.pauseFinder = pauseFinder;
@@ -137,16 +164,42 @@ final class ClientPresence {
         }
     }
 
-    void recordEndOfInput() {
-        detectPause();
-        inputEnded = true;
-        Pause pause = pauseFinder.get();
-        limitContactTime(pause == null ? clock.getAsLong() : pause.startNanos());
+    /** Queries the kernel for an end of the input that has arrived since the loop last polled the socket. */
+    void detectEndOfInput() {
+        if (inputEnded) {
+            return;
+        }
+        long queryNanos = clock.getAsLong();
+        SocketState socket = socketStateReader.get();
+        if (socket != null && socket.isEstablished()) {
+            lastEstablishedNanos = queryNanos;
+        } else {
+            recordEndOfInput();
+        }
     }
 
-    /** Records that the input has ended, and that the kernel received the last of its data {@code ageNanos} ago. */
-    void recordInputAge(long ageNanos) {
-        lastReceiptNanos = Math.min(lastReceiptNanos, clock.getAsLong() - ageNanos);
+    /** Sets the contact time to the earliest time at which the end can have arrived, since a pause may be too short to detect. */
+    void recordEndOfInput() {
+        SocketState socket = socketStateReader.get();
+        detectPause();
+        Pause pause = pauseFinder.get();
+        long nowNanos = clock.getAsLong();
+        if (pause != null) {
+            limitContactTime(pause.startNanos());
+            // Only the kernel's times order the commands of this connection and those at other paused nodes.
+            if (socket != null) {
+                lastReceiptNanos = Math.min(lastReceiptNanos, nowNanos - socket.inputAgeNanos());
+            }
+        } else if (!inputEnded) {
+            long minEndNanos = Math.max(lastEstablishedNanos, nowNanos - MAX_END_DELAY_NANOS);
+            if (socket != null) {
+                // Rounded up, because the write must beat those that were acknowledged before it was sent.
+                lastReceiptNanos = nowNanos - Math.max(0, socket.inputAgeNanos() - KERNEL_TICK_NANOS);
+                minEndNanos = Math.max(minEndNanos, lastReceiptNanos);
+            }
+            limitContactTime(minEndNanos);
+        }
+        inputEnded = true;
     }
 
     void recordClose() {
@@ -201,8 +254,8 @@ final class ClientPresence {
             if (nowNanos - lastSeenNanos >= MAX_SILENCE_NANOS) {
                 limitContactTime(lastSeenNanos);
                 afterLongPause |= pause != null
-                        && pause.durationNanos() > MAX_AGE_NANOS
-                        && connectedNanos < pause.startNanos() + pause.durationNanos();
+                        && pause.maxDurationNanos() > MAX_AGE_NANOS
+                        && connectedNanos < pause.longestEndNanos();
             }
         } else if (isOpenAfterShortPause() && nowNanos - readingSinceNanos >= READ_TO_END_NANOS) {
             setContactTime(NONE);
@@ -297,7 +350,13 @@ final class ClientPresence {
 
     /** Returns the function from cluster time to the version time of a write that was read by {@code inputNanos}. */
     LongUnaryOperator createVersionTimeLimiter(long inputNanos) {
-        return nowMicros -> Math.max(limitVersionTime(nowMicros), computeMinVersionTime(inputNanos, nowMicros));
+        return nowMicros -> {
+            detectPause();
+            if (clock.getAsLong() - SOCKET_QUERY_INTERVAL_NANOS > lastEstablishedNanos) {
+                detectEndOfInput();
+            }
+            return Math.max(limitVersionTime(nowMicros), computeMinVersionTime(inputNanos, nowMicros));
+        };
     }
 
     void recordOwnWrite(Version version) {

@@ -36,7 +36,10 @@ final class ClientState {
         admission = server.getSecurity().isEnabled() ? server.awaitAuthentication(channel) : null;
         RequestScheduler scheduler = server.getScheduler();
         presence = new ClientPresence(
-                scheduler::readTime, scheduler::findRecentPause, () -> areRepliesAcknowledged(channel));
+                scheduler::readTime,
+                scheduler::findRecentPause,
+                () -> areRepliesAcknowledged(channel),
+                () -> readSocketState(channel));
         if (scheduler.findRecentPause() != null) {
             // A socket that has sent no data has been idle since its handshake.
             long idleNanos = SocketStream.readSendIdleNanos(channel);
@@ -57,15 +60,16 @@ final class ClientState {
         return info.state() == TCP_ESTABLISHED && info.unacked() == 0;
     }
 
-    /** After a pause, only the kernel's times order the commands of this connection and those at other paused nodes. */
-    void recordEndOfInput(Channel channel) {
-        presence.recordEndOfInput();
-        if (server.getScheduler().findRecentPause() != null
-                && channel instanceof EpollSocketChannel socket
-                && socket.isOpen()) {
-            presence.recordInputAge(
-                    TimeUnit.MILLISECONDS.toNanos(socket.tcpInfo().lastDataRecv()));
+    private static ClientPresence.@Nullable SocketState readSocketState(Channel channel) {
+        if (!channel.isOpen()) {
+            return null;
         }
+        if (!(channel instanceof EpollSocketChannel socket)) {
+            return new ClientPresence.SocketState(true, 0);
+        }
+        EpollTcpInfo info = socket.tcpInfo();
+        return new ClientPresence.SocketState(
+                info.state() == TCP_ESTABLISHED, TimeUnit.MILLISECONDS.toNanos(info.lastDataRecv()));
     }
 
     /** Restores the state of a new connection. */

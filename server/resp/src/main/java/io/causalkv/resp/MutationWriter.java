@@ -117,6 +117,7 @@ final class MutationWriter {
     }
 
     private void checkLaterWrites() {
+        presence.detectEndOfInput();
         boolean isExpired = hasObjection();
         checkedContactNanos = presence.getContactNanos();
         long nowMicros = engine.getClusterTimeMicros();
@@ -323,6 +324,8 @@ final class MutationWriter {
     }
 
     private void handleOutcomes(List<WriteOutcome> outcomes) {
+        // Either the contact time will not precede these versions, or they are recorded as the connection's own.
+        presence.detectEndOfInput();
         Failure firstFailure = null;
         int failedCount = 0;
         for (WriteOutcome outcome : outcomes) {

@@ -141,7 +141,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter
     }
 
     private void handleEndOfInput() {
-        client.recordEndOfInput(channel);
+        client.getPresence().recordEndOfInput();
         input.endInput();
         scheduleTurn();
     }

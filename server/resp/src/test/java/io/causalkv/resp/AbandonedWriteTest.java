@@ -258,6 +258,59 @@ class AbandonedWriteTest {
         }
     }
 
+    /** The pause is shorter than those that the node detects. */
+    @Test
+    void losesToALaterWriteDuringABriefPause() throws Exception {
+        try (LocalCluster cluster = LocalCluster.startTemporary(TestClusters.createSmallOptions(TOPOLOGY))) {
+            int port = TestClusters.getPort(cluster, "a");
+            int otherPort = TestClusters.getPort(cluster, "b");
+            List<Fault> pause = List.of(Fault.of(FaultAction.PAUSE, "site:a"));
+            TestClusters.runUntilSuccess(otherPort, "SET first 1");
+            for (String key : List.of("order1", "order2", "order3")) {
+                TestClusters.runUntilSuccess(port, "SET " + key + " initial");
+                String token;
+                String laterToken;
+                try (var client = new RawClient(port);
+                        var laterClient = new RawClient(otherPort)) {
+                    client.runCommand("PING");
+                    laterClient.runCommand("PING");
+                    cluster.injectFaults(pause);
+                    client.sendText("SESSION RUN \"\" 3 SET " + key + " abandoned\r\n");
+                    client.shutdownOutput();
+                    // Exceeds the difference between the nodes' clocks, and two ticks of the kernel.
+                    Thread.sleep(100);
+                    laterClient.sendText("SESSION RUN \"\" 3 SET " + key + " current\r\n");
+                    Thread.sleep(50);
+                    cluster.healFaults(pause);
+                    token = RawClient.getFirstElement(client.readReply());
+                    laterToken = RawClient.getFirstElement(laterClient.readReply());
+                }
+
+                assertThat(TestClusters.runUntilSuccess(
+                                otherPort, "SESSION IMPORT " + token, "SESSION IMPORT " + laterToken, "GET " + key))
+                        .isEqualTo("current");
+            }
+        }
+    }
+
+    /** The last data arrived long before the end of the input, and the connection has written the key in between. */
+    @Test
+    void acceptsAPipelineThatIsHalfClosedBetweenItsWritesOfOneKey() throws Exception {
+        try (LocalCluster cluster = LocalCluster.startTemporary(TestClusters.createSmallOptions(TOPOLOGY))) {
+            int port = TestClusters.getPort(cluster, "a");
+            TestClusters.runUntilSuccess(port, "SET order initial");
+            try (var client = new RawClient(port)) {
+                client.sendText("SET order current\r\n".repeat(8));
+                for (int index = 0; index < 8; index++) {
+                    assertThat(client.readReply()).isEqualTo("+OK");
+                    if (index == 3) {
+                        client.shutdownOutput();
+                    }
+                }
+            }
+        }
+    }
+
     @Test
     void trustsOnlyCapsFromLongBeforeTheContactTime() {
         long contactMicros = 100_000_000;

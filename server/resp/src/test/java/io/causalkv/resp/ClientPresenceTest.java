@@ -3,7 +3,9 @@ package io.causalkv.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.Version;
+import io.causalkv.resp.ClientPresence.SocketState;
 import io.causalkv.server.admission.PauseDetector;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,8 +17,9 @@ class ClientPresenceTest {
     private final PauseDetector pauses = new PauseDetector();
     private long nowNanos;
     private boolean acknowledged;
-    private final ClientPresence presence =
-            new ClientPresence(() -> nowNanos, () -> pauses.recordTime(nowNanos), () -> acknowledged);
+    private @Nullable SocketState socketState = new SocketState(true, 0);
+    private final ClientPresence presence = new ClientPresence(
+            () -> nowNanos, () -> pauses.recordTime(nowNanos), () -> acknowledged, () -> socketState);
 
     @BeforeEach
     void connectClient() {
@@ -223,6 +226,79 @@ class ClientPresenceTest {
 
         assertThat(presence.hasExpired()).isFalse();
         assertThat(presence.limitVersionTime(getMicros())).isEqualTo(pauseStartMicros);
+    }
+
+    @Test
+    void datesAnEndOfInputAtTheEarliestUndrainedPause() {
+        long pauseStartMicros = getMicros();
+        pauseLoop(1500);
+        runLoop(40);
+        pauseLoop(2000);
+
+        presence.recordEndOfInput();
+
+        assertThat(presence.limitVersionTime(getMicros())).isEqualTo(pauseStartMicros);
+    }
+
+    @Test
+    void drainsAShorterSecondPauseForAsLongAsTheFirst() {
+        pauseLoop(2000);
+        runLoop(960);
+        long pauseStartMicros = getMicros();
+        pauseLoop(1500);
+        runLoop(80);
+
+        presence.recordEndOfInput();
+
+        assertThat(presence.limitVersionTime(getMicros())).isEqualTo(pauseStartMicros);
+    }
+
+    @Test
+    void datesAnEndOfInputAfterABriefPauseOneTickAfterItsData() {
+        long receiptMicros = getMicros() + 20_000;
+        pauseLoop(200);
+        socketState = new SocketState(false, 180_000_000);
+        presence.recordInput(true);
+
+        presence.recordEndOfInput();
+
+        assertThat(presence.createVersionTimeLimiter(presence.getLastInputNanos())
+                        .applyAsLong(getMicros()))
+                .isEqualTo(receiptMicros + 10_000);
+    }
+
+    @Test
+    void detectsAnUnpolledEndOfInputWhenItDatesAWrite() {
+        runLoop(400);
+        long queryMicros = getMicros();
+        presence.detectEndOfInput();
+        var limiter = presence.createVersionTimeLimiter(presence.getLastInputNanos());
+        pauseLoop(200);
+        socketState = new SocketState(false, 600_000_000);
+
+        assertThat(limiter.applyAsLong(getMicros())).isEqualTo(queryMicros);
+    }
+
+    @Test
+    void datesAResetBeforeAnyUndetectedPause() {
+        runLoop(4000);
+        socketState = null;
+
+        presence.recordClose();
+
+        assertThat(presence.limitVersionTime(getMicros())).isEqualTo(getMicros() - 250_000);
+    }
+
+    @Test
+    void neverLimitsAnEstablishedSocketAfterABriefPause() {
+        pauseLoop(200);
+        socketState = new SocketState(true, 180_000_000);
+        presence.recordInput(true);
+
+        presence.detectEndOfInput();
+
+        assertThat(presence.mayHaveLeft()).isFalse();
+        assertThat(presence.limitVersionTime(getMicros())).isEqualTo(getMicros());
     }
 
     @Test

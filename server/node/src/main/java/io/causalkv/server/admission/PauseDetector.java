@@ -1,5 +1,7 @@
 package io.causalkv.server.admission;
 
+import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -10,25 +12,50 @@ public final class PauseDetector {
     /** The running time within which the loop accepts and reads the sockets that became ready during a pause. */
     private static final long DRAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** A period in which no socket was read. */
-    public record Pause(long startNanos, long durationNanos) {}
+    /**
+     * The pauses whose input may still be unread.
+     *
+     * @param startNanos the start of the earliest
+     * @param maxDurationNanos the duration of the longest
+     * @param longestEndNanos the end of the longest
+     */
+    public record Pause(long startNanos, long maxDurationNanos, long longestEndNanos) {}
 
+    /** @param drainedAtNanos the value of {@link #runningNanos} by which its input has been read */
+    private record Gap(long startNanos, long durationNanos, long drainedAtNanos) {}
+
+    private final ArrayDeque<Gap> undrainedGaps = new ArrayDeque<>();
     private long lastNanos = Long.MAX_VALUE;
-    private long drainedAtNanos;
+
+    /** A clock that stands still during pauses. */
+    private long runningNanos;
+
     private @Nullable Pause pause;
 
-    /** Records that the loop runs at {@code nowNanos}, and returns the longest pause whose input may still be unread. */
+    /** Records that the loop runs at {@code nowNanos}, and returns null if the input of every pause has been read. */
     public @Nullable Pause recordTime(long nowNanos) {
-        long gapNanos = nowNanos - lastNanos;
+        long gapNanos = Math.max(0, nowNanos - lastNanos);
         lastNanos = nowNanos;
-        if (gapNanos < MIN_PAUSE_NANOS) {
-            pause = nowNanos < drainedAtNanos ? pause : null;
-        } else if (pause != null && gapNanos < pause.durationNanos) {
-            drainedAtNanos += gapNanos;
+        if (gapNanos >= MIN_PAUSE_NANOS) {
+            undrainedGaps.add(new Gap(nowNanos - gapNanos, gapNanos, runningNanos + DRAIN_NANOS));
+            pause = mergeGaps();
         } else {
-            pause = new Pause(nowNanos - gapNanos, gapNanos);
-            drainedAtNanos = nowNanos + DRAIN_NANOS;
+            runningNanos += gapNanos;
+            while (!undrainedGaps.isEmpty() && undrainedGaps.getFirst().drainedAtNanos <= runningNanos) {
+                undrainedGaps.removeFirst();
+                pause = mergeGaps();
+            }
         }
         return pause;
+    }
+
+    private @Nullable Pause mergeGaps() {
+        return undrainedGaps.stream()
+                .max(Comparator.comparingLong(Gap::durationNanos))
+                .map(longest -> new Pause(
+                        undrainedGaps.getFirst().startNanos,
+                        longest.durationNanos,
+                        longest.startNanos + longest.durationNanos))
+                .orElse(null);
     }
 }
