@@ -43,6 +43,7 @@ class ReusedTimeTest {
     private final ScriptedCluster.Session writer = cluster.openSession(0);
     private boolean compactsToken;
     private boolean restartsAfterImage;
+    private long outsiderDownMicros = 30 * SECOND;
 
     /** The holder learns of the gap from the frontier, and restarts before a status arrives. */
     @ParameterizedTest
@@ -108,6 +109,24 @@ class ReusedTimeTest {
         assertThat(collectAnsweredVersions(token, 43 * SECOND)).containsExactly(lost.getLast());
     }
 
+    /** Each restart starts from a checkpoint, and adds time origins. Node 5, whose frontier exposes the image, stays down. */
+    @Test
+    void refusesTokenWithATimeOriginOfTheLostPeriodAfterFurtherRestarts() {
+        restartsAfterImage = true;
+        outsiderDownMicros = 130 * SECOND;
+        List<Version> lost = loseWrites(130 * SECOND, () -> {});
+        cluster.runFor(25 * SECOND);
+        for (int index = 0; index < 10; index++) {
+            cluster.injectFault(NodeAction.POWER_LOSS, SECOND, 0, 2, 3, 4);
+            cluster.runFor(8 * SECOND);
+        }
+
+        // A session that has only written has no limit for node 1, which would get it refused anyway.
+        Context written = writer.checked.getState().getContext();
+        Context token = Context.of(0, 1).addDot(written.getDots().getLast()).withProvenance(written.getProvenance());
+        assertThat(collectAnsweredVersions(token, 25 * SECOND)).containsExactly(lost.getLast());
+    }
+
     @Test
     void refusesTokenWithAFutureTimeOrigin() {
         long nowMicros = cluster.getCluster().getTrueTimeMicros();
@@ -157,7 +176,7 @@ class ReusedTimeTest {
             writer.getValue(LOST_KEYS.getFirst());
         }
         cluster.injectFault(new Fault.ClockSkew(-20 * SECOND), 300 * SECOND, 0, 2, 3, 4);
-        cluster.injectFault(NodeAction.KILL, 30 * SECOND, 5);
+        cluster.injectFault(NodeAction.KILL, outsiderDownMicros, 5);
         cluster.injectFault(NodeAction.PAUSE, holderDownMicros, 1);
         cluster.injectFault(NodeAction.OLD_DISK, SECOND, 0);
         cluster.runFor(SECOND);

@@ -2,14 +2,17 @@ package io.causalkv.protocol.message;
 
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Stamp;
+import java.util.List;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * The time origins that a node has logged. It decides whether a {@link Stamp} may be from a period that an image has lost, in which
- * nodes can have restarted and opened other gaps. A checkpoint keeps only the current origin.
+ * nodes can have restarted and opened other gaps.
  */
 public final class TimeOrigins {
-    private static final int MAX_EARLIER_ORIGIN_COUNT = 16;
+    private static final int MAX_EARLIER_ORIGIN_COUNT = 4096;
+    private static final int MAX_FINAL_STATE_COUNT = 16;
 
     /** Nodes that restart together choose origins within this interval, and issue stamps with them until the highest has spread. */
     private static final long MAX_ORIGIN_SPREAD_MICROS = 3_000_000;
@@ -17,7 +20,11 @@ public final class TimeOrigins {
     /** The node's frontier and gap table when the next origin replaced an earlier one. */
     private record FinalState(Context frontier, GapTable gaps) {}
 
+    private final TreeSet<Long> earlierOrigins = new TreeSet<>();
+
+    /** A checkpoint does not keep these. */
     private final TreeMap<Long, FinalState> statesByEarlierOrigin = new TreeMap<>();
+
     private long currentMicros = Stamp.OLDEST.timeOriginMicros() + 1;
 
     /** Returns the logged time origin, or a position above that of {@link Stamp#OLDEST} if no release has logged one. */
@@ -29,11 +36,24 @@ public final class TimeOrigins {
     public void raiseOrigin(long originMicros, Context frontier, GapTable gaps) {
         if (originMicros > currentMicros) {
             statesByEarlierOrigin.put(currentMicros, new FinalState(frontier, gaps));
+            earlierOrigins.add(currentMicros);
             currentMicros = originMicros;
-            if (statesByEarlierOrigin.size() > MAX_EARLIER_ORIGIN_COUNT) {
+            if (statesByEarlierOrigin.size() > MAX_FINAL_STATE_COUNT) {
                 statesByEarlierOrigin.pollFirstEntry();
             }
+            if (earlierOrigins.size() > MAX_EARLIER_ORIGIN_COUNT) {
+                earlierOrigins.pollFirst();
+            }
         }
+    }
+
+    /** Returns the earlier origins that a checkpoint must keep for the open ranges of {@code gaps}, in ascending order. */
+    public List<Long> listNeededOrigins(GapTable gaps) {
+        long minStart = gaps.listOriginGaps().stream()
+                .flatMap(originGaps -> originGaps.openRanges().stream())
+                .mapToLong(GapTable.Range::start)
+                .reduce(Long.MAX_VALUE, Math::min);
+        return List.copyOf(earlierOrigins.tailSet(minStart, false));
     }
 
     /**
@@ -70,7 +90,7 @@ public final class TimeOrigins {
 
     /** Returns the lowest known origin at or above {@code position}, or {@link Long#MAX_VALUE}. */
     private long findNextOrigin(long position) {
-        Long earlierMicros = statesByEarlierOrigin.ceilingKey(position);
+        Long earlierMicros = earlierOrigins.ceiling(position);
         if (earlierMicros != null) {
             return earlierMicros;
         }

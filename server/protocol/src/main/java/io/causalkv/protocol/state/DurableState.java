@@ -475,6 +475,9 @@ public final class DurableState {
         snapshotRetainedWriteBytes = countRetainedWriteBytes();
         var records = new ArrayList<LogRecord>();
         records.add(new PeerMessage.MapUpdate(map));
+        for (long originMicros : timeOrigins.listNeededOrigins(gaps)) {
+            records.add(new DiskHistory(diskHistory.diskId(), originMicros, diskHistory.joins()));
+        }
         records.add(diskHistory);
         if (mayLackRetainedRows) {
             records.add(new LogRecord.StoreDamaged(LocatorRanges.EMPTY, 0));
