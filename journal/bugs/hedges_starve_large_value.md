@@ -9,5 +9,6 @@
 - **Cost:** If a node stops in the middle of a large frame, the hedge waits until the bytes have stopped too, and up to about 600 ms more.
   With the node paused after 1 MB on that link, a `put` succeeded in 8.2 s and a `get` in 10.8 s, each with the start of the JVM.
 - **Remaining limit:** Copies can still compete if the later reply shares its connection, if the request fits the socket's buffers (about 500 KiB; megabytes without
-  Linux's epoll transport), or if the link delays pings by 500 ms. A node still allows 10 s for one frame.
+  Linux's epoll transport), or if the link delays pings by 500 ms.
+  They also compete if a put [needs more than about two thirds of its timeout](slow_replica_link_blocks_hedge.md). A node still allows 10 s for one frame.
 - **Test:** `WriteTest.hedgesOnlyAfterTheTransferOfItsFrameHasEnded`, `WriteTest.hedgesATransferToASilentNode`, `RoutingTest.cancelsAHedgeWhoseLargeReplyCompetesWithTheFirst`, `TransferProgressTest`.

@@ -41,9 +41,6 @@ final class NettyConnection implements Connection {
     /** A reply starts with its length and its type. */
     private static final int REPLY_ID_OFFSET = Integer.BYTES + 1;
 
-    /** The kernel would otherwise accept megabytes at once, and hide the progress of a large request. */
-    private static final long MAX_KERNEL_UNSENT_BYTES = 128 << 10;
-
     private final EventLoop loop;
     private final Address address;
     private final @Nullable SslContext sslContext;
@@ -230,7 +227,7 @@ final class NettyConnection implements Connection {
         public void channelActive(ChannelHandlerContext context) {
             established = true;
             if (this != mainLane) {
-                Sockets.limitUnsentBytes(context.channel(), MAX_KERNEL_UNSENT_BYTES);
+                Sockets.limitUnsentBytes(context.channel(), RequestWriter.MAX_KERNEL_UNSENT_BYTES);
             }
             writer.startWriting(context.channel());
         }

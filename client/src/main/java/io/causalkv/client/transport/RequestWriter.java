@@ -19,8 +19,14 @@ import org.jspecify.annotations.Nullable;
  * that memory blocks the event loop for half a second, so requests wait on the heap until the socket accepts more bytes.
  */
 final class RequestWriter {
+    /** The kernel would otherwise accept megabytes at once, and hide the progress of a large request. */
+    static final int MAX_KERNEL_UNSENT_BYTES = 128 << 10;
+
     private static final int MAX_UNSENT_BYTES = 256 << 10;
     private static final int CHUNK_BYTES = 64 << 10;
+
+    /** Allows for buffers in the network, which inflate the measured rate, and for the commit that follows a transfer. */
+    private static final double TRANSFER_TIME_SAFETY_FACTOR = 1.5;
 
     /** Large writes that have waited this long let newer ones pass. Otherwise a slow link would deliver each too late. */
     private static final long MAX_ORDERED_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -31,7 +37,8 @@ final class RequestWriter {
     private final Map<Long, QueuedRequest> queue = new LinkedHashMap<>();
 
     private final LongSupplier clock;
-    private final TransferProgress progress = new TransferProgress();
+    private final TransferProgress progress =
+            new TransferProgress(MAX_UNSENT_BYTES + MAX_KERNEL_UNSENT_BYTES, TRANSFER_TIME_SAFETY_FACTOR);
 
     private final BiConsumer<ByteBuf, Request> encoder;
     private final BiConsumer<Request, Reply.Failure> onRefusal;

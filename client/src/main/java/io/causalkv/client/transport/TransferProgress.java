@@ -12,11 +12,28 @@ final class TransferProgress {
 
     private static final long NO_REQUEST = -1;
 
+    private final int bufferedBytes;
+    private final double safetyFactor;
+
     private long requestId = NO_REQUEST;
     private long startNanos;
     private long progressNanos;
     private int transferredBytes;
     private int remainingBytes;
+
+    /** Tracks frames whose recorded bytes have arrived. */
+    TransferProgress() {
+        this(0, 1);
+    }
+
+    /**
+     * Tracks frames whose last {@code bufferedBytes} recorded bytes have not crossed the link yet. The predicted remaining
+     * time is multiplied by {@code safetyFactor}.
+     */
+    TransferProgress(int bufferedBytes, double safetyFactor) {
+        this.bufferedBytes = bufferedBytes;
+        this.safetyFactor = safetyFactor;
+    }
 
     /** Records that {@code byteCount} of the {@code frameBytes} of the frame for request {@code id} have moved. */
     void recordProgress(long id, int byteCount, int frameBytes, long nowNanos) {
@@ -38,7 +55,12 @@ final class TransferProgress {
                 Math.max(durationNanos, remainingBytes == 0 ? 0 : MIN_IDLE_TIMEOUT_NANOS), MAX_IDLE_TIMEOUT_NANOS);
         return id == requestId
                 && nowNanos - progressNanos < idleTimeoutNanos
-                && (durationNanos < MIN_RATE_SAMPLE_NANOS
-                        || durationNanos / 1000 * remainingBytes / transferredBytes <= timeoutMicros);
+                && (durationNanos < MIN_RATE_SAMPLE_NANOS || predictRemainingMicros(durationNanos) <= timeoutMicros);
+    }
+
+    private double predictRemainingMicros(long durationNanos) {
+        int deliveredBytes = Math.max(1, transferredBytes - bufferedBytes);
+        int undeliveredBytes = transferredBytes + remainingBytes - deliveredBytes;
+        return safetyFactor * durationNanos / 1000 * undeliveredBytes / deliveredBytes;
     }
 }

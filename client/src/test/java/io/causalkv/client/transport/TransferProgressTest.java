@@ -16,12 +16,15 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -73,6 +76,45 @@ class TransferProgressTest {
 
         nowNanos.set(250 * NANOS_PER_MILLI);
         assertThat(writer.isSendingRequest(REQUEST_ID, Long.MAX_VALUE)).isFalse();
+    }
+
+    /** The link needs 5.2 s at 800 kB/s, 4.9 s at 850 kB/s, 4.2 s at 1 MB/s and 2.1 s at 2 MB/s. */
+    @ParameterizedTest
+    @CsvSource({"800000, 5000, true", "850000, 5000, true", "1000000, 10000, false", "2000000, 5000, false"})
+    void allowsAnEarlyHedgeOnlyIfTheRequestMayMissItsDeadline(
+            long bytesPerSecond, long timeoutMillis, boolean isHedgeExpected) {
+        int valueBytes = 4 << 20;
+        int networkBufferBytes = 320 << 10;
+        var nowNanos = new AtomicLong();
+        var pendingWrites = new ArrayDeque<Map.Entry<Long, ChannelPromise>>();
+        var channel = new EmbeddedChannel(new ChannelOutboundHandlerAdapter() {
+            private long writtenBytes;
+
+            @Override
+            public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+                writtenBytes += ((ByteBuf) message).readableBytes();
+                ((ByteBuf) message).release();
+                pendingWrites.add(Map.entry(writtenBytes, promise));
+            }
+        });
+        var writer = new RequestWriter(RequestCodec::writeRequest, (request, refusal) -> {}, nowNanos::get);
+        writer.startWriting(channel);
+        writer.writeRequest(new Request.Write(
+                REQUEST_ID, Key.of("photos", "1"), new byte[valueBytes], new Version(1, 1), Context.EMPTY));
+
+        boolean isHedgeAllowed = false;
+        for (long millis = 0; millis <= 2000; millis += 10) {
+            nowNanos.set(millis * NANOS_PER_MILLI);
+            long acceptedBytes = networkBufferBytes + bytesPerSecond * millis / 1000;
+            channel.runPendingTasks();
+            while (!pendingWrites.isEmpty() && pendingWrites.element().getKey() <= acceptedBytes) {
+                pendingWrites.remove().getValue().setSuccess();
+                channel.runPendingTasks();
+            }
+            isHedgeAllowed |= !writer.isSendingRequest(REQUEST_ID, (timeoutMillis - millis) * 1000);
+        }
+
+        assertThat(isHedgeAllowed).isEqualTo(isHedgeExpected);
     }
 
     @Test
