@@ -16,7 +16,7 @@
 
 Without a reboot it is [detected](w2_old_disk_merged_token.md#what-the-evidence-detects), and the loss is reported (`MachineImageTest.reportsALossIfOneHolderIsWipedAndTheOtherIsRestoredWithoutAReboot`).
 
-With a reboot it is open. Both copies of the write are gone, and the nodes have the same state and inputs as after a power loss in which one disk failed. Only the writer's token differs. There are two options:
+With a reboot it is open. Both copies of the write are gone, and the nodes have the same state and inputs as after a power loss in which one disk failed. Only the writer's token differs. A tester (a model) reported the same if the other holder is dead: `replace-node` then needs no `--force`. There are two options:
 
 | option | cost |
 | --- | --- |

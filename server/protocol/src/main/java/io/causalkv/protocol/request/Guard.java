@@ -150,11 +150,20 @@ final class Guard {
                 && dot.position() <= replica.getReadablePosition(stream);
     }
 
-    /** A copied offer from after the dot's position has its writes, even if another shard keeps the origin's gaps in the table. */
     private static boolean mayAwaitOffer(DurableState state, Replica replica, Dot dot) {
         return dot.isShardDot()
-                && (replica.getLoss().offeredAtMicros() <= dot.position() || !replica.hasAllRows())
+                && !hasCopiedSoleOffer(replica, dot)
                 && state.getGaps().getUnverifiedLimits().mayAwaitOffer(dot, state.getTimeOriginMicros());
+    }
+
+    /**
+     * Such an offer has the writes of {@code dot}, even if another shard keeps the origin's gaps in the table. Several members
+     * offer only after a recorded loss.
+     */
+    private static boolean hasCopiedSoleOffer(Replica replica, Dot dot) {
+        return replica.getLoss().recordedThrough() == 0
+                && replica.getLoss().offeredAtMicros() > dot.position()
+                && replica.hasAllRows();
     }
 
     private static boolean matchesLocator(Dot dot, long locator, long locatorMask) {
