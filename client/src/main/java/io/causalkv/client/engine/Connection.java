@@ -17,14 +17,6 @@ public interface Connection {
         return false;
     }
 
-    /**
-     * Returns whether the request with {@code id}, or its reply, is a large frame that is moving at a rate that completes it
-     * within {@code timeoutMicros}.
-     */
-    default boolean isTransferringFrame(long id, long timeoutMicros) {
-        return false;
-    }
-
     /** Closes the connection. The engine ignores later calls to its listener. */
     void close();
 }

@@ -238,26 +238,6 @@ final class NodeLink {
         }
     }
 
-    /** Returns whether a large frame of {@code attempt} is moving. A paused node's kernel accepts bytes too, but it is silent. */
-    boolean isTransferringFrame(Attempt attempt, long nowMicros) {
-        return connection != null
-                && isUsable()
-                && connection.isTransferringFrame(attempt.id, attempt.operation.deadlineMicros - nowMicros);
-    }
-
-    /**
-     * Stops the reply to {@code attempt} by closing the connection, unless other operations use it, and returns whether it
-     * did. That is no failure of the node: the next request opens a new connection.
-     */
-    boolean tryCancelAttempt(Attempt attempt) {
-        if (inFlightCount > 1 || !queue.isEmpty()) {
-            return false;
-        }
-        closeConnection();
-        removeAttempt(attempt);
-        return true;
-    }
-
     /** Frees the request of {@code attempt}, which is no longer awaited, if it still waits for the socket. */
     void withdrawAttempt(Attempt attempt) {
         if (connection != null && connection.tryWithdrawRequest(attempt.id)) {

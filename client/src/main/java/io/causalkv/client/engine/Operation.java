@@ -169,11 +169,7 @@ abstract class Operation {
             }
         } else if (latestAttempt != null) {
             NodeLink link = latestAttempt.link;
-            Attempt transfer = findOldestTransfer(nowMicros);
-            if (transfer != null && !isWrite()) {
-                cancelDuplicateTransfers(transfer, nowMicros);
-            }
-            if (transfer == null && allowsHedging() && dispatcher.hedges.tryStartHedge(latestAttempt, nowMicros)) {
+            if (allowsHedging() && dispatcher.hedges.tryStartHedge(latestAttempt, nowMicros)) {
                 Router.routeAttempt(this, nowMicros);
             } else {
                 setTimer(nowMicros + RECHECK_MICROS);
@@ -326,25 +322,6 @@ abstract class Operation {
 
     private boolean isInGracePeriod(long nowMicros) {
         return nowMicros - deadlineMicros < getGracePeriodMicros() && isAwaitingResponsiveNode();
-    }
-
-    /** Returns an attempt that is moving a large frame, with which another copy would compete for the client's link. */
-    private @Nullable Attempt findOldestTransfer(long nowMicros) {
-        Attempt oldest = null;
-        for (Attempt attempt = latestAttempt; attempt != null; attempt = attempt.previous) {
-            oldest = attempt.link.isTransferringFrame(attempt, nowMicros) ? attempt : oldest;
-        }
-        return oldest;
-    }
-
-    /** A read may have been hedged before the first byte of its reply showed the size. */
-    private void cancelDuplicateTransfers(Attempt oldest, long nowMicros) {
-        for (Attempt attempt = latestAttempt; attempt != null && !attempt.equals(oldest); attempt = attempt.previous) {
-            if (attempt.link.isTransferringFrame(attempt, nowMicros) && attempt.link.tryCancelAttempt(attempt)) {
-                unlinkAttempt(attempt);
-                triedMask &= ~getMemberBit(attempt.link);
-            }
-        }
     }
 
     private int getMemberBit(NodeLink link) {

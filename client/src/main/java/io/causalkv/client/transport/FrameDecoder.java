@@ -18,9 +18,6 @@ public abstract class FrameDecoder extends StreamDecoder {
     /** Handles the readable bytes of {@code frame}, which is valid only during the call and must not be released. */
     protected abstract void handleFrame(ByteBuf frame);
 
-    /** Observes an incomplete frame, which starts with its length at the reader index of {@code input}. */
-    protected void handleIncompleteFrame(ByteBuf input) {}
-
     @Override
     protected final ByteBuf appendChunk(ChannelHandlerContext current, ByteBuf input, ByteBuf chunk) {
         if (buffersLargeFramesOnHeap()
@@ -43,7 +40,6 @@ public abstract class FrameDecoder extends StreamDecoder {
     @Override
     protected final boolean decodeMessage(ByteBuf input) {
         if (!Frames.hasFrame(input, Limits.MAX_FRAME_BYTES)) {
-            handleIncompleteFrame(input);
             return false;
         }
         int inputEnd = input.writerIndex();

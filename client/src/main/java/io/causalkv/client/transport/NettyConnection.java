@@ -36,10 +36,6 @@ final class NettyConnection implements Connection {
     private static final String NO_REPLY_REASON = "the node closed the connection without a reply; it may require TLS";
 
     private static final long BULK_IDLE_CHECK_SECONDS = 30;
-    private static final int LARGE_REPLY_BYTES = 64 << 10;
-
-    /** A reply starts with its length and its type. */
-    private static final int REPLY_ID_OFFSET = Integer.BYTES + 1;
 
     private final EventLoop loop;
     private final Address address;
@@ -80,12 +76,6 @@ final class NettyConnection implements Connection {
     @Override
     public boolean tryWithdrawRequest(long id) {
         return mainLane.tryWithdrawRequest(id) || (bulkLane != null && bulkLane.tryWithdrawRequest(id));
-    }
-
-    @Override
-    public boolean isTransferringFrame(long id, long timeoutMicros) {
-        return mainLane.isTransferringFrame(id, timeoutMicros)
-                || (bulkLane != null && bulkLane.isTransferringFrame(id, timeoutMicros));
     }
 
     @Override
@@ -141,7 +131,6 @@ final class NettyConnection implements Connection {
         private final RequestWriter writer =
                 new RequestWriter(RequestCodec::writeRequest, this::refuseRequest, System::nanoTime);
 
-        private final TransferProgress replyProgress = new TransferProgress();
         private @Nullable Channel channel;
         private boolean connectStarted;
         private long requestCount;
@@ -160,11 +149,6 @@ final class NettyConnection implements Connection {
             boolean withdrawn = writer.tryWithdrawRequest(id);
             requestCount -= withdrawn ? 1 : 0;
             return withdrawn;
-        }
-
-        boolean isTransferringFrame(long id, long timeoutMicros) {
-            return writer.isSendingRequest(id, timeoutMicros)
-                    || replyProgress.isActive(id, timeoutMicros, System.nanoTime());
         }
 
         /** Answers a request of which nothing was sent. Without its hello, the socket must send nothing else. */
@@ -226,9 +210,6 @@ final class NettyConnection implements Connection {
         @Override
         public void channelActive(ChannelHandlerContext context) {
             established = true;
-            if (this != mainLane) {
-                Sockets.limitUnsentBytes(context.channel(), RequestWriter.MAX_KERNEL_UNSENT_BYTES);
-            }
             writer.startWriting(context.channel());
         }
 
@@ -241,19 +222,6 @@ final class NettyConnection implements Connection {
         public void channelRead(ChannelHandlerContext context, Object message) {
             listener.handleActivity();
             super.channelRead(context, message);
-        }
-
-        @Override
-        protected void handleIncompleteFrame(ByteBuf input) {
-            int startIndex = input.readerIndex();
-            if (input.readableBytes() >= REPLY_ID_OFFSET + Long.BYTES
-                    && input.getInt(startIndex) >= LARGE_REPLY_BYTES) {
-                replyProgress.recordProgress(
-                        input.getLong(startIndex + REPLY_ID_OFFSET),
-                        input.readableBytes(),
-                        Integer.BYTES + input.getInt(startIndex),
-                        System.nanoTime());
-            }
         }
 
         @Override

@@ -19,14 +19,8 @@ import org.jspecify.annotations.Nullable;
  * that memory blocks the event loop for half a second, so requests wait on the heap until the socket accepts more bytes.
  */
 final class RequestWriter {
-    /** The kernel would otherwise accept megabytes at once, and hide the progress of a large request. */
-    static final int MAX_KERNEL_UNSENT_BYTES = 128 << 10;
-
     private static final int MAX_UNSENT_BYTES = 256 << 10;
     private static final int CHUNK_BYTES = 64 << 10;
-
-    /** Allows for buffers in the network, which inflate the measured rate, and for the commit that follows a transfer. */
-    private static final double TRANSFER_TIME_SAFETY_FACTOR = 1.5;
 
     /** Large writes that have waited this long let newer ones pass. Otherwise a slow link would deliver each too late. */
     private static final long MAX_ORDERED_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -37,8 +31,6 @@ final class RequestWriter {
     private final Map<Long, QueuedRequest> queue = new LinkedHashMap<>();
 
     private final LongSupplier clock;
-    private final TransferProgress progress =
-            new TransferProgress(MAX_UNSENT_BYTES + MAX_KERNEL_UNSENT_BYTES, TRANSFER_TIME_SAFETY_FACTOR);
 
     private final BiConsumer<ByteBuf, Request> encoder;
     private final BiConsumer<Request, Reply.Failure> onRefusal;
@@ -48,7 +40,6 @@ final class RequestWriter {
     /** The rest of a large frame, on the heap. */
     private @Nullable ByteBuf remainder;
 
-    private long largeRequestId;
     private boolean draining;
 
     /** Creates a writer that passes to {@code onRefusal} each request of which it sends nothing, for lack of memory. */
@@ -76,10 +67,6 @@ final class RequestWriter {
 
     boolean tryWithdrawRequest(long id) {
         return !queue.isEmpty() && queue.remove(id) != null;
-    }
-
-    boolean isSendingRequest(long id, long timeoutMicros) {
-        return progress.isActive(id, timeoutMicros, clock.getAsLong());
     }
 
     private boolean canWrite() {
@@ -135,7 +122,6 @@ final class RequestWriter {
             } else {
                 ByteBuf frame = Unpooled.buffer(); // An unpooled heap buffer needs no release.
                 Frames.writeFrame(frame, encoder, request);
-                largeRequestId = request.id();
                 writeChunk(target, frame);
             }
         } catch (OutOfMemoryError e) {
@@ -151,7 +137,6 @@ final class RequestWriter {
     private void writeChunk(FrameWriter target, ByteBuf frame) {
         target.getBuffer().writeBytes(frame, Math.min(frame.readableBytes(), CHUNK_BYTES));
         remainder = frame.isReadable() ? frame : null;
-        progress.recordProgress(largeRequestId, frame.readerIndex(), frame.writerIndex(), clock.getAsLong());
     }
 
     private static int getPayloadSize(Request request) {

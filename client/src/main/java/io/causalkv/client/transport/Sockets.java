@@ -3,7 +3,6 @@ package io.causalkv.client.transport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -48,17 +47,6 @@ public final class Sockets {
                 onFailure.accept(result.cause());
             }
         });
-    }
-
-    /** Limits the bytes that the kernel accepts before it can send them, if the platform supports that. */
-    static void limitUnsentBytes(Channel channel, long byteCount) {
-        if (!EventLoops.isNio(channel.eventLoop())) {
-            try {
-                channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, byteCount);
-            } catch (ChannelException e) {
-                // The socket works without the limit.
-            }
-        }
     }
 
     public static ServerBootstrap createServerBootstrap(EventLoopGroup loops) {

@@ -61,9 +61,6 @@ final class FakeCluster implements EngineHost {
         boolean refusesBulkSocket;
         /** Whether bulk requests stay in the client's queue, as behind a slow link. */
         boolean blocksBulkSocket;
-
-        long transferStartMicros = Long.MIN_VALUE;
-        long transferEndMicros = Long.MIN_VALUE;
         /** Whether data requests are answered within the call that sends them, as by the node of a Redis port. */
         boolean inProcess;
 
@@ -344,11 +341,6 @@ final class FakeCluster implements EngineHost {
             } else {
                 sendRequest(request);
             }
-        }
-
-        @Override
-        public boolean isTransferringFrame(long id, long timeoutMicros) {
-            return getMonotonicMicros() >= node.transferStartMicros && getMonotonicMicros() < node.transferEndMicros;
         }
 
         @Override

@@ -103,23 +103,6 @@ class RoutingTest extends EngineFixture {
     }
 
     @Test
-    void cancelsAHedgeWhoseLargeReplyCompetesWithTheFirst() {
-        for (var node : cluster.nodes) {
-            node.interceptor = request -> request instanceof Request.Get ? new Reply.Done(-1, Context.EMPTY) : null;
-            node.transferStartMicros = cluster.getMonotonicMicros() + 100_000;
-            node.transferEndMicros = Long.MAX_VALUE;
-        }
-        engine.getValue(session, KEY, new Outcome<>());
-
-        cluster.runFor(1_000_000);
-
-        assertThat(cluster.listReceivers(Request.Get.class)).containsExactly(0, 1);
-        assertThat(cluster.listReceivers(Request.Hello.class))
-                .filteredOn(nodeId -> nodeId == 1)
-                .hasSize(2);
-    }
-
-    @Test
     void followsANewMap() {
         cluster.map = FakeCluster.createMap(1, 3);
         IntStream.range(0, 3).forEach(nodeId -> cluster.refuseRequests(nodeId, ErrorCode.NOT_REPLICA));

@@ -88,32 +88,6 @@ class WriteTest extends EngineFixture {
     }
 
     @Test
-    void hedgesOnlyAfterTheTransferOfItsFrameHasEnded() {
-        cluster.nodes.get(0).blocksBulkSocket = true;
-        cluster.nodes.get(0).transferEndMicros = cluster.getMonotonicMicros() + 3_000_000;
-        var outcome = new Outcome<Version>();
-        engine.putValue(session, KEY, new byte[1 << 20], outcome);
-        cluster.runFor(2_990_000);
-        assertThat(engine.getCounters().getHedgeCount()).isZero();
-
-        cluster.runFor(200_000);
-
-        assertThat(outcome.getResult()).isNotNull();
-    }
-
-    @Test
-    void hedgesATransferToASilentNode() {
-        cluster.nodes.get(0).mode = FakeCluster.Mode.SILENT;
-        cluster.nodes.get(0).transferEndMicros = Long.MAX_VALUE;
-        var outcome = new Outcome<Version>();
-        engine.putValue(session, KEY, new byte[1 << 20], outcome);
-
-        cluster.runFor(900_000);
-
-        assertThat(outcome.getResult()).isNotNull();
-    }
-
-    @Test
     void repeatsTheVersionInAHedge() {
         cluster.nodes.get(0).serviceMicros = 1_000_000;
 
