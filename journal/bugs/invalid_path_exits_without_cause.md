@@ -7,3 +7,4 @@
 - **Fix:** Each names its cause, and a directory exits with 2. The dangling link keeps status 1, so that systemd restarts the node until its volume is mounted.
 - **Cost:** None.
 - **Tests:** `NodeConfigFileTest`, `CausalKvCommandTest.refusesADirectoryAsAnInputFile`. The message for the address has no test.
+- **Open:** `put --value-file` with a directory still prints only "Is a directory", and exits with 1.
