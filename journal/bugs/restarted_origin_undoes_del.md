@@ -10,5 +10,5 @@
 - **Rejected:** only refusing `DEL` while the origin is capped. The fence lifts the cap, and the restart still committed the fields.
 - **Cost:** during an import, and always at a node without replicas, `DEL` waits for the fence after a failure, about 3 s, and fails if the cap stays. A restarted origin with such fields
   coordinates no write of that shard until one member has answered, or all if they have promised a fence. It reports that it is not ready meanwhile; the other member
-  coordinates the writes (`FencedImportReadinessTest`, expected to fail).
+  coordinates the writes. [A resubmission of the fields](undecided_import_keeps_node_unready.md) also ends that wait.
 - **Tests:** `UndecidedImportTest`, and `PendingImportDeletionTest.waitsUntilAFenceHasLiftedTheCapOfOneReplica`.

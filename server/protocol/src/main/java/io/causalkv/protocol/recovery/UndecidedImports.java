@@ -1,8 +1,11 @@
 package io.causalkv.protocol.recovery;
 
+import io.causalkv.core.Version;
+import io.causalkv.core.context.Dot;
 import io.causalkv.core.map.Member;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.ReplicaStatus;
+import io.causalkv.protocol.message.Row;
 import io.causalkv.protocol.message.Watermarks;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.PeerMonitor;
@@ -10,15 +13,22 @@ import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
 import io.causalkv.protocol.state.UnsettledWrite;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Keeps a restart from committing imported fields that a deletion of their partition could not see. A deletion proceeds
  * once a fence has lifted this node's cap. The fence also proves that the fields which it withheld were never acknowledged, so they are aborted.
  */
 final class UndecidedImports {
+    private static final int MAX_PENDING_LOOKUP_COUNT = 256;
+
     private final LocalNode node;
     private final PeerMonitor peers;
+
+    /** For undecided fields of the replayed log. False while the lookup is in flight, or if the store has a newer version. */
+    private final Map<Dot, Boolean> isDuplicateByDot = new HashMap<>();
 
     UndecidedImports(LocalNode node, PeerMonitor peers) {
         this.node = node;
@@ -26,8 +36,8 @@ final class UndecidedImports {
     }
 
     /**
-     * Returns whether this node's suspended {@code stream} may resume: it has no undecided imported field, or no fence
-     * passes one before its resubmission is visible. Otherwise it stages the decisions, if the members' answers allow that.
+     * Returns whether this node's suspended {@code stream} may resume: it has no undecided imported field, no fence
+     * passes one before its resubmission is visible, or another attempt of each has settled. Otherwise it stages the decisions, if the members' answers allow that.
      */
     boolean resolveFields(Replica replica, OriginStream stream) {
         long position = findLastFieldPosition(stream);
@@ -62,7 +72,44 @@ final class UndecidedImports {
         if (isFenced && haveAllAnswered) {
             stageDecisions(replica, stream, acknowledgedPosition, position);
         }
-        return !isFenced && isHeldWithoutPromise;
+        return (!isFenced && isHeldWithoutPromise) || (!haveAllAnswered && areFieldsDuplicates(stream));
+    }
+
+    /**
+     * Returns whether the store has the same version of each undecided imported field, and starts the lookups. A deletion
+     * treats that settled attempt like any committed field. A newer version does not suffice: it may follow a deletion,
+     * and a transfer would bring the committed field to a returning member before that version.
+     */
+    private boolean areFieldsDuplicates(OriginStream stream) {
+        int pendingCount = 0;
+        for (UnsettledWrite write = stream.findNextWrite(stream.getComplete());
+                write != null && pendingCount < MAX_PENDING_LOOKUP_COUNT;
+                write = stream.findNextWrite(write.getPosition())) {
+            if (isUndecidedField(write) && !isDuplicate(write)) {
+                pendingCount++;
+            }
+        }
+        return pendingCount == 0;
+    }
+
+    private boolean isDuplicate(UnsettledWrite write) {
+        Dot dot = write.toDot();
+        Version version = write.getEntry().version();
+        if (isDuplicateByDot.putIfAbsent(dot, false) == null) {
+            node.host().store().readRow(write.getKey(), lookup -> {
+                Row row = lookup.row();
+                if (row == null || version.isNewerThan(row.version())) {
+                    isDuplicateByDot.remove(dot);
+                } else {
+                    isDuplicateByDot.put(dot, version.equals(row.version()));
+                }
+            });
+        }
+        return isDuplicateByDot.getOrDefault(dot, false);
+    }
+
+    private boolean isUndecidedField(UnsettledWrite write) {
+        return !write.isCommitted() && node.state().getHolds().isImportedField(write.getEntry());
     }
 
     /** Returns the position of the last undecided write that is an imported field, or 0. */
@@ -71,7 +118,7 @@ final class UndecidedImports {
         for (UnsettledWrite write = stream.findNextWrite(stream.getComplete());
                 write != null;
                 write = stream.findNextWrite(write.getPosition())) {
-            if (!write.isCommitted() && node.state().getHolds().isImportedField(write.getEntry())) {
+            if (isUndecidedField(write)) {
                 position = write.getPosition();
             }
         }
