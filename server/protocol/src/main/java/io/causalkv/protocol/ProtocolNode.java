@@ -355,6 +355,7 @@ public final class ProtocolNode {
             return;
         }
         checkpointer.checkpointIfDue();
+        node.gaps().markPassedGaps();
         if (isStreaming()) {
             streams.stageAppends();
         }

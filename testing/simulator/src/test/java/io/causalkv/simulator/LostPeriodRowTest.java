@@ -15,6 +15,7 @@ import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.simulator.host.MessageFilter;
 import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
+import io.causalkv.simulator.scenario.Scope;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -47,6 +48,32 @@ class LostPeriodRowTest {
         cluster.runFor(editDownSeconds * SECOND);
 
         assertThat(collectMessageVersions((70 - editDownSeconds) * SECOND)).containsExactly(message);
+    }
+
+    /**
+     * Node 3 keeps running, and learns of the gap long before a status brings it the new time origin. It restarts {@code
+     * restartCount} times in between.
+     */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void refusesTheMessageIfTheGapArrivesBeforeTheTimeOrigin(int restartCount) {
+        writeAfterImage(true, 16 * SECOND);
+        cluster.injectFault(new Fault.ClockSkew(-20 * SECOND), 300 * SECOND, 0, 2, 4, 5);
+        var isolation = Fault.LinkAction.dropMessages(Scope.ofNodes(0, 1, 2, 4, 5), Fault.Direction.BOTH);
+        cluster.injectFault(isolation, 8 * SECOND, 3);
+        cluster.injectFault(isolation.restrictToType(PeerMessage.Status.class), 25 * SECOND, 3);
+        cluster.injectFault(isolation.restrictToType(PeerMessage.RouteEnvelope.class), 25 * SECOND, 3);
+        cluster.injectFault(NodeAction.KILL, 45 * SECOND, 1);
+        cluster.injectFault(NodeAction.OLD_DISK, SECOND, 0);
+        cluster.runFor(SECOND);
+        List.of(2, 4, 5).forEach(nodeId -> cluster.getNode(nodeId).startNode());
+
+        assertThat(collectMessageVersions(14 * SECOND)).isEmpty();
+        for (int index = 0; index < restartCount; index++) {
+            cluster.injectFault(NodeAction.KILL, SECOND, 3);
+            cluster.runFor(4 * SECOND);
+        }
+        assertThat(collectMessageVersions(55 * SECOND)).containsExactly(message);
     }
 
     /**

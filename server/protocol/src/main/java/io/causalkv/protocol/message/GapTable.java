@@ -20,8 +20,8 @@ public final class GapTable {
      * The positions above {@code start} and below {@code end} in the origin's stream of one shard.
      *
      * @param maxLimit see {@link StreamGap}
-     * @param rolledBack whether a node had a frontier with a limit above {@code maxLimit} when it learned of the gap. That proves the
-     *     old disk, and the node's rows may depend on the lost writes
+     * @param rolledBack whether a node had a frontier that exposes an old disk; see {@link OriginGaps#markRollbacks}. That
+     *     node's rows may depend on the lost writes
      */
     public record Range(int shardId, long start, long maxLimit, long end, boolean rolledBack) {
         /** See {@link UnverifiedLimits}. */
@@ -53,15 +53,16 @@ public final class GapTable {
     public record OriginGaps(int origin, long closedThrough, List<Range> openRanges) {
         /**
          * Returns these gaps as a node must record them whose frontier has {@code limit} for the origin, and whose table is {@code
-         * known}. A frontier that has passed a gap without knowing it is from a lost period whose time was reused.
+         * known}. A frontier that has passed a gap without knowing it may be from a lost period, if cluster time has restarted at
+         * {@code timeOriginMicros}. Otherwise a fence has raised it.
          */
-        public OriginGaps markRollbacks(long limit, GapTable known) {
+        public OriginGaps markRollbacks(long limit, GapTable known, long timeOriginMicros) {
             return new OriginGaps(
                     origin,
                     closedThrough,
                     openRanges.stream()
                             .map(range -> range.isUnverified(limit)
-                                            || (range.maxLimit < range.end
+                                            || (range.mayEndBelowLostWrites(timeOriginMicros)
                                                     && range.end <= limit
                                                     && !known.knowsGap(origin, range.end))
                                     ? new Range(range.shardId, range.start, range.maxLimit, range.end, true)

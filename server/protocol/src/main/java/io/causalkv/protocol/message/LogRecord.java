@@ -47,6 +47,9 @@ public sealed interface LogRecord
     /** The replica was past {@code end} when the node learned of the gap that ends there. It needs {@link #FEATURE_LEVEL}. */
     record GapPassedUnseen(int shardId, int origin, long end) implements LogRecord {
         public static final int FEATURE_LEVEL = 3;
+
+        /** The {@code shardId} that stands for the node's frontier instead of a replica. */
+        public static final int FRONTIER_SHARD_ID = Integer.MAX_VALUE;
     }
 
     /** Raises the fence of one stream. */

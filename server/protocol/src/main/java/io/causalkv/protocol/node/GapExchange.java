@@ -22,6 +22,7 @@ public final class GapExchange {
 
     private final DurableState state;
     private final CommitQueue commits;
+    private final ClusterClock clock;
     private final Map<Integer, Long> sentVersionByNodeId = new HashMap<>();
     private final Map<Integer, Long> receivedVersionByNodeId = new HashMap<>();
     /** The version that last changed each origin's gaps in this process. */
@@ -31,9 +32,13 @@ public final class GapExchange {
     /** Starts at a random positive number, so that no two processes use the same versions. */
     private long version;
 
-    GapExchange(DurableState state, CommitQueue commits, Host host) {
+    /** The time origin of the last {@link #markPassedGaps}. */
+    private long checkedOriginMicros;
+
+    GapExchange(DurableState state, CommitQueue commits, ClusterClock clock, Host host) {
         this.state = state;
         this.commits = commits;
+        this.clock = clock;
         version = host.random().nextLong(1, Long.MAX_VALUE / 2);
     }
 
@@ -52,13 +57,29 @@ public final class GapExchange {
                 ? additions
                 : additions.stream()
                         .filter(gaps -> !table.includesGaps(gaps))
-                        .map(gaps -> gaps.markRollbacks(state.getFrontier().getLimit(gaps.origin()), table))
+                        .map(gaps -> gaps.markRollbacks(
+                                state.getFrontier().getLimit(gaps.origin()), table, clock.getOriginMicros()))
                         .toList();
         if (!changes.isEmpty()) {
             table = table.uniteWith(changes);
             version++;
             changes.forEach(gaps -> versionByOrigin.put(gaps.origin(), version));
             commits.stageRecord(new LogRecord.GapsAdvanced(changes));
+        }
+    }
+
+    /**
+     * Marks the gaps that the frontier had passed before the node learned of them, if a new time origin shows that their time may
+     * have been reused. Call it before each batch, so that no reply has that origin without the marks.
+     */
+    public void markPassedGaps() {
+        if (checkedOriginMicros != clock.getOriginMicros()) {
+            checkedOriginMicros = clock.getOriginMicros();
+            addGaps(table.listOriginGaps().stream()
+                    .map(state.getUnseenGaps()::selectPassedByFrontier)
+                    .map(gaps -> gaps.markRollbacks(
+                            state.getFrontier().getLimit(gaps.origin()), GapTable.EMPTY, checkedOriginMicros))
+                    .toList());
         }
     }
 
@@ -73,7 +94,7 @@ public final class GapExchange {
         if (table.hasOpenRange()) {
             Context frontier = rows.settled().frontier();
             addGaps(table.listOriginGaps().stream()
-                    .map(gaps -> gaps.markRollbacks(frontier.getLimit(gaps.origin()), table))
+                    .map(gaps -> gaps.markRollbacks(frontier.getLimit(gaps.origin()), table, clock.getOriginMicros()))
                     .toList());
         }
         commits.stageRecord(rows);

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The open gaps whose end a replica had already passed when the node learned of them. It may have received those positions
+ * The open gaps whose end a replica or the frontier had already passed when the node learned of them. It may have received those positions
  * from an earlier run of the origin. The replay derives them again, so only a checkpoint has their records.
  */
 public final class UnseenGaps {
@@ -24,8 +24,22 @@ public final class UnseenGaps {
                 || records.stream()
                         .anyMatch(record -> record.origin() == origin
                                 && record.end() == end
+                                && record.shardId() != LogRecord.GapPassedUnseen.FRONTIER_SHARD_ID
                                 && state.getMap()
                                         .isDescendant(replica.getShard().id(), record.shardId()));
+    }
+
+    /** Returns {@code gaps} with only the ranges whose end the frontier had passed before the node knew of them. */
+    public GapTable.OriginGaps selectPassedByFrontier(GapTable.OriginGaps gaps) {
+        int origin = gaps.origin();
+        return new GapTable.OriginGaps(
+                origin,
+                gaps.closedThrough(),
+                gaps.openRanges().stream()
+                        .filter(range -> state.getGaps().knowsGap(origin, range.end())
+                                ? records.contains(createFrontierRecord(origin, range))
+                                : isPassedByFrontier(origin, range))
+                        .toList());
     }
 
     /** Call it before {@code changes} are added to the gap table. */
@@ -48,7 +62,18 @@ public final class UnseenGaps {
                 : List.of();
     }
 
+    private boolean isPassedByFrontier(int origin, GapTable.Range range) {
+        return state.getFrontier().getLimit(origin) >= range.end();
+    }
+
+    private static LogRecord.GapPassedUnseen createFrontierRecord(int origin, GapTable.Range range) {
+        return new LogRecord.GapPassedUnseen(LogRecord.GapPassedUnseen.FRONTIER_SHARD_ID, origin, range.end());
+    }
+
     private void recordRange(int origin, GapTable.Range range) {
+        if (isPassedByFrontier(origin, range)) {
+            addRecord(createFrontierRecord(origin, range));
+        }
         // A shard of a newer map may have been split from any replica.
         boolean isUnknownShard = range.shardId() >= state.getMap().getShards().size();
         for (Replica replica : state.getReplicas()) {
