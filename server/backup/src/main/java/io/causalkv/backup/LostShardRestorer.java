@@ -1,5 +1,6 @@
 package io.causalkv.backup;
 
+import io.causalkv.backup.ShardMembers.CopyingReplica;
 import io.causalkv.backup.file.BackupBlocks;
 import io.causalkv.backup.file.BackupDirectory;
 import io.causalkv.backup.file.Manifest;
@@ -17,9 +18,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -35,6 +38,9 @@ public record LostShardRestorer(LoadTarget target) {
                     + " sessions that made or read those writes. A key whose delete is lost exists again.";
 
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+    /** A replica takes several seconds to start a transfer, or to replace one that has stalled. */
+    private static final Duration MIN_COPY_STALL_TIMEOUT = Duration.ofSeconds(30);
 
     /**
      * Returns the ids of the restored shards once they serve reads again.
@@ -85,12 +91,39 @@ public record LostShardRestorer(LoadTarget target) {
 
     /** A damaged range is reported as lost only after the other replicas have tried to copy it. */
     private void waitUntilCopied(ShardMembers members, List<Integer> shardIds) throws IOException {
-        while (members.countCopyingReplicas(shardIds) > 0) {
+        Duration timeout = Collections.max(List.of(MIN_COPY_STALL_TIMEOUT, target.retryTimeout()));
+        Set<CopyingReplica> replicas = members.fetchCopyingReplicas(shardIds);
+        long progressNanos = System.nanoTime();
+        while (!replicas.isEmpty()) {
             target.progress()
                     .reportProgress(
                             "Waiting until the replicas have copied the surviving rows", 0, Progress.UNKNOWN_TOTAL);
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            Set<CopyingReplica> previousReplicas = replicas;
+            replicas = members.fetchCopyingReplicas(shardIds);
+            if (!replicas.equals(previousReplicas)) {
+                progressNanos = System.nanoTime();
+            } else if (System.nanoTime() - progressNanos >= timeout.toNanos()) {
+                throw createStallException(replicas, timeout);
+            }
         }
+    }
+
+    private static IOException createStallException(Set<CopyingReplica> replicas, Duration timeout) {
+        List<String> nodeNames = replicas.stream()
+                .map(CopyingReplica::nodeName)
+                .distinct()
+                .sorted()
+                .toList();
+        List<Integer> shardIds = replicas.stream()
+                .map(CopyingReplica::shardId)
+                .distinct()
+                .sorted()
+                .toList();
+        return new IOException(("nodes %s still copy shards %s, but have received no row for %s s. No item was restored"
+                        + " and the loss was not accepted. Check their links and free disk space, and"
+                        + " 'causalkv status'; then run the command again")
+                .formatted(nodeNames, shardIds, timeout.toSeconds()));
     }
 
     /** Replicas log a loss at different times. Their purge horizons stand still until it is accepted. */

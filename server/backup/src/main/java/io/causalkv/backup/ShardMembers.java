@@ -8,6 +8,7 @@ import io.causalkv.core.map.Node;
 import io.causalkv.protocol.LossExtent;
 import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.admin.DumpEntry;
+import io.causalkv.server.admin.NodeStatus;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,6 +22,8 @@ import java.util.function.Function;
 
 /** Queries all serving members of some shards, and fails if one does not answer. Thread-safe. */
 public final class ShardMembers implements Closeable {
+    record CopyingReplica(String nodeName, int shardId, long transferredRowCount) {}
+
     private final ClusterMap map;
     private final Function<Node, NodeConnection> connector;
     private final Map<Integer, AdminClient> clientsByNodeId = new HashMap<>();
@@ -44,15 +47,18 @@ public final class ShardMembers implements Closeable {
         return extentsByShardId;
     }
 
-    /** Returns the number of replicas of the shards that are still copying rows. */
-    long countCopyingReplicas(List<Integer> shardIds) throws IOException {
-        long replicaCount = 0;
+    /** Returns the replicas of the shards that are still copying rows. */
+    Set<CopyingReplica> fetchCopyingReplicas(List<Integer> shardIds) throws IOException {
+        var replicas = new LinkedHashSet<CopyingReplica>();
         for (AdminClient client : connectToMembers(shardIds)) {
-            replicaCount += client.fetchStatus().findCopyingShardIds().stream()
+            NodeStatus status = client.fetchStatus();
+            String nodeName = status.site() + "/" + status.index();
+            status.findCopyingShardIds().stream()
                     .filter(shardIds::contains)
-                    .count();
+                    .map(shardId -> new CopyingReplica(nodeName, shardId, status.getTransferredRowCount(shardId)))
+                    .forEach(replicas::add);
         }
-        return replicaCount;
+        return replicas;
     }
 
     public List<DumpEntry> fetchEntries(int shardId, List<Key> keys) throws IOException {

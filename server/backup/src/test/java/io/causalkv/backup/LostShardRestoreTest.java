@@ -31,10 +31,14 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -145,6 +149,47 @@ class LostShardRestoreTest {
                 importPart(cluster, client, 1, damagedKey, "imported later");
                 assertThat(session.getValue(damagedKey).getText()).isEqualTo("imported later");
             }
+        }
+    }
+
+    @Test
+    void failsWithoutAcceptingTheLossIfTheCopyStalls() throws Exception {
+        String topology = "sites: {a: {}, b: {}, c: {}}\nround_trip_ms: {a: {b: 100, c: 100}, b: {c: 100}}";
+        try (LocalCluster cluster = BackupFixtures.startClusterWithSlowTransfers(topology);
+                CausalKvClient client = BackupFixtures.connectClient(cluster, "a")) {
+            // The copy of these rows would take over a minute.
+            IntStream.range(0, 1000)
+                    .mapToObj(index ->
+                            client.openSession().putValueAsync(Key.of("carts", "user" + index), new byte[4096]))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+            BackupDirectory backup = BackupFixtures.takeBackup(cluster, directory.resolve("backup"));
+            cluster.injectFaults(List.of(Fault.of(FaultAction.WIPE, "site:b"), Fault.of(FaultAction.WIPE, "site:c")));
+            cluster.healAll();
+            var lostShards = new LostShards(cluster.getMap(), BackupFixtures::connectToNode);
+            List<Integer> shardIds =
+                    cluster.getMap().getShards().stream().map(Shard::id).toList();
+            waitUntil(() -> lostShards.listShardIds().equals(shardIds));
+            var partitionNanos = new AtomicLong();
+            Progress partitionInjector =
+                    BackupFixtures.runAtPhase("Waiting until the replicas have copied the surviving rows", () -> {
+                        // The rows that arrive meanwhile must restart the timeout.
+                        Thread.sleep(Duration.ofSeconds(5));
+                        partitionNanos.set(System.nanoTime());
+                        cluster.injectFaults(List.of(Fault.of(FaultAction.PARTITION, "site:a", "site:b", "site:c")));
+                        return true;
+                    });
+            var restorer =
+                    new LostShardRestorer(BackupFixtures.createTarget(cluster, client, directory, partitionInjector));
+            var restore = new FutureTask<>(() -> restorer.restoreShards(backup, true));
+            Thread.ofPlatform().daemon().start(restore);
+
+            assertThatThrownBy(() -> restore.get(2 * BackupFixtures.TIMEOUT.toSeconds(), TimeUnit.SECONDS))
+                    .hasCauseInstanceOf(IOException.class)
+                    .hasMessageContainingAll("no row for 30 s", "b/0", "c/0");
+            assertThat(Duration.ofNanos(System.nanoTime() - partitionNanos.get()))
+                    .isGreaterThan(Duration.ofSeconds(30));
+            assertThat(lostShards.listShardIds()).isEqualTo(shardIds);
         }
     }
 

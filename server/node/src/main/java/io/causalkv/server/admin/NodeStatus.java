@@ -33,6 +33,16 @@ public record NodeStatus(
                 .anyMatch(replica -> replica.path("status").path("shard_id").asInt() == shardId);
     }
 
+    /** Returns the number of rows that the current copy of the shard has received. */
+    public long getTransferredRowCount(int shardId) {
+        return diagnostics
+                .path("replicas")
+                .valueStream()
+                .filter(replica -> replica.path("status").path("shard_id").asInt() == shardId)
+                .mapToLong(replica -> replica.path("transferred_row_count").asLong(0))
+                .sum();
+    }
+
     /** Returns the shards of which the node is still copying rows. Until it ends, further ranges may turn out to be lost. */
     public Set<Integer> findCopyingShardIds() {
         return diagnostics
