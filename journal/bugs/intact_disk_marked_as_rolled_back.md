@@ -13,3 +13,5 @@
 - Mark no rollback for a limit below a known fence. Only the shard's members know the fence, and any node can mark the gap.
 - Let a returning member raise `maxLimit` to its promise, and record the limit that caused the mark instead of a flag, so that the mark can be withdrawn. This is exact,
   and needs a new log record and peer message.
+- Withdraw the flag when `maxLimit` rises, and let its node mark again. A true mark is then missing while that node is down, although others have copied its rows.
+- Require a new time origin, as [for a limit past the gap](restart_in_partition_marked_as_rollback.md). This outage has one, and an image leaves a limit inside the gap without one.
