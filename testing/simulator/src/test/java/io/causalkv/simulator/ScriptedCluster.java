@@ -299,6 +299,15 @@ final class ScriptedCluster {
         return createWrite(key, false, new Version(getCluster().getTrueTimeMicros(), 0));
     }
 
+    Request.Write createPut(Key key, int valueBytes) {
+        var ledger = testbed.ledger();
+        byte[] value =
+                ledger.beginPut(ledger.createEmptyPast(), key, valueBytes).getValue();
+        var request = new Request.Write(0, key, value, new Version(getCluster().getTrueTimeMicros(), 0), Context.EMPTY);
+        ledger.handleWriteSent(request);
+        return request;
+    }
+
     private SimulatedClient startClient(int siteId) {
         return new SimulatedClient(
                 getCluster(), MAP.getSites().get(siteId), EngineConfig.DEFAULT.withRebindEnabled(false));

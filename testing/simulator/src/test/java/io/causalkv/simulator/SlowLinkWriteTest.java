@@ -7,7 +7,6 @@ import io.causalkv.client.engine.Callback;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
-import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.message.PeerMessage;
@@ -96,14 +95,7 @@ final class SlowLinkWriteTest {
     }
 
     private List<Reply> sendLargeWrite() {
-        var ledger = cluster.testbed.ledger();
-        var request = new Request.Write(
-                0,
-                KEY,
-                ledger.beginPut(ledger.createEmptyPast(), KEY, VALUE_BYTES).getValue(),
-                new Version(cluster.getCluster().getTrueTimeMicros(), 0),
-                Context.EMPTY);
-        ledger.handleWriteSent(request);
+        Request.Write request = cluster.createPut(KEY, VALUE_BYTES);
         var replies = new ArrayList<Reply>();
         cluster.getNode(0).runAction(protocol -> protocol.handleRequest(request, replies::add));
         return replies;

@@ -41,7 +41,10 @@ final class RangeSnapshots {
         private long advancedAtMicros;
         private long lastPageBytes;
 
-        /** One failure timeout after the start, and one more for each {@link ScanService#MAX_PAGE_BYTES} of new items sent. */
+        /**
+         * One failure timeout after the start, and one more for each {@link ScanService#MAX_PAGE_BYTES} of new items sent,
+         * but at most {@link #IDLE_TIMEOUTS} after the last page.
+         */
         private long evictableAtMicros;
 
         Snapshot(Key start, Reply.Page result, RangeMemory.Reservation reservation) {
@@ -160,7 +163,9 @@ final class RangeSnapshots {
         }
         if (endIndex > snapshot.sentCount) {
             long newBytes = countBytes(items.subList(Math.max(startIndex, snapshot.sentCount), endIndex));
-            snapshot.evictableAtMicros += node.getTimeoutMicros() * newBytes / ScanService.MAX_PAGE_BYTES;
+            snapshot.evictableAtMicros = Math.min(
+                    snapshot.evictableAtMicros + node.getTimeoutMicros() * newBytes / ScanService.MAX_PAGE_BYTES,
+                    node.getMonotonicMicros() + IDLE_TIMEOUTS * node.getTimeoutMicros());
             snapshot.advancedAtMicros = node.getMonotonicMicros();
             snapshot.sentCount = endIndex;
             snapshot.lastPageBytes = newBytes;
