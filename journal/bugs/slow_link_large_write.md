@@ -11,5 +11,5 @@
 - **Relayed routes:** Each end sees only its own link to the relay, and statuses wait behind the value. Route probes do not, so from feature level 3 a new type
   of probe says that the sender's link is slow. Never fencing a relayed origin was tried first, and stopped the fences of one with a stalled disk (`FenceTest`).
   The relay forwards only whole messages, so both links together must take under ten timeouts. Any slow message on those links, also of
-  another node, delays the fence and the resubmissions of a relayed origin.
+  another node, delays the fence and the resubmissions of a relayed origin, [by up to 11 timeouts](large_writes_hide_stalled_origin_write.md).
 - **Test:** `SlowLinkWriteTest`, `InboundConnectionTest`.

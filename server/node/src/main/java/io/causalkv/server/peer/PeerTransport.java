@@ -70,11 +70,17 @@ public final class PeerTransport implements PeerNetwork {
     }
 
     @Override
-    public boolean hasSlowMessage(int nodeId, Lane lane) {
+    public boolean hasSlowInboundMessage(int nodeId, Lane lane) {
         Peer peer = peers.get(nodeId);
         InboundConnection connection = peer == null ? null : peer.inbound.get(lane);
+        return connection != null && connection.hasSlowMessage();
+    }
+
+    @Override
+    public boolean hasSlowOutboundMessage(int nodeId, Lane lane) {
+        Peer peer = peers.get(nodeId);
         OutboundLink link = peer == null ? null : peer.outbound.get(lane);
-        return (connection != null && connection.hasSlowMessage()) || (link != null && link.hasSlowMessage());
+        return link != null && link.hasSlowMessage();
     }
 
     private void submitMessage(int nodeId, PeerMessage message, boolean deferrable) {

@@ -36,10 +36,15 @@ public interface PeerNetwork {
     }
 
     /**
-     * Returns whether, within the last failure timeout, a message to or from {@code nodeId} has been arriving for over a
+     * Returns whether, within the last failure timeout, a message from {@code nodeId} has been arriving for over a
      * quarter of that timeout. The peer is then alive, and its silence in {@code lane} is that of a slow link.
      */
-    default boolean hasSlowMessage(int nodeId, Lane lane) {
+    default boolean hasSlowInboundMessage(int nodeId, Lane lane) {
+        return false;
+    }
+
+    /** As {@link #hasSlowInboundMessage}, for a message to {@code nodeId}. */
+    default boolean hasSlowOutboundMessage(int nodeId, Lane lane) {
         return false;
     }
 }

@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * time. This node's own delays do not count as silence, and a peer that has just stalled may be silent for longer.
  */
 public final class PeerRouter {
+    /** For how many failure timeouts a write is awaited while a large message occupies a slow link. */
+    public static final int SLOW_LINK_TIMEOUT_COUNT = 10;
+
     private static final int PROBE_INTERVAL_TICKS = 2;
     private static final int RELAYS_PER_PROBE = 3;
     /** For this many failure timeouts after a stall, the peer counts as slow. */
@@ -138,12 +141,14 @@ public final class PeerRouter {
                         && host.network().isReceivingMessage(route.inboundRelayId, lane));
     }
 
-    /** As {@link io.causalkv.protocol.host.PeerNetwork#hasSlowMessage} for replication, on any link of the route to {@code peerId}. */
+    /** Returns whether a slow replication message occupies any link of the route to {@code peerId}, in either direction. */
     public boolean hasSlowMessage(int peerId) {
-        Route route = routesByPeerId.get(peerId);
-        return hasSlowLink(peerId)
-                || (route != null
-                        && (hasSlowRelayLink(route) || (route.peerHasSlowRelayLink && isRecent(route.probedAtMicros))));
+        return hasSlowLink(peerId) || hasSlowRelayedRoute(peerId);
+    }
+
+    /** As {@link #hasSlowMessage}, without the direct link to {@code peerId}, which delays no message from it. */
+    public boolean hasSlowInboundMessage(int peerId) {
+        return host.network().hasSlowInboundMessage(peerId, Lane.REPLICATION) || hasSlowRelayedRoute(peerId);
     }
 
     /** Call at each new map, with the nodes that share a shard with this one. Gives up the relays that the map excludes. */
@@ -410,13 +415,21 @@ public final class PeerRouter {
         }
     }
 
+    private boolean hasSlowRelayedRoute(int peerId) {
+        Route route = routesByPeerId.get(peerId);
+        return route != null
+                && (hasSlowRelayLink(route) || (route.peerHasSlowRelayLink && isRecent(route.probedAtMicros)));
+    }
+
     private boolean hasSlowRelayLink(Route route) {
         return hasSlowLink(route.outboundRelayId) || hasSlowLink(findInboundPath(route));
     }
 
     /** {@code nextHopId} may also be {@code DIRECT} or {@code NO_PATH}, which name no link. */
     private boolean hasSlowLink(int nextHopId) {
-        return nextHopId > DIRECT && host.network().hasSlowMessage(nextHopId, Lane.REPLICATION);
+        return nextHopId > DIRECT
+                && (host.network().hasSlowInboundMessage(nextHopId, Lane.REPLICATION)
+                        || host.network().hasSlowOutboundMessage(nextHopId, Lane.REPLICATION));
     }
 
     private int findInboundPath(Route route) {

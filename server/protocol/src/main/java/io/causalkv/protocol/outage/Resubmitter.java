@@ -131,7 +131,7 @@ public final class Resubmitter {
                         || !frontier.hasCap(origin)
                         || tracker.getLiveNodes().contains(origin)
                         // The decision follows. A retry would only stall this node's stream in the same way.
-                        || node.router().hasSlowMessage(origin)) {
+                        || SlowLinks.isStreamDelayed(node, stream)) {
                     continue;
                 }
                 UnsettledWrite write = stream.findNextWrite(stream.getComplete());

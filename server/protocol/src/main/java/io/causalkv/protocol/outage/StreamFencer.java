@@ -78,7 +78,7 @@ public final class StreamFencer {
                         && stream.getOrigin() != node.id()
                         && replica.isInitialized()
                         // A fence would withhold the acknowledgment of the write that is arriving.
-                        && !node.router().hasSlowMessage(stream.getOrigin())) {
+                        && !SlowLinks.isStreamDelayed(node, stream)) {
                     advanceFence(replica, stream, previous);
                 }
             }

@@ -98,7 +98,7 @@ public final class Network {
             return true;
         }
 
-        /** See {@link io.causalkv.protocol.host.PeerNetwork#hasSlowMessage}. The sender learns of it after the link's delay. */
+        /** See {@link io.causalkv.protocol.host.PeerNetwork#hasSlowInboundMessage}. The sender learns of it after the link's delay. */
         boolean hasSlowMessage(Lane lane, long timeoutMicros, boolean atSender) {
             long nowMicros = environment.getNowMicros() - (atSender ? delayMicros : 0);
             return receptions.stream()

@@ -101,8 +101,13 @@ final class NodeProcess {
             }
 
             @Override
-            public boolean hasSlowMessage(int nodeId, Lane lane) {
-                return node.hasSlowMessage(nodeId, lane);
+            public boolean hasSlowInboundMessage(int nodeId, Lane lane) {
+                return node.hasSlowInboundMessage(nodeId, lane);
+            }
+
+            @Override
+            public boolean hasSlowOutboundMessage(int nodeId, Lane lane) {
+                return node.hasSlowOutboundMessage(nodeId, lane);
             }
 
             @Override

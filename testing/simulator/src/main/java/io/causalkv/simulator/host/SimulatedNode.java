@@ -489,12 +489,14 @@ public final class SimulatedNode {
                 .transmitMessage(message, deferralMicros, () -> peer.receiveMessage(this, senderStart, message));
     }
 
-    boolean hasSlowMessage(int peerId, Lane lane) {
-        long timeoutMicros = cluster.getConfig().failureTimeoutMicros();
-        Network.Link inbound = cluster.getNode(peerId).linksByPeerId.get(getId());
-        Network.Link outbound = linksByPeerId.get(peerId);
-        return (inbound != null && inbound.hasSlowMessage(lane, timeoutMicros, false))
-                || (outbound != null && outbound.hasSlowMessage(lane, timeoutMicros, true));
+    boolean hasSlowInboundMessage(int peerId, Lane lane) {
+        Network.Link link = cluster.getNode(peerId).linksByPeerId.get(getId());
+        return link != null && link.hasSlowMessage(lane, cluster.getConfig().failureTimeoutMicros(), false);
+    }
+
+    boolean hasSlowOutboundMessage(int peerId, Lane lane) {
+        Network.Link link = linksByPeerId.get(peerId);
+        return link != null && link.hasSlowMessage(lane, cluster.getConfig().failureTimeoutMicros(), true);
     }
 
     boolean isReceivingMessage(int senderId, Lane lane) {
