@@ -1,5 +1,6 @@
 package io.causalkv.protocol.request;
 
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Provenance;
 import io.causalkv.core.context.Stamp;
@@ -32,7 +33,19 @@ public final class ContextStamper {
         }
         Context context = stamped.context();
         boolean hasStamp = !context.getProvenance().stamp().equals(Stamp.NONE);
-        service.accept(stamped.withContext(removeStamp(context)), reply -> onReply.accept(stampReply(reply, hasStamp)));
+        Context checked = removeStamp(context);
+        // A retry keeps its version, which a lost write of a later gap can exceed.
+        if (request instanceof Request.Write write
+                && !write.backdated()
+                && context.getMaxPosition() < write.version().timestamp()
+                && write.version().timestamp() <= checked.getMaxPosition()) {
+            onReply.accept(Refusal.of(
+                            ErrorCode.VERSION_EXPIRED,
+                            "the version precedes the end of a gap on which the context depends")
+                    .toReply(request));
+            return;
+        }
+        service.accept(stamped.withContext(checked), reply -> onReply.accept(stampReply(reply, hasStamp)));
     }
 
     /** Stamps {@code past}. Unless {@code isLogCurrent}, its limits may be from a time origin that this node has not logged. */

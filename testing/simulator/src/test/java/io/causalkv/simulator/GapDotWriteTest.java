@@ -1,0 +1,41 @@
+package io.causalkv.simulator;
+
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+import io.causalkv.simulator.scenario.Fault.NodeAction;
+import org.junit.jupiter.api.Test;
+
+/** A write keeps its version across retries, while a gap opens whose shard dot the node adds to the write's context. */
+final class GapDotWriteTest {
+    private final ScriptedCluster cluster = ScriptedCluster.startCluster();
+
+    @Test
+    void refusesAVersionBelowAnAddedShardDotWithARetryableError() {
+        Key key = ScriptedCluster.getKeys(1).getFirst();
+        cluster.injectFault(NodeAction.KILL, 8 * SECOND, 1);
+        cluster.runFor(6 * SECOND);
+        cluster.injectFault(NodeAction.KILL, 20 * SECOND, 0);
+        cluster.runFor(8 * SECOND);
+        cluster.openSession(3).putValue(key);
+        cluster.runFor(2 * SECOND);
+        Context context = ((Reply.Value) cluster.sendGet(3, key, Context.EMPTY, Request.ReadMode.LATEST)).context();
+        cluster.injectFault(NodeAction.KILL, 60 * SECOND, 1);
+        cluster.injectFault(NodeAction.WIPE, SECOND, 2);
+        cluster.runFor(9 * SECOND);
+        Request.Write earlierPut = cluster.createPut(key);
+        cluster.runFor(8 * SECOND);
+
+        assertThat(cluster.sendRequest(3, earlierPut.withContext(context)))
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.VERSION_EXPIRED));
+        assertThat(cluster.sendRequest(3, cluster.createPut(key).withContext(context)))
+                .isInstanceOf(Reply.Done.class);
+    }
+}
