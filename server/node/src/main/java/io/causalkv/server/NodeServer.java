@@ -213,7 +213,8 @@ public final class NodeServer implements NodeContext, AutoCloseable {
 
     @Override
     public TokenAuthority getTokenAuthority() {
-        return new TokenAuthority(getMap().getClusterId(), security, runtime.getProtocol()::findCoveringFrontier);
+        return new TokenAuthority(
+                getMap().getClusterId(), security, runtime.getProtocol().getSiteSession()::findCoveringFrontier);
     }
 
     @Override

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A user can sign any context with its own keys. Its token is therefore taken as it is only by a user that can read its
  * writes, whose dependencies it could invent as well. Any other user gets the part of the frontier that covers the token.
  *
- * @param frontierFinder see {@link io.causalkv.protocol.ProtocolNode#findCoveringFrontier}
+ * @param frontierFinder see {@link io.causalkv.protocol.site.SiteSession#findCoveringFrontier}
  */
 public record TokenAuthority(
         int clusterId, NodeSecurity security, BiFunction<Context, Long, @Nullable Context> frontierFinder) {

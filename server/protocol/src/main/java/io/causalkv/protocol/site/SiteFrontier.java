@@ -9,6 +9,7 @@ import io.causalkv.protocol.message.UnverifiedLimits;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.outage.ContextCompactor;
 import io.causalkv.protocol.state.DotCoverage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The frontier against which a site's past is compacted. It is the logged one, unless the log is stalled. Other nodes then
@@ -55,6 +56,30 @@ record SiteFrontier(LocalNode node, FrontierTracker tracker, ContextCompactor co
 
     Context compactContext(Context context) {
         return compactor.compactContext(isLogStalled(node) ? replaceCoveredDots(addGapDots(context)) : context, 0);
+    }
+
+    /** See {@link ContextCompactor#findCoveringFrontier}. The heard frontier covers no shard dot. */
+    @Nullable
+    Context findCoveringFrontier(Context context, long minTimestamp) {
+        Context logged = compactor.findCoveringFrontier(context, minTimestamp);
+        if (logged != null || !isLogStalled(node)) {
+            return logged;
+        }
+        Context limits = getLimits();
+        UnverifiedLimits unverified = getGaps().getUnverifiedLimits();
+        Context checked = unverified.addOperandDots(
+                addGapDots(node.state().addGapDots(context)),
+                node.state().getTimeOrigins(),
+                node.state().getFrontier().getTimestamp());
+        Context covering =
+                addGapDots(unverified.truncateFrontier(limits, Math.max(minTimestamp, checked.getMaxPosition())));
+        return covering.getDotCount() == 0
+                        && covering.getTimestamp() >= minTimestamp
+                        && covering.containsLimits(checked)
+                        && checked.getDots().stream()
+                                .allMatch(dot -> !dot.isShardDot() && isCoveredUnlogged(covering, dot))
+                ? covering
+                : null;
     }
 
     private Context replaceCoveredDots(Context context) {

@@ -77,6 +77,11 @@ public final class SiteSession {
                 this::deliverLocalMessages);
     }
 
+    /** As {@link ContextCompactor#findCoveringFrontier}, but also while the log is stalled. */
+    public @Nullable Context findCoveringFrontier(Context context, long minTimestamp) {
+        return environment.frontier().findCoveringFrontier(context, minTimestamp);
+    }
+
     /** Call before the node starts. */
     public void setMirror(SitePastMirror mirror) {
         records.setMirror(mirror);
