@@ -6,6 +6,7 @@
   And the writer was refused until the origin's gaps left the table, which they do for all shards together.
 - **Fix:** a forked replica on the primary disk holds back no other stream (`StreamCollector`). An offer after a shard dot's position satisfies it, once the replica has copied it (`Guard`).
 - **A wrong first version** did not wait for that copy, and gave stale reads during it. `LostPeriodRowTest` showed that.
+- **Cost:** none is known.
 - **Test:** `TwoForksTest.regainsTheWriteOfTheShardWithOneFork`.
 
 ## A shard with two forks
