@@ -12,5 +12,5 @@
   - A connection recognizes its own writes by their whole version, since two connections can choose the same timestamp.
 - **Cost:** After every pause of 250 ms or more, Redis writes wait for about a second, unless their connection has just had a reply. A half-closed client waits for the
   frontier instead, and gets `TIMEOUT` if another connection has written the key, or if a replica has just failed. Throughput was not measured.
-- **Not covered:** [A large abandoned write at a second paused node](large_abandoned_write_at_other_paused_node.md).
+- **Later change:** The fix for [a large abandoned write at a second paused node](large_abandoned_write_at_other_paused_node.md) refuses the half-closed writes of a pause.
 - **Test:** `AbandonedWriteTest.losesToALaterWriteFromTheSamePause`, `losesToAHalfClosedLaterWriteAtAnotherPausedNode`, `ClientPresenceTest.tellsLaterWritesFromEarlierAndOwnOnes`.

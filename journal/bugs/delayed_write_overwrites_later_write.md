@@ -21,7 +21,9 @@ Clients reach node N through a TCP proxy, such as a load balancer. Connection 1 
 
 Every node has the same input at the same times in both, so it gives the same replies. In B the cluster is healthy and the key is writable, so the
 reply at 8.1 s must be `OK` ([P4](../../docs/guarantees.md)), and the `GET` must return `old` (P2). In A it must return `new`. No node does both.
-To refuse in both is to refuse every first `SET` of a connection to a key that has a value.
+To refuse in both is to refuse every first `SET` of a connection to a key that has a value. Nothing narrower is possible: no node has paused, the input has not
+ended, and the proxy's delay has no bound, so the age of the stored value proves nothing. A pooled connection can be delayed in the same way, and so can a
+repetition that the client then abandons. A node that refuses in every such pair therefore never overwrites a key.
 
 ## What was considered
 

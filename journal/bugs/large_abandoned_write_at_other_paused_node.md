@@ -1,10 +1,16 @@
-# A large abandoned Redis write beats a half-closed later one at another paused node (open)
+# A large abandoned Redis write beat a half-closed later one at another paused node
 
-- **Found by:** the author of the fix for [abandoned_write_beats_write_after_pause](abandoned_write_beats_write_after_pause.md) (a model), on node processes. It is the remainder of that bug.
-- **Trigger:** Two nodes are paused together. A client abandons a write at one that exceeds the socket's receive buffer. It sends the later write to the other, and half-closes.
-- **Cause:** The end of the abandoned command arrives only after the pause, so its version is the higher one, as in [delayed_write_overwrites_later_write](delayed_write_overwrites_later_write.md).
-  Both writes read the key before either is sent. The kernel's receive times also cannot order two commands within one timer tick, of up to 10 ms.
-- **Tried:** Dating half-closed commands by the kernel's receive time, which fixed the case of small commands. It probably made this case likelier, since the later write now always has the lower version. Up to 20 of 20 writes were lost.
-- **Considered:** A longer wait for the large write only moves the window to nodes that resume at different times. Refusing it would fail every half-closed bulk load at a
-  pause of 250 ms. Reading the key again before the reply needs two more waits for the frontier, within the 5 s of a half-closed client, and is not exact either.
-- **Test:** `testing/known-bugs/run large_abandoned_write_at_other_paused_node`, which is expected to fail.
+- **Found by:** the author of the fix for [abandoned_write_beats_write_after_pause](abandoned_write_beats_write_after_pause.md) (a model), on node processes.
+- **Symptom:** Two nodes were paused together. A client abandoned a write at one that exceeded the socket's receive buffer, sent the later write to the other, and
+  half-closed. Up to 20 of 20 acknowledged writes were lost after a pause of 600 ms, and 17 after one of 160 ms.
+- **Cause:** Both writes were dated at their arrival, and the end of the large one arrives only after the pause. Each read the key before the other was sent.
+- **Fix:** Arrival times do not order writes that a pause has delayed, so such a write is refused while its client may have left. That covers the connections from
+  before the end of a pause of 250 ms, and after a pause of 50 ms those with 32 KiB of input, half of the default receive window.
+- **Safety:** The new branch only waits or refuses. A write leaves it by the existing rules: at the current time once its client is known to be connected, or at
+  the contact time once the connection is reset.
+- **Cost:** A half-closed write from a pause gets `TIMEOUT`, even if no other node was paused, which its node cannot know. A half-closed pipeline gets two, 0.5 s apart,
+  which show that its client is waiting. So does a bulk load that ends during a garbage collection of 50 ms. An open pipeline that begins in a pause and
+  exceeds the read-ahead gets one, after up to 9 s.
+- **Not covered:** [A pause too short to detect](write_abandoned_within_kernel_tick.md), and a pause of under 250 ms with a receive window below 32 KiB.
+- **Test:** `AbandonedWriteTest.refusesWritesFromAPauseOnlyWhileTheirClientMayHaveLeft`, `ClientPresenceTest.appliesAPauseOnlyToConnectionsFromBeforeItsEnd`,
+  `refusesAfterABriefPauseOnlyInputThatMayHaveFilledTheReceiveBuffer`.

@@ -1,11 +1,33 @@
-# A Redis write that is abandoned at once wins after a brief pause (open)
+# A Redis write that is abandoned at once wins after a pause too short to detect (open)
 
-- **Found by:** the author of the fix for [abandoned_write_wins_after_brief_pause](abandoned_write_wins_after_brief_pause.md) (a model), on node processes. It is the remainder of that bug.
-- **Trigger:** A node is paused for under 250 ms. A client sends it a write, closes the socket, and writes the key elsewhere, all within 20 ms.
-- **Cause:** Linux reports the age of a socket's last data in timer ticks of up to 10 ms. The node rounds the arrival up by 10 ms, so that a half-closed
-  client's write beats those that were acknowledged before it was sent. The abandoned version can thus be up to 20 ms after its arrival.
-- **Also, by reading:** The node assumes that it sees the end of an input within 250 ms unless it has detected a pause. Several shorter pauses with no read of the socket between them exceed that.
-- **Tried:** Dating by the kernel's receive time, which narrowed the window from 250 ms.
-- **Considered:** Rounding down would refuse or lose the second of two quick half-closed writes of a key on a healthy node. Exact times need `SO_TIMESTAMPING`, which Netty does not
-  expose. Without the bound of 250 ms, a client that half-closes long after its last command would get `TIMEOUT` on a healthy node.
-- **Test:** `testing/known-bugs/run write_abandoned_within_kernel_tick`, which is expected to fail.
+- **Found by:** the author of the fix for [abandoned_write_wins_after_brief_pause](abandoned_write_wins_after_brief_pause.md) (a model), on node processes.
+- **Symptom:** During a pause of 200 ms, a client sent a write, closed the socket after 2 ms, and wrote the key elsewhere. The abandoned write won.
+- **Cause:** Linux reports the age of a socket's last data in timer ticks of up to 10 ms. The node rounded the arrival up, so that a half-closed
+  client's write beats those that were acknowledged before it was sent, and took that as the contact time too.
+- **Fixed part:** With evidence of a delay, the contact time is a lower bound: the start of a gap of 50 ms in the loop, or else, if the data was read over 10 ms late,
+  the arrival rounded down. The version stays at the upper bound. The write waits for the frontier, and is refused if its key has changed since the lower bound.
+  On node processes, pauses of 200 ms and 40 ms lost none of 240 writes each.
+- **Cost:** Such a half-closed write takes a wait for the frontier and a read. It gets `TIMEOUT` if another connection wrote the key just before it, or a replica has just failed.
+- **Open part:** A pause of under 50 ms, in whose last 20 ms the command arrives, or which holds back the end of a large one. A pause of 16 ms lost 3 of 20 writes in one round.
+  By reading, so can two half-closed writes that arrive within one timer tick at two nodes that are both paused for under 250 ms.
+- **Tests:** `ClientPresenceTest.checksTheKeyOfAWriteThatABriefPauseHasDelayed`, `checksNoKeyForAHalfClosedConnectionThatNoPauseHasDelayed`.
+  `testing/known-bugs/run write_abandoned_within_kernel_tick` shows the open part, and is expected to fail.
+
+## Two executions that the cluster cannot tell apart
+
+Node N is idle, so its loop sleeps from 0 ms until its next tick at 40 ms. The kernel's timer ticks at 10 and 20 ms. Node M is nearby.
+
+| time | execution A | execution B | what the nodes observe in both |
+| --- | --- | --- | --- |
+| 11 ms | N is paused; client X sends it `SET k old`, and closes | nothing | nothing |
+| 13 ms | X sends `SET k new` to M | the same | M reads `SET k new` |
+| 16 ms | X gets `OK` | the same | M replies |
+| 18 ms | N resumes | X sends `SET k old` to N, and half-closes | N wakes, and reads the command and the end of the input, with an age of 0 |
+
+In A the key must end as `new`. In B nothing has failed, so N must reply `OK`, and the key must end as `old`. The reset of A comes only after that reply.
+To refuse in both, a healthy node would refuse a half-closed write whose key has changed in the last 10 ms, or 50 ms for a large one, and every
+half-closed write would wait for the frontier, and fail while a replica is failing. That is implementable, but fails two consecutive netcat calls without
+any fault, against [P4](../../docs/guarantees.md). For two paused nodes, it would refuse every half-closed write that a loaded node reads 10 ms late.
+
+Exact receive times (`SO_TIMESTAMPING`) would separate A and B for small commands, down to the difference between the nodes' clocks. Netty does not
+expose them, and this was not built.

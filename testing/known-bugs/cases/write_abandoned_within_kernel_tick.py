@@ -1,7 +1,8 @@
-"""A node is paused for under 250 ms. A SET that its client abandons there at once overwrites the client's SET at another node.
+"""A node is paused for under 50 ms. A SET that its client abandons there at once overwrites the client's SET at another node.
 
 Each client sends SET, closes its socket after 2 ms, and writes the key at the site's other node.
 --control closes after 30 ms, which exceeds the error of the kernel's receive time.
+With '--pause-s 0.04' or '--pause-s 0.2' the node detects the delay, and the abandoned write loses.
 """
 
 import signal
@@ -48,4 +49,4 @@ def detect_violation(cluster, arguments):
     return any(count_lost_writes(cluster, arguments, index) > 0 for index in range(12))
 
 
-run_reproduction(detect_violation, THREE_SITES, nodes_per_site=2, pause_s=0.2)
+run_reproduction(detect_violation, THREE_SITES, nodes_per_site=2, pause_s=0.014)

@@ -46,11 +46,14 @@ final class ClientPresence {
     /** The shortest pause. Outside one, the node sees an end of the input within this time of its arrival. */
     private static final long MAX_END_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** The longest timer tick of Linux, by which {@link SocketState#inputAgeNanos} can be too high. */
+    /** The longest timer tick of Linux, by which {@link SocketState#inputAgeNanos} can be too high or too low. */
     private static final long KERNEL_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** For how long an open socket need not be queried again for the versions of one command. */
     private static final long SOCKET_QUERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    /** Half of the default receive window of Linux. Less input than this has not waited in the client's kernel. */
+    private static final int MIN_RECEIVE_WINDOW_BYTES = 32 << 10;
 
     private static final long NONE = Long.MAX_VALUE;
 
@@ -64,6 +67,7 @@ final class ClientPresence {
 
     private final LongSupplier clock;
     private final Supplier<@Nullable Pause> pauseFinder;
+    private final Supplier<@Nullable Pause> briefPauseFinder;
     private final BooleanSupplier acknowledgmentCheck;
     private final Supplier<@Nullable SocketState> socketStateReader;
 
@@ -100,13 +104,22 @@ final class ClientPresence {
     /** Whether the contact time is the start of a pause that most clients do not wait for, and that the connection has seen. */
     private boolean afterLongPause;
 
-    /** When the kernel received the last data of the input, which a paused node reads much later. */
+    /** The start of the earliest pause that may have delayed input since the client last counted as connected. */
+    private long pauseStartNanos = NONE;
+
+    /** Whether a brief pause has delayed the last data of the input, so that the contact time may precede its arrival. */
+    private boolean wasReadLate;
+
+    private long bytesSinceBriefPause;
+
+    /** A time by which the kernel had received the last data of the input, which a paused node reads much later. */
     private long lastReceiptNanos = NONE;
 
     /** The last time at which the kernel had not received the end of the input. */
     private long lastEstablishedNanos = Long.MIN_VALUE;
 
     private long firstRefusalNanos = NONE;
+    private long lastRefusalNanos = Long.MIN_VALUE;
     private boolean inputEnded;
     private boolean closed;
     private boolean acceptsReplies;
@@ -119,12 +132,14 @@ final class ClientPresence {
     ClientPresence(
             LongSupplier clock,
             Supplier<@Nullable Pause> pauseFinder,
+            Supplier<@Nullable Pause> briefPauseFinder,
             BooleanSupplier acknowledgmentCheck,
             Supplier<@Nullable SocketState> socketStateReader) {
         this.socketStateReader = socketStateReader;
         this.acknowledgmentCheck = acknowledgmentCheck;
         this.clock = clock;
         this.pauseFinder = pauseFinder;
+        this.briefPauseFinder = briefPauseFinder;
     }
 
     /** Records that the connection was established {@code ageNanos} ago. */
@@ -140,6 +155,10 @@ final class ClientPresence {
         }
         detectPause();
         lastInputNanos = clock.getAsLong();
+    }
+
+    void countInputBytes(int byteCount) {
+        bytesSinceBriefPause = briefPauseFinder.get() == null ? 0 : bytesSinceBriefPause + byteCount;
     }
 
     void recordReading(boolean isReading) {
@@ -180,26 +199,52 @@ final class ClientPresence {
 
     /** Sets the contact time to the earliest time at which the end can have arrived, since a pause may be too short to detect. */
     void recordEndOfInput() {
+        long queryNanos = clock.getAsLong();
         SocketState socket = socketStateReader.get();
         detectPause();
         Pause pause = pauseFinder.get();
         long nowNanos = clock.getAsLong();
+        if (socket != null && !inputEnded) {
+            // Rounded up, because the write must beat those that were acknowledged before it was sent.
+            lastReceiptNanos = nowNanos - Math.max(0, socket.inputAgeNanos() - KERNEL_TICK_NANOS);
+        }
         if (pause != null) {
             limitContactTime(pause.startNanos());
-            // Only the kernel's times order the commands of this connection and those at other paused nodes.
-            if (socket != null) {
-                lastReceiptNanos = Math.min(lastReceiptNanos, nowNanos - socket.inputAgeNanos());
-            }
+            recordPause(pause);
         } else if (!inputEnded) {
-            long minEndNanos = Math.max(lastEstablishedNanos, nowNanos - MAX_END_DELAY_NANOS);
+            long minEndNanos = nowNanos - MAX_END_DELAY_NANOS;
             if (socket != null) {
-                // Rounded up, because the write must beat those that were acknowledged before it was sent.
-                lastReceiptNanos = nowNanos - Math.max(0, socket.inputAgeNanos() - KERNEL_TICK_NANOS);
-                minEndNanos = Math.max(minEndNanos, lastReceiptNanos);
+                wasReadLate = lastInputNanos > lastReceiptNanos;
+                long minReceiptNanos = queryNanos - socket.inputAgeNanos() - KERNEL_TICK_NANOS;
+                minEndNanos = Math.max(minEndNanos, wasReadLate ? minReceiptNanos : lastReceiptNanos);
             }
-            limitContactTime(minEndNanos);
+            Pause briefPause = briefPauseFinder.get();
+            if (briefPause != null && wasConnectedDuring(briefPause)) {
+                // The receive time is no bound, because a full receive buffer delays the data of a closed socket.
+                wasReadLate = true;
+                minEndNanos = Math.min(minEndNanos, briefPause.startNanos());
+                if (bytesSinceBriefPause >= MIN_RECEIVE_WINDOW_BYTES) {
+                    recordPause(briefPause);
+                }
+            }
+            limitContactTime(Math.max(minEndNanos, lastEstablishedNanos));
         }
         inputEnded = true;
+    }
+
+    private boolean wasConnectedDuring(Pause pause) {
+        return connectedNanos < pause.lastEndNanos() + KERNEL_TICK_NANOS;
+    }
+
+    private void recordPause(@Nullable Pause pause) {
+        if (pause != null && wasConnectedDuring(pause)) {
+            pauseStartNanos = Math.min(pauseStartNanos, pause.startNanos());
+        }
+    }
+
+    /** Returns whether a pause may have delayed a command that was read by {@code inputNanos}. */
+    boolean mayBeDelayedByPause(long inputNanos) {
+        return inputNanos > pauseStartNanos;
     }
 
     void recordClose() {
@@ -253,6 +298,7 @@ final class ClientPresence {
             long lastSeenNanos = Math.max(blindSinceNanos, evidenceNanos);
             if (nowNanos - lastSeenNanos >= MAX_SILENCE_NANOS) {
                 limitContactTime(lastSeenNanos);
+                recordPause(pause);
                 afterLongPause |= pause != null
                         && pause.maxDurationNanos() > MAX_AGE_NANOS
                         && connectedNanos < pause.longestEndNanos();
@@ -273,7 +319,15 @@ final class ClientPresence {
 
     /** Records that a write has failed for lack of evidence. Its error is a probe, for which the next writes wait. */
     void recordRefusal() {
-        firstRefusalNanos = Math.min(firstRefusalNanos, clock.getAsLong());
+        lastRefusalNanos = clock.getAsLong();
+        firstRefusalNanos = Math.min(firstRefusalNanos, lastRefusalNanos);
+    }
+
+    /** Returns whether it is too early for another reply to show that a half-closed client has accepted the previous one. */
+    boolean awaitsProbe() {
+        return inputEnded
+                && clock.getAsLong() - PROBE_NANOS
+                        < (probeNanos == NONE ? lastRefusalNanos : Math.max(probeNanos, lastRefusalNanos));
     }
 
     /** Returns whether the contact time of an open socket will soon expire unless the node sends something. */
@@ -295,7 +349,13 @@ final class ClientPresence {
      * {@code minTimestamp}, and that loses only to concurrent and later writes.
      */
     boolean canDateWrite(long minTimestamp, long inputNanos, long nowMicros) {
-        return minTimestamp < limitVersionTime(nowMicros) && inputNanos - contactNanos < RECENT_CONTACT_NANOS;
+        return minTimestamp < limitVersionTime(nowMicros) && hadArrivedByContactTime(inputNanos);
+    }
+
+    private boolean hadArrivedByContactTime(long inputNanos) {
+        return wasReadLate
+                ? Math.min(inputNanos, lastReceiptNanos) <= contactNanos
+                : inputNanos - contactNanos < RECENT_CONTACT_NANOS;
     }
 
     /** Returns the contact time, or {@link Long#MAX_VALUE} while the client is connected. */
@@ -336,7 +396,7 @@ final class ClientPresence {
      * write can no longer be acknowledged.
      */
     long computeMinVersionTime(long inputNanos, long nowMicros) {
-        return inputNanos - contactNanos < RECENT_CONTACT_NANOS ? 0 : computeArrivalTime(inputNanos, nowMicros);
+        return hadArrivedByContactTime(inputNanos) ? 0 : computeArrivalTime(inputNanos, nowMicros);
     }
 
     /** Returns the cluster time by which a command read by {@code inputNanos} had arrived, or 0 if it can no longer be acknowledged. */
@@ -385,6 +445,7 @@ final class ClientPresence {
         firstRefusalNanos = NONE;
         acceptsReplies = false;
         afterLongPause &= newNanos != NONE;
+        pauseStartNanos = newNanos == NONE ? NONE : pauseStartNanos;
         ownVersions = newNanos == NONE && backlogStartNanos == NONE ? Set.of() : ownVersions;
     }
 }

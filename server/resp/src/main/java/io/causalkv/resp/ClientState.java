@@ -38,9 +38,10 @@ final class ClientState {
         presence = new ClientPresence(
                 scheduler::readTime,
                 scheduler::findRecentPause,
+                scheduler::findBriefPause,
                 () -> areRepliesAcknowledged(channel),
                 () -> readSocketState(channel));
-        if (scheduler.findRecentPause() != null) {
+        if (scheduler.findRecentPause() != null || scheduler.findBriefPause() != null) {
             // A socket that has sent no data has been idle since its handshake.
             long idleNanos = SocketStream.readSendIdleNanos(channel);
             if (idleNanos != Long.MAX_VALUE) {

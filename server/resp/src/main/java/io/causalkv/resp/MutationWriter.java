@@ -27,10 +27,11 @@ import org.jspecify.annotations.Nullable;
  * since the contact time. Otherwise the versions only need to exceed those that were read, and stay at the contact time.
  *
  * <p>A command that arrived after the contact time may itself be the later write of a client, and must then win. It waits
- * until the socket has been read to its end, which shows whether its client is connected.
+ * until the socket has been read to its end, which shows whether its client is connected. If the socket does not show that,
+ * and a pause may have delayed the command, it is refused: nothing orders it with those at other paused nodes.
  *
- * <p>Some versions must be later: such a command is {@link ClientPresence#computeMinVersionTime dated at its arrival} if the
- * socket does not show that, and one that cannot be backdated exceeds the session's positions. The read then first
+ * <p>Some versions must be later: any other such command is {@link ClientPresence#computeMinVersionTime dated at its arrival},
+ * and one that cannot be backdated exceeds the session's positions. The read then first
  * waits until the frontier covers all writes of the keys with lower versions, which may be in flight or undecided. The
  * writes that wait in the same way at this node find each other in {@link DelayedWrites}.
  *
@@ -67,6 +68,10 @@ final class MutationWriter {
             ErrorCode.TIMEOUT,
             "not written, because the key has changed since the client closed its side of the connection, or since the"
                     + " node was paused");
+
+    private static final Failure UNORDERED = new Failure(
+            ErrorCode.TIMEOUT,
+            "not written, because the node was paused, and the client may have left and written the key at another node");
 
     /** @param frontier null if it has not reached the requested timestamp */
     private record Coverage(@Nullable Context frontier, boolean isQuorumUnreachable) {}
@@ -134,6 +139,8 @@ final class MutationWriter {
         } else if (!presence.mayHaveLeft()
                 || presence.canDateWrite(Math.max(sessionFloor, minMicros), inputNanos, nowMicros)) {
             sendWrites(sessionFloor);
+        } else if (minMicros != 0 && presence.mayBeDelayedByPause(inputNanos) && !presence.isDecidedByReading()) {
+            refuseUnlessUndecided();
         } else if (minMicros == 0 && floor < contactMicros + VERSION_RANGE_MICROS) {
             maxCheckedTimestamp = contactMicros + VERSION_RANGE_MICROS;
             checkKeys(Context.EMPTY);
@@ -151,6 +158,16 @@ final class MutationWriter {
                                 frontier != null && frontier.getCapCount() > 0 && protocol.isQuorumUnreachable());
                     },
                     coverage -> checkCoverage(coverage, contactMicros));
+        }
+    }
+
+    /** Refusals are spaced, so that two of them show that a half-closed client waits for the rest of its pipeline. */
+    private void refuseUnlessUndecided() {
+        if (presence.isUndecided() || presence.awaitsProbe() || !presence.mayHaveLeft()) {
+            execution.scheduleStep(this::checkLaterWrites, POLL_MILLIS);
+        } else {
+            presence.recordRefusal();
+            execution.finishWithFailure(UNORDERED);
         }
     }
 

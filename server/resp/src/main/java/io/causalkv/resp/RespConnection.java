@@ -113,6 +113,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter
         var chunk = (ByteBuf) message;
         scheduler.addCount(Counter.CLIENT_RECEIVED_BYTES, chunk.readableBytes());
         client.getPresence().recordInput(input.isEmpty() && replies.getSlotCount() == 0);
+        client.getPresence().countInputBytes(chunk.readableBytes());
         // Once the client has closed its side, Netty reads the socket to its end, even if reading is paused.
         if (socketReadCount > 1 && !charge.canAdd(chunk.capacity())) {
             input.truncateInput(RespErrors.createError(

@@ -258,7 +258,34 @@ class AbandonedWriteTest {
         }
     }
 
-    /** The pause is shorter than those that the node detects. */
+    /** A half-closed pipeline looks like an abandoned one, whose keys may wait at another paused node, until it accepts replies. */
+    @ParameterizedTest
+    @CsvSource({"false, 0", "true, 2"})
+    void refusesWritesFromAPauseOnlyWhileTheirClientMayHaveLeft(boolean isHalfClosed, int expectedRefusalCount) throws Exception {
+        try (LocalCluster cluster = LocalCluster.startTemporary(TestClusters.createSmallOptions(TOPOLOGY))) {
+            int port = TestClusters.getPort(cluster, "a");
+            TestClusters.runUntilSuccess(port, "SET first 1");
+            List<Fault> pause = List.of(Fault.of(FaultAction.PAUSE, "site:a"));
+            try (var client = new RawClient(port)) {
+                client.runCommand("PING");
+                cluster.injectFaults(pause);
+                client.sendText(formatKeys("SET %s " + "x".repeat(2000) + "\r\n"));
+                if (isHalfClosed) {
+                    client.shutdownOutput();
+                }
+                Thread.sleep(400);
+                cluster.healFaults(pause);
+
+                for (int index = 0; index < KEY_COUNT; index++) {
+                    assertThat(client.readReply())
+                            .as("reply %d", index)
+                            .startsWith(index < expectedRefusalCount ? "-TIMEOUT" : "+OK");
+                }
+            }
+        }
+    }
+
+    /** The pause is shorter than those after which the node refuses writes. */
     @Test
     void losesToALaterWriteDuringABriefPause() throws Exception {
         try (LocalCluster cluster = LocalCluster.startTemporary(TestClusters.createSmallOptions(TOPOLOGY))) {

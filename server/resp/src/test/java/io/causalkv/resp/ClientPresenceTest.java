@@ -9,17 +9,23 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientPresenceTest {
     private static final long TICK_MILLIS = 40;
 
     private final PauseDetector pauses = new PauseDetector();
+    private final PauseDetector briefPauses = PauseDetector.createBriefPauseDetector();
     private long nowNanos;
     private boolean acknowledged;
     private @Nullable SocketState socketState = new SocketState(true, 0);
     private final ClientPresence presence = new ClientPresence(
-            () -> nowNanos, () -> pauses.recordTime(nowNanos), () -> acknowledged, () -> socketState);
+            () -> nowNanos,
+            () -> pauses.recordTime(nowNanos),
+            () -> briefPauses.recordTime(nowNanos),
+            () -> acknowledged,
+            () -> socketState);
 
     @BeforeEach
     void connectClient() {
@@ -267,6 +273,65 @@ class ClientPresenceTest {
                 .isEqualTo(receiptMicros + 10_000);
     }
 
+    /** In the last case the receive buffer was full, so the end of the command arrived after the pause. */
+    @ParameterizedTest
+    @CsvSource({"200, 180, 178", "200, 4, 2", "30, 20, 28", "200, 0, 150"})
+    void checksTheKeyOfAWriteThatABriefPauseHasDelayed(int pauseMillis, int inputAgeMillis, int laterWriteAgeMillis) {
+        pauseLoop(pauseMillis);
+        socketState = new SocketState(false, inputAgeMillis * 1_000_000L);
+        presence.recordInput(true);
+
+        presence.recordEndOfInput();
+
+        assertThat(presence.canDateWrite(0, nowNanos, getMicros())).isFalse();
+        assertThat(presence.mayBeDelayedByPause(nowNanos)).isFalse();
+        assertThat(presence.isLaterWrite(new Version(getMicros() - laterWriteAgeMillis * 1000L, 0), getMicros()))
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200})
+    void checksNoKeyForAHalfClosedConnectionThatNoPauseHasDelayed(int pauseMillis) {
+        pauseLoop(pauseMillis);
+        runLoop(40);
+        presence.recordConnectionAge(4_000_000);
+        socketState = new SocketState(false, 4_000_000);
+        presence.recordInput(true);
+
+        presence.recordEndOfInput();
+
+        assertThat(presence.canDateWrite(getMicros() - 1, nowNanos, getMicros()))
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "300, true"})
+    void appliesAPauseOnlyToConnectionsFromBeforeItsEnd(int connectionAgeMillis, boolean expectedDelayed) {
+        pauseLoop(2000);
+        runLoop(40);
+        pauseLoop(400);
+        runLoop(200);
+        presence.recordConnectionAge(connectionAgeMillis * 1_000_000L);
+        presence.recordInput(true);
+
+        presence.recordEndOfInput();
+
+        assertThat(presence.mayBeDelayedByPause(nowNanos)).isEqualTo(expectedDelayed);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"40, 500000, false", "160, 1000, false", "160, 500000, true"})
+    void refusesAfterABriefPauseOnlyInputThatMayHaveFilledTheReceiveBuffer(
+            int pauseMillis, int byteCount, boolean expectedDelayed) {
+        pauseLoop(pauseMillis);
+        presence.recordInput(true);
+        presence.countInputBytes(byteCount);
+
+        presence.recordEndOfInput();
+
+        assertThat(presence.mayBeDelayedByPause(nowNanos)).isEqualTo(expectedDelayed);
+    }
+
     @Test
     void detectsAnUnpolledEndOfInputWhenItDatesAWrite() {
         runLoop(400);
@@ -407,5 +472,6 @@ class ClientPresenceTest {
     private void pauseLoop(long millis) {
         nowNanos += millis * 1_000_000;
         pauses.recordTime(nowNanos);
+        briefPauses.recordTime(nowNanos);
     }
 }

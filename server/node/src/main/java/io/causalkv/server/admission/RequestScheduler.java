@@ -41,6 +41,7 @@ public final class RequestScheduler {
     private final long maxQueueDelayNanos;
     private final ArrayDeque<RequestSource> readySources = new ArrayDeque<>();
     private final PauseDetector pauses = new PauseDetector();
+    private final PauseDetector briefPauses = PauseDetector.createBriefPauseDetector();
     private long deadlineNanos;
     private int backlogIterationCount;
     private int requestsUntilSample;
@@ -62,6 +63,7 @@ public final class RequestScheduler {
     /** Runs turns until there are none or the iteration's budget is used. */
     public void serveRequests() {
         pauses.recordTime(loop.getNanos());
+        briefPauses.recordTime(loop.getNanos());
         deadlineNanos = loop.getNanos() + ITERATION_BUDGET_NANOS;
         while (!readySources.isEmpty() && loop.getNanos() < deadlineNanos) {
             readySources.remove().serveRequests();
@@ -140,7 +142,13 @@ public final class RequestScheduler {
 
     /** Reads the clock, and returns the pause of the loop from which the sockets may still hold input, or null. */
     public PauseDetector.@Nullable Pause findRecentPause() {
-        return pauses.recordTime(loop.refreshTime());
+        briefPauses.recordTime(loop.refreshTime());
+        return pauses.recordTime(loop.getNanos());
+    }
+
+    /** Like {@link #findRecentPause}, but includes brief pauses, and does not read the clock. */
+    public PauseDetector.@Nullable Pause findBriefPause() {
+        return briefPauses.recordTime(loop.getNanos());
     }
 
     int getRequestsInFlight() {
