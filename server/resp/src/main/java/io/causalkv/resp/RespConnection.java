@@ -76,10 +76,12 @@ final class RespConnection extends ChannelInboundHandlerAdapter
     /** The reads from the socket in this iteration of the loop. Only forced reads exceed one. */
     private int socketReadCount;
 
+    // These four are values of RequestScheduler.readRunningTime.
     private long restrictedSinceNanos = NEVER;
     private long incompleteSinceNanos = NEVER;
     private long unsentSinceNanos = NEVER;
     private long lastReceiveNanos;
+
     private long lastStartNanos;
     private long sessionBytes;
 
@@ -102,7 +104,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter
             @Override
             public void channelRead(ChannelHandlerContext first, Object message) {
                 socketReadCount++;
-                lastReceiveNanos = scheduler.readTime();
+                lastReceiveNanos = scheduler.readRunningTime();
                 first.fireChannelRead(message);
             }
         });
@@ -195,7 +197,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter
         Wait next = startCommands();
         wait = next == Wait.INPUT ? Wait.INPUT : Wait.CAPACITY;
         boolean isIncomplete = next == Wait.INPUT && !input.isEmpty() && !input.hasEnded();
-        incompleteSinceNanos = isIncomplete ? Math.min(incompleteSinceNanos, scheduler.readTime()) : NEVER;
+        incompleteSinceNanos = isIncomplete ? Math.min(incompleteSinceNanos, scheduler.readRunningTime()) : NEVER;
         if (next == Wait.TURN) {
             scheduleTurn();
         } else if (next == Wait.INPUT && input.hasEnded()) {
@@ -213,7 +215,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter
         if (client.getPresence().needsProbe() && output.getUnsentBytes() == 0) {
             replies.sendProbe();
         }
-        long nowNanos = scheduler.readTime();
+        long nowNanos = scheduler.readRunningTime();
         unsentSinceNanos = output.getUnsentBytes() == 0 ? NEVER : Math.min(unsentSinceNanos, nowNanos);
         if (nowNanos - unsentSinceNanos > timeoutNanos) {
             unsentSinceNanos = Math.max(unsentSinceNanos, nowNanos - output.readSocketIdleNanos());

@@ -261,7 +261,8 @@ class AbandonedWriteTest {
     /** A half-closed pipeline looks like an abandoned one, whose keys may wait at another paused node, until it accepts replies. */
     @ParameterizedTest
     @CsvSource({"false, 0", "true, 2"})
-    void refusesWritesFromAPauseOnlyWhileTheirClientMayHaveLeft(boolean isHalfClosed, int expectedRefusalCount) throws Exception {
+    void refusesWritesFromAPauseOnlyWhileTheirClientMayHaveLeft(boolean isHalfClosed, int expectedRefusalCount)
+            throws Exception {
         try (LocalCluster cluster = LocalCluster.startTemporary(TestClusters.createSmallOptions(TOPOLOGY))) {
             int port = TestClusters.getPort(cluster, "a");
             TestClusters.runUntilSuccess(port, "SET first 1");

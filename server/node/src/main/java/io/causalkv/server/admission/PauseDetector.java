@@ -27,7 +27,7 @@ public final class PauseDetector {
      */
     public record Pause(long startNanos, long maxDurationNanos, long longestEndNanos, long lastEndNanos) {}
 
-    /** @param drainedAtNanos the value of {@link #runningNanos} by which its input has been read */
+    /** @param drainedAtNanos the value of {@link #computeRunningNanos} by which its input has been read */
     private record Gap(long startNanos, long durationNanos, long drainedAtNanos) {}
 
     private final long minPauseNanos;
@@ -35,8 +35,8 @@ public final class PauseDetector {
     private final ArrayDeque<Gap> undrainedGaps = new ArrayDeque<>();
     private long lastNanos = Long.MAX_VALUE;
 
-    /** A clock that stands still during pauses. */
-    private long runningNanos;
+    /** The total duration of the recorded pauses. */
+    private long pausedNanos;
 
     private @Nullable Pause pause;
 
@@ -57,18 +57,24 @@ public final class PauseDetector {
     /** Records that the loop runs at {@code nowNanos}, and returns null if the input of every pause has been read. */
     public @Nullable Pause recordTime(long nowNanos) {
         long gapNanos = Math.max(0, nowNanos - lastNanos);
+        long runningNanos = computeRunningNanos(nowNanos);
         lastNanos = nowNanos;
         if (gapNanos >= minPauseNanos) {
+            pausedNanos += gapNanos;
             undrainedGaps.add(new Gap(nowNanos - gapNanos, gapNanos, runningNanos + drainNanos));
             pause = mergeGaps();
         } else {
-            runningNanos += gapNanos;
             while (!undrainedGaps.isEmpty() && undrainedGaps.getFirst().drainedAtNanos <= runningNanos) {
                 undrainedGaps.removeFirst();
                 pause = mergeGaps();
             }
         }
         return pause;
+    }
+
+    /** Returns the time for which the loop has run by {@code nowNanos}, without its pauses. */
+    long computeRunningNanos(long nowNanos) {
+        return (nowNanos - lastNanos >= minPauseNanos ? lastNanos : nowNanos) - pausedNanos;
     }
 
     private @Nullable Pause mergeGaps() {

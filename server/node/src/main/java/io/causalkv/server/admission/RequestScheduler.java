@@ -140,6 +140,11 @@ public final class RequestScheduler {
         return loop.getNanos();
     }
 
+    /** Returns the time on a clock that stands still during pauses of the loop, in which no client can make progress. */
+    public long readRunningTime() {
+        return pauses.computeRunningNanos(readTime());
+    }
+
     /** Reads the clock, and returns the pause of the loop from which the sockets may still hold input, or null. */
     public PauseDetector.@Nullable Pause findRecentPause() {
         briefPauses.recordTime(loop.refreshTime());

@@ -62,6 +62,8 @@ final class ClientConnection
     private boolean blockedByOutput;
     private boolean closed;
     private long lastUnblockNanos;
+
+    // These three are values of RequestScheduler.readRunningTime.
     private long lastReceiveNanos;
     private long incompleteSinceNanos = NEVER;
     private long unsentSinceNanos = NEVER;
@@ -93,8 +95,8 @@ final class ClientConnection
             return;
         }
         metrics.addCount(Counter.CLIENT_RECEIVED_BYTES, chunk.readableBytes());
-        lastReceiveNanos = loop.getNanos();
-        requests.addChunk(chunk, lastReceiveNanos);
+        lastReceiveNanos = scheduler.readRunningTime();
+        requests.addChunk(chunk, loop.getNanos());
         updateAccounting();
         scheduleTurn();
     }
@@ -165,7 +167,7 @@ final class ClientConnection
     @Override
     public void closeIfStalled(long timeoutNanos) {
         resumeIfUnblocked();
-        long nowNanos = loop.getNanos();
+        long nowNanos = scheduler.readRunningTime();
         if (unsentSinceNanos == NEVER && output.getUnsentBytes() > 0) {
             unsentSinceNanos = nowNanos;
         } else if (output.getUnsentBytes() == 0) {
@@ -236,8 +238,9 @@ final class ClientConnection
             sendFailure(requests.peekRequestId(), ErrorCode.OVERLOADED, "the node has no memory for the request");
             requests.discardIncompleteRequest();
         }
-        incompleteSinceNanos =
-                requests.getIncompleteBytes() == 0 ? NEVER : Math.min(incompleteSinceNanos, loop.getNanos());
+        incompleteSinceNanos = requests.getIncompleteBytes() == 0
+                ? NEVER
+                : Math.min(incompleteSinceNanos, scheduler.readRunningTime());
     }
 
     private void sendFailure(long requestId, ErrorCode code, String message) {

@@ -218,6 +218,33 @@ class ClientFrontendTest {
         assertThat(closeCount).hasValue(expectedCloseCount);
     }
 
+    @Test
+    void excludesAPauseOfTheLoopFromBothStallTimeouts() throws InterruptedException {
+        var closeCount = new AtomicInteger();
+        var limits = new ServerLimits(65_536, 65_536, 128L << 20, 32L << 20, 1000, 100, 3_400, 1_700);
+        AdmissionControl control = AdmissionControl.createControl(limits, loop, metrics);
+        var stream = new StubByteStream(ByteBuf::release, closeCount::incrementAndGet);
+        stream.setBlocked(60_000_000_000L);
+        new ClientFrontend(loop, control, metrics, this::handleSlowly, _ -> {}, (_, reply) -> reply)
+                .acceptConnection(stream, Principal.UNRESTRICTED, WireVersion.LATEST, 0)
+                .handleChunk(Unpooled.buffer().writeInt(1000).writeZero(100));
+        control.scheduler().serveRequests();
+        control.memory().closeStalledConnections();
+
+        Thread.sleep(1100);
+        loop.refreshTime();
+        control.memory().closeStalledConnections();
+        assertThat(closeCount).hasValue(0);
+
+        for (int checkCount = 0; checkCount < 100 && closeCount.get() == 0; checkCount++) {
+            Thread.sleep(20);
+            loop.refreshTime();
+            control.scheduler().serveRequests();
+            control.memory().closeStalledConnections();
+        }
+        assertThat(closeCount).hasValue(1);
+    }
+
     private static Request createRequest(long id) {
         return new Request.Compact(id, Context.EMPTY);
     }
