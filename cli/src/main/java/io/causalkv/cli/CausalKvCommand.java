@@ -101,6 +101,7 @@ public final class CausalKvCommand {
         CommandLine command = parsed.asCommandLineList().getLast();
         checkEncoding(parsed, command);
         checkHelpRequest(command);
+        PathArguments.checkFileTypes(command);
         int exitStatus = new RunLast().execute(parsed);
         // Both streams only record a failure, and the first writes to the second.
         if (command.getOut().checkError() || System.out.checkError()) {

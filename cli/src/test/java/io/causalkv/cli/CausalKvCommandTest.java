@@ -9,6 +9,7 @@ import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
+import picocli.CommandLine.Model.ArgSpec;
 
 class CausalKvCommandTest {
     @TempDir
@@ -46,9 +48,43 @@ class CausalKvCommandTest {
         assertThat(result.errors()).contains(file + " is not UTF-8");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"status --directory", "security init --directory", "backup verify"})
+    void refusesAFileAsADirectory(String command) throws IOException {
+        Path file = Files.createFile(directory.resolve("input"));
+
+        CommandResult result = runCommand((command + " " + file).split(" ", -1));
+
+        assertThat(result.exitStatus()).isEqualTo(ExitStatus.BAD_INPUT);
+        assertThat(result.errors()).contains(file + " is not a directory");
+    }
+
     @Test
-    void refusesADirectoryAsAnInputFile() {
-        CommandResult result = runCommand("token", "decode", "--token-file", directory.toString());
+    void checksTheFileTypeOfEveryPathArgument() {
+        assertThat(listArguments(CausalKvCommand.createCommandLine()))
+                .filteredOn(argument -> List.of(argument.auxiliaryTypes()).contains(Path.class))
+                .extracting(ArgSpec::paramLabel)
+                .isNotEmpty()
+                .allMatch(label ->
+                        PathArguments.FILE_LABELS.contains(label) || PathArguments.DIRECTORY_LABELS.contains(label));
+    }
+
+    private static Stream<ArgSpec> listArguments(CommandLine command) {
+        return Stream.concat(
+                command.getCommandSpec().args().stream(),
+                command.getSubcommands().values().stream().flatMap(CausalKvCommandTest::listArguments));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "token decode --token-file %s",
+                "put --directory %1$s k/a --value-file %1$s",
+                "get --directory %1$s k/a --value-file %1$s",
+                "check %s"
+            })
+    void refusesADirectoryAsAnInputFile(String command) {
+        CommandResult result = runCommand(command.formatted(directory).split(" ", -1));
 
         assertThat(result.exitStatus()).isEqualTo(ExitStatus.BAD_INPUT);
         assertThat(result.errors()).contains(directory + " is a directory");
