@@ -7,4 +7,4 @@
 - **Fix:** It selects the losses with a lost range too.
 - **A second case, from reading:** A node whose frontier is below the purge horizon fills no range, since it lacks later deletes, but it logged `lost_writes_returned`. It now logs `lost_writes_not_returned`.
 - **Cost:** None measured.
-- **Test:** `ForcedRemovalTest.fillsARangeThatIsTheOnlyLossUnlessTheRemovedNodeIsOutdated`.
+- **Test:** `RemovedNodeRangeTest.fillsARangeThatIsTheOnlyLossUnlessTheRemovedNodeIsOutdated`.

@@ -26,10 +26,9 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ForcedRemovalTest {
-    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     /** The node at which a row below the purge horizon is damaged. */
     enum DamagedNode {
@@ -124,74 +123,8 @@ class ForcedRemovalTest {
         }
     }
 
-    /** With {@code isOutdated}, the purge horizon passes the removal before the damage, so the node may lack deletes. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void fillsARangeThatIsTheOnlyLossUnlessTheRemovedNodeIsOutdated(boolean isOutdated) throws IOException {
-        Key key = Key.of("orders", "a", "alice", "old");
-        var value = new byte[20_000];
-        new SplittableRandom(1).nextBytes(value);
-        var options = new ClusterOptions(TopologyReader.parseText("t", "sites: {a: , b: , c: , d: }"))
-                .setHeapBytes(256 << 20)
-                .setStorageMemoryBytes(32 << 20);
-        try (var cluster = LocalCluster.startTemporary(options);
-                CausalKvClient client = CausalKvClient.createBuilder()
-                        .setSeeds(cluster.getSeedAddresses().toArray(String[]::new))
-                        .setSite("a")
-                        .setTimeout(TIMEOUT)
-                        .connect()) {
-            Shard shard = cluster.getMap().findShard(key.getLocator());
-            List<NodeInfo> members = shard.members().stream()
-                    .map(Member::nodeId)
-                    .map(cluster.listNodes()::get)
-                    .toList();
-            NodeInfo returning = members.getLast();
-            Session session = client.openSession();
-            waitForPurgeHorizon(members.getFirst(), session.putValue(key, value).timestamp());
-            cluster.stopNode(returning.id());
-            List<NodeInfo> damagedNodes = members.subList(0, 2);
-            if (isOutdated) {
-                removeAsDead(cluster, returning);
-                runSuccessfully(cluster, "topology", "wait");
-                damagedNodes = cluster.listNodes().stream()
-                        .filter(node -> node.id() != returning.id())
-                        .toList();
-                waitForPurgeHorizon(
-                        members.getFirst(),
-                        session.putText(Key.of("orders", "a", "bob", "new"), "new")
-                                .timestamp());
-            }
-            for (NodeInfo node : damagedNodes) {
-                cluster.stopNode(node.id());
-            }
-            for (NodeInfo node : damagedNodes) {
-                damageValue(Path.of(node.dataDirectory()), value);
-                cluster.startNode(node.id());
-            }
-            if (!isOutdated) {
-                removeAsDead(cluster, returning);
-            }
-            await().atMost(TIMEOUT)
-                    .until(() -> runOn(cluster, "status").output().contains("Lost shards"));
-
-            cluster.startNode(returning.id());
-
-            String event = isOutdated ? "lost_writes_not_returned" : "lost_writes_returned";
-            String detail = isOutdated ? "cause=\"the node's frontier" : "rows=1";
-            await().atMost(TIMEOUT)
-                    .until(() -> Files.readString(Path.of(returning.logFile()))
-                            .contains("event=" + event + " shard=" + shard.id() + " " + detail));
-            runSuccessfully(cluster, "accept-loss", "--all");
-            assertThat(session.getValue(key).value()).isEqualTo(isOutdated ? null : value);
-        }
-    }
-
-    private static void removeAsDead(LocalCluster cluster, NodeInfo node) {
-        await().atMost(TIMEOUT).until(() -> runOn(cluster, "topology", "status").exitStatus() == 0);
-        runSuccessfully(cluster, "topology", "remove-node", node.site() + "/0", "--force", "--no-wait");
-    }
-
-    private static void waitForPurgeHorizon(NodeInfo node, long timestamp) throws IOException {
+    /** Takes about a minute: the maximum version age of 30 s, and then the next checkpoint of every replica. */
+    static void waitForPurgeHorizon(NodeInfo node, long timestamp) throws IOException {
         try (var admin = AdminClient.connect("127.0.0.1", node.port(), TIMEOUT)) {
             await().atMost(TIMEOUT.multipliedBy(2))
                     .until(() ->
@@ -199,7 +132,7 @@ class ForcedRemovalTest {
         }
     }
 
-    private static void damageValue(Path dataDirectory, byte[] value) throws IOException {
+    static void damageValue(Path dataDirectory, byte[] value) throws IOException {
         String excerpt = new String(value, 100, 32, StandardCharsets.ISO_8859_1);
         int damagedCount = 0;
         try (Stream<Path> files = Files.walk(dataDirectory)) {

@@ -1,0 +1,96 @@
+package io.causalkv.cli;
+
+import static io.causalkv.cli.ForcedRemovalTest.TIMEOUT;
+import static io.causalkv.cli.ForcedRemovalTest.damageValue;
+import static io.causalkv.cli.ForcedRemovalTest.waitForPurgeHorizon;
+import static io.causalkv.cli.TopologyCommandsTest.runOn;
+import static io.causalkv.cli.TopologyCommandsTest.runSuccessfully;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.causalkv.client.CausalKvClient;
+import io.causalkv.client.Session;
+import io.causalkv.cluster.ClusterOptions;
+import io.causalkv.cluster.LocalCluster;
+import io.causalkv.cluster.NodeInfo;
+import io.causalkv.core.Key;
+import io.causalkv.core.map.Member;
+import io.causalkv.core.map.Shard;
+import io.causalkv.topology.TopologyReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Separate from {@link ForcedRemovalTest}, so that their waits for the purge horizon overlap in different test JVMs. */
+class RemovedNodeRangeTest {
+    /** With {@code isOutdated}, the purge horizon passes the removal before the damage, so the node may lack deletes. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fillsARangeThatIsTheOnlyLossUnlessTheRemovedNodeIsOutdated(boolean isOutdated) throws IOException {
+        Key key = Key.of("orders", "a", "alice", "old");
+        var value = new byte[20_000];
+        new SplittableRandom(1).nextBytes(value);
+        var options = new ClusterOptions(TopologyReader.parseText("t", "sites: {a: , b: , c: , d: }"))
+                .setHeapBytes(256 << 20)
+                .setStorageMemoryBytes(32 << 20);
+        try (var cluster = LocalCluster.startTemporary(options);
+                CausalKvClient client = CausalKvClient.createBuilder()
+                        .setSeeds(cluster.getSeedAddresses().toArray(String[]::new))
+                        .setSite("a")
+                        .setTimeout(TIMEOUT)
+                        .connect()) {
+            Shard shard = cluster.getMap().findShard(key.getLocator());
+            List<NodeInfo> members = shard.members().stream()
+                    .map(Member::nodeId)
+                    .map(cluster.listNodes()::get)
+                    .toList();
+            NodeInfo returning = members.getLast();
+            Session session = client.openSession();
+            waitForPurgeHorizon(members.getFirst(), session.putValue(key, value).timestamp());
+            cluster.stopNode(returning.id());
+            List<NodeInfo> damagedNodes = members.subList(0, 2);
+            if (isOutdated) {
+                removeAsDead(cluster, returning);
+                runSuccessfully(cluster, "topology", "wait");
+                damagedNodes = cluster.listNodes().stream()
+                        .filter(node -> node.id() != returning.id())
+                        .toList();
+                waitForPurgeHorizon(
+                        members.getFirst(),
+                        session.putText(Key.of("orders", "a", "bob", "new"), "new")
+                                .timestamp());
+            }
+            for (NodeInfo node : damagedNodes) {
+                cluster.stopNode(node.id());
+            }
+            for (NodeInfo node : damagedNodes) {
+                damageValue(Path.of(node.dataDirectory()), value);
+                cluster.startNode(node.id());
+            }
+            if (!isOutdated) {
+                removeAsDead(cluster, returning);
+            }
+            await().atMost(TIMEOUT)
+                    .until(() -> runOn(cluster, "status").output().contains("Lost shards"));
+
+            cluster.startNode(returning.id());
+
+            String event = isOutdated ? "lost_writes_not_returned" : "lost_writes_returned";
+            String detail = isOutdated ? "cause=\"the node's frontier" : "rows=1";
+            await().atMost(TIMEOUT)
+                    .until(() -> Files.readString(Path.of(returning.logFile()))
+                            .contains("event=" + event + " shard=" + shard.id() + " " + detail));
+            runSuccessfully(cluster, "accept-loss", "--all");
+            assertThat(session.getValue(key).value()).isEqualTo(isOutdated ? null : value);
+        }
+    }
+
+    private static void removeAsDead(LocalCluster cluster, NodeInfo node) {
+        await().atMost(TIMEOUT).until(() -> runOn(cluster, "topology", "status").exitStatus() == 0);
+        runSuccessfully(cluster, "topology", "remove-node", node.site() + "/0", "--force", "--no-wait");
+    }
+}
