@@ -71,3 +71,27 @@ Another independent reviewer (a model) read the changes to all 72 files. Those n
 | ce6a3abc, `ClientPresenceTest` | As strict. Two exact equalities moved from 500 ms before the arrival to the arrival, which is the intended change, and a stronger bound for a write that must win. The schedules and the assertion for a reset connection are unchanged, and one assertion was added. That an abandoned write still loses with the later version rests on `AbandonedWriteTest`, and has [an exception](bugs/large_abandoned_write_at_other_paused_node.md). ad433967 changed no assertion |
 
 [Guarantees](../docs/guarantees.md) had qualified four promises, and presented new shortfalls as limits. The promises have their wording again, and the shortfalls are open bugs in the README.
+
+## Changes since 03c9a3ea
+
+A third independent reviewer (a model) judged these at d5cc63bd.
+
+| test or oracle | verdict |
+| --- | --- |
+| e6bbb4fc, `AggregatorTest.sendsNoProbeForAPauseOrATakeover` | Kept. It skips the first 3 s, in which 48 nodes send 5,111 probes with and without that commit's product change. The pauses, the takeover and the limit of 0 are unchanged |
+| bcab72a2, `w4_version_below_destroyed_dependency` | Kept. The script must show its bug, which now takes a reboot and five sites. Its condition for a violation is unchanged. `ClockAndIdentityTest` requires that a restart without a reboot continues cluster time |
+| `del_after_cancel_misses_fields`, whose script waited 3 s before its last read | Kept. That read began with `SESSION RESET`, so it was a new session, not the site's. It has no past, and may miss a `DEL` for about 3 s. A field that survives would still be found after the wait |
+| 071742b6, `ChangeStepperTest` and `ModelCluster` | As strict: a new argument whose empty value means what the old reports meant, and one more test |
+| 1f6c2d09, `ChangeStepperTest` | As strict. It lost an assertion on a map without its uninformed registrars. An old node now forwards those, and `MapSectionTest` requires that, with a model of the old decoder |
+| 071742b6, a7c08279, `TopologyChanger` | As strict. It reports what the product's `NodeReport` does, and no oracle changed |
+| `SeedTest`, `HIDDEN_ROLLBACK` | **Narrowed.** It tolerated any hidden write or refusal. Now only a write whose dependencies exceed a cap, and `CONTEXT_EXCEEDS_CAP`, which are [one open bug](bugs/write_above_cap_stays_hidden.md). Its 20 seeds had no violation |
+| `MoveTest.finishesMultiGetsAlthoughEveryRoundMeetsANewMap` | **Repaired.** Its delay never applied, because a client's link does not expose the type of a request. It now runs with and without a delay of all requests, and passes. No other fault selects a request type |
+
+### Tests with their fix reverted
+
+| commit | reverted | result |
+| --- | --- | --- |
+| 6eb02e4d | all of it | Its three tests failed. The message for an unresolved address had no test, and now has one in `SocketsTest` |
+| 7617c9d6 | `TokenFile` | Both tests of links failed |
+| 7617c9d6 | the exit status of `DATA_LOST` | `ExitStatusTest` failed with the old mapping, but passed with the old `SessionCommand`. No test runs the command on a lost key |
+| a7c08279 | the wait for copies; the refusal of single expired rows; the rows below the horizon; the report of damage; the activation of a member that lacks only lost ranges | `LostShardRestoreTest` failed for the first, `RetainedRowSenderTest` for the second, and `ForcedRemovalTest` for the others. [The wider hold](bugs/late_row_stops_returned_writes.md) has no test |

@@ -261,3 +261,13 @@ that cause is read from its dump or trace, since a seed does not repeat after a 
 
 Seed 81003864 of `VOLUME_FAULTS` is a refusal after an overlapping outage: both survivors returned just after the third member had failed. The oracle
 counts such refusals, but probably missed this one because that member had been removed as dead. The oracle was not changed.
+
+### The 11 failures of 500 `HIDDEN_ROLLBACK` seeds from 92000000
+
+All fail in the same way at 229991db and d5cc63bd.
+
+| Cause | Seeds | State |
+| --- | --- | --- |
+| A hidden write's dependencies exceed a cap of the replica's frontier | 92000004, 92000038, 92000072, 92000112, 92000223, 92000224, 92000414 | [open](bugs/write_above_cap_stays_hidden.md), with a test |
+| Such writes have used their share of a lowered table: `CONTEXT_EXCEEDS_CAP` | 92000455, 92000499 | the same bug |
+| Both healthy replicas answer `VERSION_EXPIRED`, with a maximum version age lowered to 1 s or less. The oracle permits that, but the client reports a third replica's `RECOVERING` | 92000033, 92000389 | a refusal from the setting. The oracle was not changed |

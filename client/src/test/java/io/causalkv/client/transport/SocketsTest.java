@@ -1,14 +1,17 @@
 package io.causalkv.client.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +19,24 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class SocketsTest {
+    @Test
+    void reportsThatAListenAddressIsUnresolved() throws Exception {
+        EventLoopGroup group = EventLoops.createGroup("sockets-test", 1);
+        try {
+            ServerBootstrap bootstrap = new ServerBootstrap()
+                    .group(group)
+                    .channel(EventLoops.getServerChannelClass(group.next()))
+                    .childHandler(new ChannelInboundHandlerAdapter());
+            var address = InetSocketAddress.createUnresolved("localhost", 0);
+
+            assertThatThrownBy(() -> Sockets.bindSocket(bootstrap, address, "clients"))
+                    .isInstanceOf(IOException.class)
+                    .hasMessage("cannot listen on localhost:0 for clients: the address cannot be resolved");
+        } finally {
+            group.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+        }
+    }
+
     @Test
     void reportsFailureToCreateSocketOnTheEventLoop() throws Exception {
         EventLoopGroup group = EventLoops.createGroup("sockets-test", 1);

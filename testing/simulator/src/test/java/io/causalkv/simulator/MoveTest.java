@@ -13,7 +13,6 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Member.Role;
 import io.causalkv.core.wire.Reply;
-import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.SettledRows;
@@ -31,8 +30,11 @@ import io.causalkv.topology.Topology;
 import io.causalkv.topology.placement.Placement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Moves a replica of one key with the production planner and stepper, and times faults to its steps. */
 class MoveTest {
@@ -170,20 +172,18 @@ class MoveTest {
         completeChange();
     }
 
-    @Test
-    void finishesMultiGetsAlthoughEveryRoundMeetsANewMap() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 200 * MILLISECOND})
+    void finishesMultiGetsAlthoughEveryRoundMeetsANewMap(long maxRequestDelayMicros) {
         List<Key> keys = ScriptedCluster.KEYS.subList(0, 20);
         ScriptedCluster.Session session = cluster.openSession(originId);
         keys.subList(0, 10).forEach(session::putValue);
         cluster.awaitConvergence();
         // The replicas are at different distances, so the replies of one round have different epochs.
-        for (int nodeId = 0; nodeId < SUCCESSOR_ID; nodeId++) {
-            cluster.injectFault(
-                    LinkAction.delayMessages(Scope.EVERYTHING, Direction.INBOUND, 200 * MILLISECOND)
-                            .restrictToType(Request.Get.class),
-                    60 * SECOND,
-                    nodeId);
-        }
+        int[] nodeIds = IntStream.range(0, SUCCESSOR_ID).toArray();
+        Scope clients = Scope.ofNodes(nodeIds).invertScope();
+        cluster.injectFault(
+                LinkAction.delayMessages(clients, Direction.INBOUND, maxRequestDelayMicros), 60 * SECOND, nodeIds);
         cluster.testbed.environment().events().scheduleRepeating(20 * MILLISECOND, () -> {
             ClusterMap map = cluster.getCluster().getMap().createSuccessor(MAP.getShards());
             cluster.getCluster().commitMap(map);

@@ -69,15 +69,12 @@ class SeedTest {
         assertThat(report.coverage()).containsKeys("clock.full_restarts", "oracle.lost_writes_probed");
     }
 
-    /** Some seeds of this scenario keep a write hidden or refused while its dependencies are unreachable. */
+    /** About 2% of these seeds show journal/bugs/write_above_cap_stays_hidden.md, which is the only tolerated violation. */
     @Test
     void findsNoWrongAnswerOrLossAfterAHiddenRollback() {
         SimulationReport report = runSeeds(ScenarioKind.HIDDEN_ROLLBACK, 20);
 
-        assertThat(report.violations())
-                .hasSize((int) report.violationCount())
-                .allMatch(failed ->
-                        failed.kind() == Violation.Kind.NOT_VISIBLE || failed.kind() == Violation.Kind.UNAVAILABLE);
+        assertThat(report.violations()).hasSize((int) report.violationCount()).allMatch(SeedTest::isWriteAboveCap);
         assertThat(report.coverage()).containsKeys("disk.rolled_back", "event.gap_opened");
     }
 
@@ -117,6 +114,12 @@ class SeedTest {
     void reportsTheSameOnAnyNumberOfThreads() {
         assertThat(SeedRunner.runSeeds(1000, 10, 3, seed -> runSeed(seed, Trace.NONE), _ -> {}))
                 .isEqualTo(SeedRunner.runSeeds(1000, 10, 1, seed -> runSeed(seed, Trace.NONE), _ -> {}));
+    }
+
+    private static boolean isWriteAboveCap(SimulationReport.FailedSeed failed) {
+        return (failed.kind() == Violation.Kind.NOT_VISIBLE && failed.message().contains("exceedsCap=true"))
+                || (failed.kind() == Violation.Kind.UNAVAILABLE
+                        && failed.message().contains("code=CONTEXT_EXCEEDS_CAP"));
     }
 
     private static SimulationReport runSeeds(ScenarioKind kind, int seedCount) {

@@ -211,12 +211,22 @@ public final class LivenessChecker implements OperationListener {
                     Violation.Kind.NOT_VISIBLE,
                     String.format(
                             Locale.ROOT,
-                            "%s is hidden at %s after delayMicros=%d: %s",
+                            "%s is hidden at %s after delayMicros=%d with exceedsCap=%b: %s",
                             write,
                             replica,
                             delayMicros,
+                            exceedsCap(write, replica),
                             reply));
         }
+    }
+
+    /** Identifies the open bug of journal/bugs/write_above_cap_stays_hidden.md in a violation's message. */
+    private static boolean exceedsCap(WriteRecord write, SimulatedNode replica) {
+        Context frontier = replica.getProtocol().getDiagnostics().frontier();
+        return replica.getProtocol().listUnsettled().stream()
+                .anyMatch(held -> held.entry() instanceof Entry.Write entry
+                        && entry.version().equals(write.getVersion())
+                        && frontier.getCaps().stream().anyMatch(entry.dependencies()::exceedsCap));
     }
 
     private boolean showsWrite(Reply.Value value, WriteRecord write, SimulatedNode replica) {
