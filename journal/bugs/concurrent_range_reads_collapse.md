@@ -7,4 +7,5 @@
   On a busy machine, 64 connections had 26 successes where one had 40. Beside the small hash, the large one had 13.
 - **Cost:** Reads can hold half of `max_unsettled_bytes` more. Beside the large read, the small hash was read 255 times, against 1,880 in the tester's run.
 - **Remaining limit:** The other reads of the large hash still get `OVERLOADED`, and their discarded work keeps the throughput below its peak.
-- **Test:** `RangeMemoryTest.letsOnlyTheLargestReadExceedTheSharedPool`.
+- **Test:** `RangeMemoryTest.letsOnlyTheLargestReadExceedTheSharedPool`. `ScanBoundsTest.isExpectedToFailToSpendItsPageReadsOnSuccessfulReadsOfALargeRange` shows the limit:
+  64 simultaneous reads take 73 pages from the store, and the only one that succeeds needs 7.

@@ -210,6 +210,31 @@ final class ScanBoundsTest {
                 .isInstanceOf(Reply.SnapshotPage.class);
     }
 
+    /** A known issue, scaled down: journal/bugs/concurrent_range_reads_collapse.md. With a fix, the share is at least 90%. */
+    @Test
+    void isExpectedToFailToSpendItsPageReadsOnSuccessfulReadsOfALargeRange() {
+        startCluster(SMALL_CONFIG);
+        settleWrites(KEYS, false);
+        Request read = createRangeRead(Context.EMPTY, 1);
+        assertThat(cluster.sendRequest(0, read)).isInstanceOf(Reply.SnapshotPage.class);
+        long pagesPerRead = cluster.getCount("store.scanned_pages");
+        // The snapshot of that read expires.
+        cluster.runFor(10 * SECOND);
+
+        List<Reply> replies = sendRequests(Collections.nCopies(64, read));
+
+        long successCount =
+                replies.stream().filter(Reply.SnapshotPage.class::isInstance).count();
+        long pageCount = cluster.getCount("store.scanned_pages") - pagesPerRead;
+        assertThat((double) successCount * pagesPerRead / pageCount)
+                .as("the share of pageCount=%d that successful reads used", pageCount)
+                .isStrictlyBetween(0.0, 0.9);
+        assertThat(replies)
+                .filteredOn(Reply.Failure.class::isInstance)
+                .extracting(reply -> ((Reply.Failure) reply).code())
+                .containsOnly(ErrorCode.OVERLOADED);
+    }
+
     private void startCluster(ProtocolConfig config) {
         cluster = ScriptedCluster.startCluster(ScriptedCluster.createMap(List.of(List.of(0, 1, 2))), config, KEYS);
     }

@@ -88,6 +88,7 @@ final class SimulatedStore implements VersionStore {
 
     @Override
     public void scanRows(KeyRange range, int limit, Consumer<RowPage> callback) {
+        environment.counters().incrementSum("store.scanned_pages");
         readAtRandomInstant(
                 () -> readPage(range, limit),
                 callback,
