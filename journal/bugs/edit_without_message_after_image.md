@@ -6,5 +6,5 @@
   A node that copied the row also [lowered the frontier](copied_row_loses_dependency.md) that came with it.
 - **Fix:** a frontier that has passed a gap without knowing it marks the gap as rolled back too (`GapTable`). Its shard dot waits for the holder's offer (`UnverifiedLimits`).
 - **Cost:** the shard refuses all sessions that are past the image until the holder has returned, as it does with correct clocks. After a restart of cluster time, that lasts until the origin's gaps in its other shards have closed, unless there was an offer.
-- **Open:** a node that copies the row before its sender has learned of the gap, until the sender's mark arrives. It never does if the sender fails first. `UnmarkedCopyTest` shows that stale read, and is expected to fail.
+- **Fixed later:** a [copy of the row](unmarked_copy_reads_stale.md) from a sender that has not learned of the gap.
 - **Tests:** `LostPeriodRowTest`, `GapRollbackTest`.

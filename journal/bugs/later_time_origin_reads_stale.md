@@ -7,6 +7,7 @@
   For a later origin the session keeps the refusal only once the frontier has passed that origin. A node that ran in the lost period refuses its own earlier origin.
 - **A wrong first version** suspected every origin that the node had not logged. Nodes that restart together issue such stamps for a moment, and `SeedTest` found the refusals.
 - **Cost:** a replica with such a gap refuses new tokens until it has logged their time origin. While the gap stays open, a node that has missed a further restart of all others refuses that shard to its tokens.
-- **Not covered, by reading:** a token that names a gap of the lost period, if its origin is within 3 s below a logged one, or at a node that missed the restart from the image, unless that node ran in the lost period and has not restarted again.
+- **Not covered, by reading:** a token that names a gap of the lost period, if its origin is within 3 s below a logged one.
   Also the time between the return of a holder that kept running, whose origin the others adopt, and its offer.
+- **Fixed later:** [a node that missed the restart](missed_restart_reads_stale.md).
 - **Tests:** `ReusedTimeTest.refusesTokenWithATimeOriginOfTheLostPeriod`, `TimeOriginsTest`.

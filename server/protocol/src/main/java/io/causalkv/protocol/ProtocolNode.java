@@ -274,11 +274,16 @@ public final class ProtocolNode {
     public void handleMessage(int senderId, PeerMessage message) {
         if (message instanceof PeerMessage.RouteEnvelope envelope) {
             if (node.router().acceptEnvelope(senderId, envelope)) {
-                dispatchMessage(envelope.sourceId(), envelope.content());
+                receiveMessage(envelope.sourceId(), envelope.content());
             }
         } else if (node.router().acceptDirectMessage(senderId, message)) {
-            dispatchMessage(senderId, message);
+            receiveMessage(senderId, message);
         }
+    }
+
+    private void receiveMessage(int senderId, PeerMessage message) {
+        node.gaps().checkRowFrontier(message);
+        dispatchMessage(senderId, message);
     }
 
     private void dispatchMessage(int senderId, PeerMessage message) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.context.Provenance;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
@@ -32,8 +33,8 @@ class LostPeriodRowTest {
     private static final Key MESSAGE = ScriptedCluster.getKeys(0).getFirst();
     private static final Key EDIT = ScriptedCluster.getKeys(1).getFirst();
 
-    private final ScriptedCluster cluster = ScriptedCluster.startCluster(MAP, ProtocolConfig.DEFAULT);
-    private final ScriptedCluster.Session writer = cluster.openSession(0);
+    private ScriptedCluster cluster = ScriptedCluster.startCluster(MAP, ProtocolConfig.DEFAULT);
+    private ScriptedCluster.Session writer = cluster.openSession(0);
     private Version message;
     private Version edit;
 
@@ -74,6 +75,35 @@ class LostPeriodRowTest {
             cluster.runFor(4 * SECOND);
         }
         assertThat(collectMessageVersions(55 * SECOND)).containsExactly(message);
+    }
+
+    /** Node 3 keeps running, learns of the gap, and fails before any status brings it the new time origin. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void publishesTheRollbackWithoutAStatus(int featureLevel) {
+        cluster = ScriptedCluster.startCluster(
+                MAP.withProperties(MAP.getProperties().withFeatureLevel(featureLevel)), ProtocolConfig.DEFAULT);
+        writer = cluster.openSession(0);
+        writeAfterImage(true, 16 * SECOND);
+        // Without its stamp, only the mark on the gap protects this token.
+        Context token =
+                ((Reply.Value) sendGet(3, EDIT, Context.EMPTY)).context().withProvenance(Provenance.NONE);
+        cluster.injectFault(new Fault.ClockSkew(-20 * SECOND), 300 * SECOND, 0, 2, 4, 5);
+        var isolation = Fault.LinkAction.dropMessages(Scope.ofNodes(0, 1, 2, 4, 5), Fault.Direction.BOTH);
+        cluster.injectFault(isolation, 8 * SECOND, 3);
+        cluster.injectFault(isolation.restrictToType(PeerMessage.Status.class), 25 * SECOND, 3);
+        cluster.injectFault(isolation.restrictToType(PeerMessage.RouteEnvelope.class), 25 * SECOND, 3);
+        cluster.injectFault(NodeAction.KILL, 45 * SECOND, 1);
+        cluster.injectFault(NodeAction.OLD_DISK, SECOND, 0);
+        cluster.runFor(SECOND);
+        List.of(2, 4, 5).forEach(nodeId -> cluster.getNode(nodeId).startNode());
+        cluster.runFor(14 * SECOND);
+        cluster.getNode(3).cutPower();
+        cluster.runFor(20 * SECOND);
+
+        for (int nodeId : List.of(0, 2)) {
+            assertThat(sendGet(nodeId, MESSAGE, token)).isInstanceOf(Reply.Failure.class);
+        }
     }
 
     /**

@@ -39,8 +39,9 @@ class ReusedTimeTest {
     private static final Key OTHER_SHARD_KEY = ScriptedCluster.getKeys(1).getFirst();
     private static final long HOLDER_DOWN_MICROS = 12 * SECOND;
 
-    private final ScriptedCluster cluster = ScriptedCluster.startCluster(MAP, ProtocolConfig.DEFAULT);
-    private final ScriptedCluster.Session writer = cluster.openSession(0);
+    private ScriptedCluster cluster = ScriptedCluster.startCluster(MAP, ProtocolConfig.DEFAULT);
+    private ScriptedCluster.Session writer = cluster.openSession(0);
+    private List<Integer> restartedNodeIds = List.of(2, 3, 4);
     private boolean compactsToken;
     private boolean restartsAfterImage;
     private long outsiderDownMicros = 30 * SECOND;
@@ -127,6 +128,31 @@ class ReusedTimeTest {
         assertThat(collectAnsweredVersions(token, 25 * SECOND)).containsExactly(lost.getLast());
     }
 
+    /** Node 2 is down during the reboot from the image, so it logs no time origin inside the gap. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void refusesTokenOfTheLostPeriodAtAReplicaThatMissedTheRestart(int featureLevel) {
+        cluster = ScriptedCluster.startCluster(
+                MAP.withProperties(MAP.getProperties().withFeatureLevel(featureLevel)), ProtocolConfig.DEFAULT);
+        writer = cluster.openSession(0);
+        restartsAfterImage = true;
+        outsiderDownMicros = 60 * SECOND;
+        restartedNodeIds = List.of(3, 4);
+        List<Version> lost = loseWrites(60 * SECOND, () -> {});
+        cluster.runFor(25 * SECOND);
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND, 0, 3, 4);
+        cluster.runFor(SECOND);
+        cluster.getNode(2).startNode();
+
+        Context written = writer.checked.getState().getContext();
+        Context token = Context.of(0, 1).addDot(written.getDots().getLast()).withProvenance(written.getProvenance());
+        assertThat(collectAnsweredVersions(token, 20 * SECOND)).isEmpty();
+        // The holder offers the lost writes only at feature level 3.
+        if (featureLevel >= 3) {
+            assertThat(collectAnsweredVersions(token, 15 * SECOND)).containsExactly(lost.getLast());
+        }
+    }
+
     @Test
     void refusesTokenWithAFutureTimeOrigin() {
         long nowMicros = cluster.getCluster().getTrueTimeMicros();
@@ -180,7 +206,7 @@ class ReusedTimeTest {
         cluster.injectFault(NodeAction.PAUSE, holderDownMicros, 1);
         cluster.injectFault(NodeAction.OLD_DISK, SECOND, 0);
         cluster.runFor(SECOND);
-        List.of(2, 3, 4).forEach(nodeId -> cluster.getNode(nodeId).startNode());
+        restartedNodeIds.forEach(nodeId -> cluster.getNode(nodeId).startNode());
         onRestart.run();
         cluster.runFor(100 * MILLISECOND);
         // The paused node must not find the statuses of this period in its queue.

@@ -21,7 +21,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
- * A known issue: journal/bugs/edit_without_message_after_image.md. Node 0 reboots from an image with clocks behind, and only node 1
+ * Node 0 reboots from an image with clocks behind, and only node 1
  * has the message of the lost period. Node 3 passes a later edit to node 2, and fails before it learns of the gap.
  */
 class UnmarkedCopyTest {
@@ -31,11 +31,10 @@ class UnmarkedCopyTest {
 
     private final ScriptedCluster cluster = ScriptedCluster.startCluster(MAP, ProtocolConfig.DEFAULT);
 
-    /** With a fix, node 2 refuses the message or withholds the edit. */
     @Test
-    void isExpectedToFailToRefuseTheMessageToAReaderOfTheCopiedEdit() {
+    void refusesTheMessageToAReaderOfTheCopiedEdit() {
         ScriptedCluster.Session writer = cluster.openSession(0);
-        Version olderMessage = writer.putValue(MESSAGE);
+        writer.putValue(MESSAGE);
         writer.putValue(EDIT);
         cluster.runFor(2 * SECOND);
         cluster.injectFault(NodeAction.KILL, 6100 * MILLISECOND, 1);
@@ -43,7 +42,7 @@ class UnmarkedCopyTest {
         List.of(2, 4, 5).forEach(nodeId -> cluster.getNode(nodeId).cutPower());
         cluster.getNode(0).takeBackup();
         cluster.runFor(16 * SECOND);
-        writer.putValue(MESSAGE);
+        Version message = writer.putValue(MESSAGE);
         cluster.runFor(2 * SECOND);
         writer.moveToSite(3);
         Version edit = writer.putValue(EDIT);
@@ -59,7 +58,10 @@ class UnmarkedCopyTest {
 
         Reply.Value editRead = readValue(EDIT, Context.EMPTY);
         assertThat(editRead.version()).isEqualTo(edit);
-        assertThat(readValue(MESSAGE, editRead.context()).version()).isEqualTo(olderMessage);
+        assertThat(cluster.sendGet(2, MESSAGE, editRead.context(), Request.ReadMode.LATEST))
+                .isInstanceOf(Reply.Failure.class);
+        cluster.runFor(30 * SECOND);
+        assertThat(readValue(MESSAGE, editRead.context()).version()).isEqualTo(message);
     }
 
     /** Returns as node 0 starts. Node 3 returns 29 s later. */

@@ -10,10 +10,14 @@ import java.util.List;
 
 /** The encodings of {@link StreamGap} and {@link GapTable}. */
 final class GapFields {
+    /** Set in the first long of a gap or range if that is a time origin, which then precedes the start. No start has this bit. */
+    private static final long TIME_ORIGIN_FLAG = Long.MIN_VALUE;
+
     private GapFields() {}
 
     static void writeGap(ByteBuf output, StreamGap gap) {
-        output.writeLong(gap.start())
+        writeTimeOrigin(output, gap.timeOriginMicros())
+                .writeLong(gap.start())
                 .writeLong(gap.held())
                 .writeLong(gap.maxLimit())
                 .writeLong(gap.end());
@@ -23,6 +27,7 @@ final class GapFields {
     }
 
     static StreamGap readGap(ByteBuf input) {
+        long timeOriginMicros = readTimeOrigin(input);
         return new StreamGap(
                 input.readLong(),
                 input.readLong(),
@@ -30,7 +35,8 @@ final class GapFields {
                 input.readLong(),
                 readNodeSet(input),
                 readNodeSet(input),
-                readNodeSet(input));
+                readNodeSet(input),
+                timeOriginMicros);
     }
 
     static void writeTable(ByteBuf output, List<GapTable.OriginGaps> table) {
@@ -46,7 +52,7 @@ final class GapFields {
         writeList(
                 output,
                 gaps.openRanges(),
-                (buffer, range) -> buffer.writeInt(range.shardId())
+                (buffer, range) -> writeTimeOrigin(buffer.writeInt(range.shardId()), range.timeOriginMicros())
                         .writeLong(range.start())
                         .writeLong(range.maxLimit())
                         .writeLong(range.end())
@@ -55,15 +61,24 @@ final class GapFields {
 
     private static GapTable.OriginGaps readOriginGaps(ByteBuf input) {
         return new GapTable.OriginGaps(
-                input.readUnsignedShort(),
-                input.readLong(),
-                readList(
-                        input,
-                        buffer -> new GapTable.Range(
-                                buffer.readInt(),
-                                buffer.readLong(),
-                                buffer.readLong(),
-                                buffer.readLong(),
-                                buffer.readBoolean())));
+                input.readUnsignedShort(), input.readLong(), readList(input, GapFields::readRange));
+    }
+
+    private static GapTable.Range readRange(ByteBuf input) {
+        int shardId = input.readInt();
+        long timeOriginMicros = readTimeOrigin(input);
+        return new GapTable.Range(
+                shardId, input.readLong(), input.readLong(), input.readLong(), input.readBoolean(), timeOriginMicros);
+    }
+
+    private static ByteBuf writeTimeOrigin(ByteBuf output, long timeOriginMicros) {
+        return timeOriginMicros == StreamGap.UNKNOWN_TIME_ORIGIN
+                ? output
+                : output.writeLong(timeOriginMicros | TIME_ORIGIN_FLAG);
+    }
+
+    private static long readTimeOrigin(ByteBuf input) {
+        boolean hasTimeOrigin = (input.getLong(input.readerIndex()) & TIME_ORIGIN_FLAG) != 0;
+        return hasTimeOrigin ? input.readLong() & ~TIME_ORIGIN_FLAG : StreamGap.UNKNOWN_TIME_ORIGIN;
     }
 }

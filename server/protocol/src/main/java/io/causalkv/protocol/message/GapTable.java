@@ -22,8 +22,13 @@ public final class GapTable {
      * @param maxLimit see {@link StreamGap}
      * @param rolledBack whether a node had a frontier that exposes an old disk; see {@link OriginGaps#markRollbacks}. That
      *     node's rows may depend on the lost writes
+     * @param timeOriginMicros see {@link StreamGap}
      */
-    public record Range(int shardId, long start, long maxLimit, long end, boolean rolledBack) {
+    public record Range(int shardId, long start, long maxLimit, long end, boolean rolledBack, long timeOriginMicros) {
+        boolean hasTimeOrigin() {
+            return timeOriginMicros != StreamGap.UNKNOWN_TIME_ORIGIN;
+        }
+
         /** See {@link UnverifiedLimits}. */
         public boolean isUnverified(long limit) {
             return maxLimit < limit && limit < end;
@@ -34,8 +39,13 @@ public final class GapTable {
         }
 
         /** Returns whether cluster time has restarted since the start, so that lost writes can lie above the end. */
-        public boolean mayEndBelowLostWrites(long timeOriginMicros) {
-            return maxLimit < end && start < timeOriginMicros;
+        public boolean mayEndBelowLostWrites(long currentOriginMicros) {
+            return maxLimit < end && start < Math.max(timeOriginMicros, currentOriginMicros);
+        }
+
+        /** Without the range's own time origin, a node cannot rule out a restart of which it has yet to learn. */
+        private boolean mayFollowReusedTime(long currentOriginMicros) {
+            return mayEndBelowLostWrites(hasTimeOrigin() ? currentOriginMicros : Long.MAX_VALUE);
         }
 
         /** Returns a dot that stands for all writes inside the range. */
@@ -53,8 +63,8 @@ public final class GapTable {
     public record OriginGaps(int origin, long closedThrough, List<Range> openRanges) {
         /**
          * Returns these gaps as a node must record them whose frontier has {@code limit} for the origin, and whose table is {@code
-         * known}. A frontier that has passed a gap without knowing it may be from a lost period, if cluster time has restarted at
-         * {@code timeOriginMicros}. Otherwise a fence has raised it.
+         * known}. A frontier that has passed a gap without knowing it may be from a lost period, unless neither the gap's time origin nor
+         * the node's {@code timeOriginMicros} is above the gap's start. Then a fence has raised it.
          */
         public OriginGaps markRollbacks(long limit, GapTable known, long timeOriginMicros) {
             return new OriginGaps(
@@ -62,10 +72,16 @@ public final class GapTable {
                     closedThrough,
                     openRanges.stream()
                             .map(range -> range.isUnverified(limit)
-                                            || (range.mayEndBelowLostWrites(timeOriginMicros)
+                                            || (range.mayFollowReusedTime(timeOriginMicros)
                                                     && range.end <= limit
                                                     && !known.knowsGap(origin, range.end))
-                                    ? new Range(range.shardId, range.start, range.maxLimit, range.end, true)
+                                    ? new Range(
+                                            range.shardId,
+                                            range.start,
+                                            range.maxLimit,
+                                            range.end,
+                                            true,
+                                            range.timeOriginMicros)
                                     : range)
                             .toList());
         }

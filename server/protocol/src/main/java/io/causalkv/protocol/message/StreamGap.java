@@ -15,9 +15,22 @@ import java.util.List;
  * @param unansweredIds the members that had not answered the origin
  * @param sourceIds the members whose entries inside the gap this replica has merged
  * @param witnessIds those of {@code sourceIds} that knew decisions above {@code start}, which proves the old disk
+ * @param timeOriginMicros the time origin under which {@code end} was assigned, or {@link #UNKNOWN_TIME_ORIGIN}
  */
 public record StreamGap(
-        long start, long held, long maxLimit, long end, NodeSet unansweredIds, NodeSet sourceIds, NodeSet witnessIds) {
+        long start,
+        long held,
+        long maxLimit,
+        long end,
+        NodeSet unansweredIds,
+        NodeSet sourceIds,
+        NodeSet witnessIds,
+        long timeOriginMicros) {
+    public static final int TIME_ORIGIN_FEATURE_LEVEL = 3;
+
+    /** The {@code timeOriginMicros} of a gap that was opened below {@link #TIME_ORIGIN_FEATURE_LEVEL}. */
+    public static final long UNKNOWN_TIME_ORIGIN = 0;
+
     /** Returns the lowest of {@code position} and the starts of {@code gaps}. */
     public static long lowerToGapStart(long position, List<StreamGap> gaps) {
         long lowest = position;
@@ -28,7 +41,7 @@ public record StreamGap(
     }
 
     public GapTable.Range toRange(int shardId) {
-        return new GapTable.Range(shardId, start, maxLimit, end, false);
+        return new GapTable.Range(shardId, start, maxLimit, end, false, timeOriginMicros);
     }
 
     public boolean containsPosition(long position) {
@@ -44,7 +57,8 @@ public record StreamGap(
                 end,
                 unansweredIds,
                 sourceIds.uniteWith(other.sourceIds),
-                witnessIds.uniteWith(other.witnessIds));
+                witnessIds.uniteWith(other.witnessIds),
+                timeOriginMicros);
     }
 
     /** Returns the gap as it is at {@code nodeId} when that node learns of it while it has {@code watermarks}. */
@@ -54,7 +68,15 @@ public record StreamGap(
         }
         if (watermarks.complete() > start) {
             // A member that knows later decisions may have dropped a write that the others commit.
-            return new StreamGap(start, start, maxLimit, end, unansweredIds, NodeSet.of(nodeId), NodeSet.of(nodeId));
+            return new StreamGap(
+                    start,
+                    start,
+                    maxLimit,
+                    end,
+                    unansweredIds,
+                    NodeSet.of(nodeId),
+                    NodeSet.of(nodeId),
+                    timeOriginMicros);
         }
         return uniteWith(new StreamGap(
                 start,
@@ -63,6 +85,7 @@ public record StreamGap(
                 end,
                 unansweredIds,
                 NodeSet.of(nodeId),
-                NodeSet.EMPTY));
+                NodeSet.EMPTY,
+                timeOriginMicros));
     }
 }

@@ -67,8 +67,8 @@ public final class TimeOrigins {
             return false;
         }
         // Only a gap inside which cluster time has restarted can end below lost writes.
-        long restartMicros = findNextOrigin(range.start() + 1);
-        boolean hasRestart = restartMicros < range.end();
+        long restartMicros = findRestart(range);
+        boolean hasRestart = restartMicros != Long.MAX_VALUE;
         if (stampMicros > currentMicros) {
             return hasRestart && stampMicros <= maxOriginMicros;
         }
@@ -77,6 +77,7 @@ public final class TimeOrigins {
         }
         // The stamp's gap end is from the lost period if its origin precedes that restart or belongs to no later one.
         if (hasRestart
+                && stampMicros != restartMicros
                 && (stampMicros < restartMicros
                         || findNextOrigin(stampMicros) - stampMicros > MAX_ORIGIN_SPREAD_MICROS)) {
             return true;
@@ -86,6 +87,18 @@ public final class TimeOrigins {
         return state != null
                 && state.frontier.getLimit(origin) >= range.end()
                 && !state.gaps.knowsGap(origin, range.end());
+    }
+
+    /**
+     * Returns the origin of a restart of cluster time inside {@code range}, or {@link Long#MAX_VALUE} if there was none. This node may
+     * have been down at that restart, so for a range without a time origin the next logged one stands for it.
+     */
+    private long findRestart(GapTable.Range range) {
+        if (range.timeOriginMicros() > range.start()) {
+            return range.timeOriginMicros();
+        }
+        long loggedMicros = findNextOrigin(range.start() + 1);
+        return loggedMicros < range.end() || !range.hasTimeOrigin() ? loggedMicros : Long.MAX_VALUE;
     }
 
     /** Returns the lowest known origin at or above {@code position}, or {@link Long#MAX_VALUE}. */

@@ -5,6 +5,8 @@ import io.causalkv.protocol.host.Host;
 import io.causalkv.protocol.message.GapTable;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.SettledRows;
+import io.causalkv.protocol.message.StreamGap;
 import io.causalkv.protocol.state.CommitQueue;
 import io.causalkv.protocol.state.DurableState;
 import java.util.HashMap;
@@ -32,6 +34,9 @@ public final class GapExchange {
     /** Starts at a random positive number, so that no two processes use the same versions. */
     private long version;
 
+    /** The union of the frontiers that have come with rows. The log may not have them yet. */
+    private Context rowFrontier = Context.EMPTY;
+
     /** The time origin of the last {@link #markPassedGaps}. */
     private long checkedOriginMicros;
 
@@ -51,6 +56,13 @@ public final class GapExchange {
         return table;
     }
 
+    /** Returns the {@link StreamGap#timeOriginMicros} of a gap that this node opens now. */
+    public long getTimeOriginForNewGap() {
+        return state.getMap().getProperties().featureLevel() >= StreamGap.TIME_ORIGIN_FEATURE_LEVEL
+                ? clock.getOriginMicros()
+                : StreamGap.UNKNOWN_TIME_ORIGIN;
+    }
+
     /** Merges {@code additions}. They are logged before any frontier that is staged later. */
     public void addGaps(List<GapTable.OriginGaps> additions) {
         List<GapTable.OriginGaps> changes = additions.isEmpty()
@@ -59,6 +71,8 @@ public final class GapExchange {
                         .filter(gaps -> !table.includesGaps(gaps))
                         .map(gaps -> gaps.markRollbacks(
                                 state.getFrontier().getLimit(gaps.origin()), table, clock.getOriginMicros()))
+                        .map(gaps ->
+                                gaps.markRollbacks(rowFrontier.getLimit(gaps.origin()), table, clock.getOriginMicros()))
                         .toList();
         if (!changes.isEmpty()) {
             table = table.uniteWith(changes);
@@ -89,13 +103,33 @@ public final class GapExchange {
         }
     }
 
+    /**
+     * If {@code message} has rows, marks the gaps that their sender would mark once it learned of them. It may fail before that,
+     * while its rows stay here. {@code message} must still have its {@link PeerMessage.GapEnvelope}, which is the sender's whole table.
+     */
+    public void checkRowFrontier(PeerMessage message) {
+        SettledRows settled = switch (message.unwrapContent()) {
+            case PeerMessage.TransferChunk chunk -> chunk.settled();
+            case PeerMessage.DigestReply reply -> reply.settled();
+            default -> null;
+        };
+        if (settled == null) {
+            return;
+        }
+        List<GapTable.OriginGaps> senderGaps =
+                message instanceof PeerMessage.GapEnvelope envelope ? envelope.changes() : List.of();
+        // The sender's gaps come first, because its frontier may have passed them knowingly.
+        addGaps(senderGaps);
+        rowFrontier = rowFrontier.uniteWith(settled.frontier());
+        if (table.hasOpenRange()) {
+            markRollbacks(settled.frontier(), GapTable.EMPTY.uniteWith(senderGaps));
+        }
+    }
+
     /** Stages a peer's rows. An unverified limit in their frontier proves a rollback, even if the peer has not learned of the gap. */
     public void stageRows(LogRecord.RowsReceived rows) {
         if (table.hasOpenRange()) {
-            Context frontier = rows.settled().frontier();
-            addGaps(table.listOriginGaps().stream()
-                    .map(gaps -> gaps.markRollbacks(frontier.getLimit(gaps.origin()), table, clock.getOriginMicros()))
-                    .toList());
+            markRollbacks(rows.settled().frontier(), table);
         }
         commits.stageRecord(rows);
     }
@@ -127,6 +161,12 @@ public final class GapExchange {
                 ? Objects.requireNonNullElse(sentVersionByNodeId.put(nodeId, version), NO_VERSION)
                 : NO_VERSION;
         return new PeerMessage.GapEnvelope(baseVersion, version, listChangesSince(baseVersion), message);
+    }
+
+    private void markRollbacks(Context frontier, GapTable known) {
+        addGaps(table.listOriginGaps().stream()
+                .map(gaps -> gaps.markRollbacks(frontier.getLimit(gaps.origin()), known, clock.getOriginMicros()))
+                .toList());
     }
 
     private List<GapTable.OriginGaps> listChangesSince(long baseVersion) {

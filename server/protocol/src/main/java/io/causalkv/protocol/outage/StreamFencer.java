@@ -154,7 +154,12 @@ public final class StreamFencer {
                 stream.getReceived(),
                 Math.max(stream.getFence().promised(), stream.getFence().end()));
         var range = new GapTable.Range(
-                replica.getShard().id(), stream.getReceived(), maxLimit, computeEarlierProcessBound(), false);
+                replica.getShard().id(),
+                stream.getReceived(),
+                maxLimit,
+                computeEarlierProcessBound(),
+                false,
+                node.gaps().getTimeOriginForNewGap());
         node.gaps().addRange(stream.getOrigin(), range);
     }
 

@@ -193,7 +193,8 @@ public final class StreamResumer {
                 end,
                 unansweredIds,
                 NodeSet.of(node.id()),
-                NodeSet.EMPTY);
+                NodeSet.EMPTY,
+                node.gaps().getTimeOriginForNewGap());
         Shard shard = replica.getShard();
         var append = new PeerMessage.Append(
                 shard.id(),

@@ -60,9 +60,13 @@ class CodecTest {
             List.of(new ReplicaLag(1, 2, true, NodeSet.of(3))));
     private static final Fence FENCE = new Fence(1, 500, 900, 800, 700);
     private static final StreamGap GAP =
-            new StreamGap(100, 150, 170, 200, NodeSet.of(2), NodeSet.of(1, 3), NodeSet.of(3));
-    private static final List<GapTable.OriginGaps> GAPS =
-            List.of(new GapTable.OriginGaps(1, 50, List.of(new GapTable.Range(7, 100, 170, 200, true))));
+            new StreamGap(100, 150, 170, 200, NodeSet.of(2), NodeSet.of(1, 3), NodeSet.of(3), 190);
+    private static final List<GapTable.OriginGaps> GAPS = List.of(new GapTable.OriginGaps(
+            1,
+            50,
+            List.of(
+                    new GapTable.Range(7, 100, 170, 200, true, StreamGap.UNKNOWN_TIME_ORIGIN),
+                    new GapTable.Range(8, 100, 170, 200, false, 190))));
     private static final PeerMessage.Append APPEND = new PeerMessage.Append(1, 2, FROM, TO, ENTRIES, List.of(810L));
 
     static List<PeerMessage> listMessages() {

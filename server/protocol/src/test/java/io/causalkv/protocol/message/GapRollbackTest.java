@@ -11,7 +11,7 @@ class GapRollbackTest {
     /** A time origin inside the gap. */
     private static final long RESTART_MICROS = 12;
 
-    private static final GapTable.Range RANGE = new GapTable.Range(0, 10, 10, 20, false);
+    private static final GapTable.Range RANGE = new GapTable.Range(0, 10, 10, 20, false, 5);
     private static final GapTable.OriginGaps GAPS = new GapTable.OriginGaps(0, 0, List.of(RANGE));
     private static final GapTable TABLE = GapTable.EMPTY.uniteWith(List.of(GAPS));
 
@@ -27,6 +27,16 @@ class GapRollbackTest {
     void marksOnlyAnUnverifiedLimitIfClusterTimeHasNotRestarted() {
         assertThat(GAPS.markRollbacks(30, GapTable.EMPTY, 5)).isEqualTo(GAPS);
         assertThat(GAPS.markRollbacks(15, GapTable.EMPTY, 5).openRanges()).allMatch(GapTable.Range::rolledBack);
+    }
+
+    @Test
+    void marksAPassedGapBeforeTheNodeHasTheNewTimeOrigin() {
+        for (long timeOriginMicros : List.of(RESTART_MICROS, StreamGap.UNKNOWN_TIME_ORIGIN)) {
+            var gaps =
+                    new GapTable.OriginGaps(0, 0, List.of(new GapTable.Range(0, 10, 10, 20, false, timeOriginMicros)));
+
+            assertThat(gaps.markRollbacks(30, GapTable.EMPTY, 5).openRanges()).allMatch(GapTable.Range::rolledBack);
+        }
     }
 
     /** The rows that come with such a frontier may depend on the lost writes. */

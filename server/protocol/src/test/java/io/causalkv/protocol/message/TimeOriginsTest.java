@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The origin 0 has a gap from second 10 to second 21, and every stamp names a later gap. */
 class TimeOriginsTest {
     private static final long SECOND = 1_000_000;
-    private static final GapTable.Range RANGE = new GapTable.Range(0, 10 * SECOND, 10 * SECOND, 21 * SECOND, false);
+    private static final GapTable.Range RANGE = createRange(1);
 
     private final TimeOrigins origins = new TimeOrigins();
 
@@ -37,6 +37,32 @@ class TimeOriginsTest {
         logOrigins(40, 50);
 
         assertThat(mayBeIssuedWithoutGap(30)).isTrue();
+    }
+
+    /** A {@code gapOriginSeconds} of 0 is {@link StreamGap#UNKNOWN_TIME_ORIGIN}. */
+    @ParameterizedTest
+    @CsvSource({
+        "20,1,true",
+        "20,20,false",
+        "20,30,true",
+        "20,50,false",
+        "20,90,true",
+        "0,1,true",
+        "0,30,true",
+        "0,50,false",
+        "0,90,true"
+    })
+    void suspectsTheOriginsOfTheLostPeriodAfterAMissedRestart(
+            long gapOriginSeconds, long stampSeconds, boolean expected) {
+        logOrigins(0, 1, 50, 80);
+        var stamp = new Stamp(stampSeconds * SECOND, 35 * SECOND);
+
+        assertThat(origins.mayBeIssuedWithoutGap(stamp, 0, createRange(gapOriginSeconds), Long.MAX_VALUE))
+                .isEqualTo(expected);
+    }
+
+    private static GapTable.Range createRange(long timeOriginSeconds) {
+        return new GapTable.Range(0, 10 * SECOND, 10 * SECOND, 21 * SECOND, false, timeOriginSeconds * SECOND);
     }
 
     private void logOrigins(long frontierSeconds, long... originSeconds) {
