@@ -67,16 +67,17 @@ class InboundConnectionTest {
 
         connection.handleChunk(input.readBytes(6));
         assertThat(transport.isReceivingMessage(PEER_ID, Lane.REPLICATION)).isTrue();
-        assertThat(transport.hasSlowMessage(PEER_ID, Lane.REPLICATION)).isFalse();
+        assertThat(transport.hasSlowInboundMessage(PEER_ID, Lane.REPLICATION)).isFalse();
         advanceTime();
         assertThat(transport.isReceivingMessage(PEER_ID, Lane.REPLICATION)).isFalse();
 
         connection.handleChunk(input.readBytes(1));
-        assertThat(transport.hasSlowMessage(PEER_ID, Lane.REPLICATION)).isTrue();
+        assertThat(transport.hasSlowInboundMessage(PEER_ID, Lane.REPLICATION)).isTrue();
+        assertThat(transport.hasSlowOutboundMessage(PEER_ID, Lane.REPLICATION)).isFalse();
         assertThat(readReplyIds()).containsExactly(0L, InboundConnection.SLOW_MESSAGE_ID);
 
         advanceTime();
-        assertThat(transport.hasSlowMessage(PEER_ID, Lane.REPLICATION)).isFalse();
+        assertThat(transport.hasSlowInboundMessage(PEER_ID, Lane.REPLICATION)).isFalse();
         connection.handleClose();
     }
 
