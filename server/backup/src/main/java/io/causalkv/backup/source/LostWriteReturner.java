@@ -13,7 +13,6 @@ import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.message.PurgeHold;
 import io.causalkv.server.NodeContext;
 import io.causalkv.server.admin.AdminClient;
-import io.causalkv.server.admin.LostShards;
 import io.causalkv.server.admin.NodeStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -23,10 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -86,10 +82,6 @@ final class LostWriteReturner {
     private void returnWrites() throws IOException, InterruptedException {
         ClusterMap map = node.getMap();
         List<Report> reports = fetchReports(map);
-        if (declareBlockingLosses(map, reports)) {
-            // The declaration has raised the extents.
-            reports = fetchReports(map);
-        }
         try (var holds = new ClusterHolds(map, this::connectToNode, "");
                 var members = new ShardMembers(map, this::connectToNode)) {
             long nowMicros = reports.stream()
@@ -136,39 +128,6 @@ final class LostWriteReturner {
             }
         }
         logCompleteReturns(map, reports);
-    }
-
-    /** Declares, without accepting them, the {@link BlockingLosses} of this node's rows. Returns whether there were any. */
-    private boolean declareBlockingLosses(ClusterMap map, List<Report> reports) throws IOException {
-        var losses = new BlockingLosses(
-                reports.stream()
-                        .flatMap(report -> report.extents().stream())
-                        .filter(extent -> extent.endPosition() > 0)
-                        .map(LossExtent::shardId)
-                        .collect(Collectors.toSet()),
-                reports.stream()
-                        .map(Report::status)
-                        .collect(Collectors.toMap(NodeStatus::nodeId, NodeStatus::findReplicaPhases)));
-        var shardIds = new TreeSet<Integer>();
-        for (LossExtent extent : selectOpenLosses(map, reports)) {
-            Set<Integer> blockingIds = losses.findShardIds(map.getShards().get(extent.shardId()), nodeId);
-            if (!blockingIds.isEmpty() && hasRows(map, extent)) {
-                shardIds.addAll(blockingIds);
-            }
-        }
-        if (shardIds.isEmpty()) {
-            return false;
-        }
-        new LostShards(map, this::connectToNode).declareLoss(shardIds);
-        LOGGER.info("event=lost_shards_reopened shards=\"{}\"", shardIds);
-        return true;
-    }
-
-    private boolean hasRows(ClusterMap map, LossExtent extent) throws IOException {
-        var lostItems = new LostItems(map, Map.of(extent.shardId(), extent), (_, _) -> List.of());
-        return new RetainedRowSender(node, lostItems, extent.shardId(), this::connectToNode)
-                .findMaxTimestamp()
-                .isPresent();
     }
 
     private boolean tryReturnRows(LossExtent extent, RetainedRowSender sender, ClusterHolds holds)

@@ -46,15 +46,6 @@ public record LostShards(ClusterMap map, Function<Node, NodeConnection> connecto
                 "are not writable");
     }
 
-    /** As {@link #reopenShards}, but sends one declaration and does not wait. The caller repeats it if necessary. */
-    public void declareLoss(Collection<Integer> shardIds) throws IOException {
-        var declaration = new Declaration(false, List.copyOf(shardIds));
-        try (var members = new LossMembers(map, connector, declaration.shardIds())) {
-            members.checkLossUnchanged();
-            members.sendDeclaration(declaration);
-        }
-    }
-
     /** Returns once the shards serve what is left of their keys. */
     public void acceptLoss(Collection<Integer> shardIds) throws IOException {
         declareUntil(

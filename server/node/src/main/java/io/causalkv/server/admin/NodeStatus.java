@@ -1,6 +1,5 @@
 package io.causalkv.server.admin;
 
-import io.causalkv.protocol.message.ReplicaPhase;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -32,17 +31,6 @@ public record NodeStatus(
                 .path("replicas")
                 .valueStream()
                 .anyMatch(replica -> replica.path("status").path("shard_id").asInt() == shardId);
-    }
-
-    /** Returns the phases of the node's replicas, by shard id. */
-    public Map<Integer, ReplicaPhase> findReplicaPhases() {
-        return diagnostics
-                .path("replicas")
-                .valueStream()
-                .map(replica -> replica.path("status"))
-                .collect(Collectors.toMap(
-                        status -> status.path("shard_id").asInt(),
-                        status -> ReplicaPhase.valueOf(status.path("phase").asString(ReplicaPhase.OPEN.name()))));
     }
 
     /** Returns the number of rows that the current copy of the shard has received. */
