@@ -352,6 +352,14 @@ final class ScriptedCluster {
             return failures.getFirst();
         }
 
+        /** Performs a put that must fail. */
+        Failure getPutRefusal(Key key) {
+            var failures = new ArrayList<Failure>();
+            checked.putValue(key, 0, Callback.of(version -> assertThat(version).as("a refused put").isNull(), failures::add));
+            runUntil(() -> !failures.isEmpty(), 2 * EngineConfig.DEFAULT.timeoutMicros());
+            return failures.getFirst();
+        }
+
         private <T> T awaitSuccess(Consumer<Callback<T>> operation) {
             var results = new ArrayList<T>();
             operation.accept(

@@ -20,6 +20,9 @@ import java.util.stream.Stream;
  * node's stream than the node itself proves a rollback. Until enough peers have reported, the node changes nothing.
  */
 public final class DiskVerifier {
+    /** Within this many failure timeouts of its start, a node hears from every peer that is up. */
+    private static final int FIRST_STATUS_TIMEOUT_COUNT = 3;
+
     private final LocalNode node;
     private final PeerMonitor peers;
     private final FrontierTracker tracker;
@@ -82,6 +85,12 @@ public final class DiskVerifier {
     public boolean allowsReads() {
         return verified
                 || (lostPosition == 0 && node.getMonotonicMicros() - startedAtMicros > 2 * node.getTimeoutMicros());
+    }
+
+    /** Returns whether no peer of {@code replica} is responsive, although the node has run long enough to hear from them. */
+    public boolean areAllPeersDown(Replica replica) {
+        return node.getMonotonicMicros() - startedAtMicros > FIRST_STATUS_TIMEOUT_COUNT * node.getTimeoutMicros()
+                && replica.listPeers().stream().noneMatch(peer -> peers.isResponsive(peer.nodeId()));
     }
 
     private boolean hasHeardEnough() {
