@@ -3,4 +3,6 @@
 - **Found by:** an independent tester (a model), on node processes.
 - **Symptom:** With 800 kB/s to the nearest replica only, a put of 4 MiB timed out. It had taken 0.7 s.
 - **Cause:** 6c6ec5d7 sent no hedge while an attempt made progress.
-- **Fix:** That commit is undone, which reopens [hedges_starve_large_value](hedges_starve_large_value.md). There is no regression test.
+- **Fix:** That commit is undone, which reopens [hedges_starve_large_value](hedges_starve_large_value.md).
+- **Cost:** A hedge transfers a large frame again, and the copies compete if the slow link is the client's own.
+- **Test:** `SlowReplicaLinkTest.hedgesAPutWhoseRequestIsOnASlowLink`.
