@@ -3,6 +3,7 @@ package io.causalkv.simulator;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
@@ -15,6 +16,7 @@ import io.causalkv.simulator.scenario.Fault.LinkAction;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.Scope;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Node 0 restarts with its intact disk beside nodes 3 and 4, while its peers in the other half of a partition fence it. */
@@ -23,11 +25,34 @@ class RestartInPartitionTest {
     private static final Key UNCHANGED_KEY = ScriptedCluster.getKeys(0).getFirst();
     private static final Key RECENT_KEY = ScriptedCluster.getKeys(1).getFirst();
 
-    private final ScriptedCluster cluster = ScriptedCluster.startCluster(MAP, ProtocolConfig.DEFAULT);
-
     @Test
     void servesAnUnchangedKeyAfterTheHealWhileOnePeerIsDown() {
+        var cluster = ScriptedCluster.startCluster(MAP, ProtocolConfig.DEFAULT);
         Version expected = cluster.openSession(1).putValue(UNCHANGED_KEY);
+
+        assertThat(readAfterTheHeal(cluster))
+                .allSatisfy(reply -> assertThat(reply)
+                        .isInstanceOfSatisfying(
+                                Reply.Value.class,
+                                value -> assertThat(value.version()).isEqualTo(expected)));
+    }
+
+    /** A known issue. With a fix, both replicas return the value. */
+    @Test
+    void isExpectedToFailToServeTheKeyAtFeatureLevel2() {
+        var cluster = ScriptedCluster.startCluster(
+                MAP.withProperties(MAP.getProperties().withFeatureLevel(2)), ProtocolConfig.DEFAULT);
+        cluster.openSession(1).putValue(UNCHANGED_KEY);
+
+        assertThat(readAfterTheHeal(cluster))
+                .allSatisfy(reply -> assertThat(reply)
+                        .isInstanceOfSatisfying(
+                                Reply.Failure.class,
+                                failure -> assertThat(failure.code()).isEqualTo(ErrorCode.REPLICA_BEHIND)));
+    }
+
+    /** Returns the replies of both running replicas. */
+    private static List<Reply> readAfterTheHeal(ScriptedCluster cluster) {
         cluster.runFor(2 * SECOND);
         cluster.injectFault(LinkAction.dropMessages(Scope.ofNodes(1, 2, 5), Direction.BOTH), 20 * SECOND, 0, 3, 4);
         cluster.runFor(6 * SECOND);
@@ -42,11 +67,8 @@ class RestartInPartitionTest {
 
         var read = (Reply.Value) cluster.sendGet(3, RECENT_KEY, Context.EMPTY, Request.ReadMode.LATEST);
         assertThat(read.version()).isEqualTo(recent);
-        for (int nodeId : List.of(0, 1)) {
-            assertThat(cluster.sendGet(nodeId, UNCHANGED_KEY, read.context(), Request.ReadMode.LATEST))
-                    .isInstanceOfSatisfying(
-                            Reply.Value.class,
-                            value -> assertThat(value.version()).isEqualTo(expected));
-        }
+        return Stream.of(0, 1)
+                .map(nodeId -> cluster.sendGet(nodeId, UNCHANGED_KEY, read.context(), Request.ReadMode.LATEST))
+                .toList();
     }
 }
