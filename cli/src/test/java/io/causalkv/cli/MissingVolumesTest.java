@@ -1,14 +1,20 @@
 package io.causalkv.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.awaitility.Awaitility.await;
 
+import io.causalkv.client.transport.Endpoint;
 import io.causalkv.cluster.NodePorts;
+import io.causalkv.core.map.ClusterMap;
 import io.causalkv.monitoring.MonitoringService;
 import io.causalkv.protocol.message.ShardLoss;
 import io.causalkv.server.NodeServer;
+import io.causalkv.server.admin.LostShards;
 import io.causalkv.server.config.NodeConfig;
 import io.causalkv.server.config.NodeConfigFile;
+import io.causalkv.server.security.ClientCredentials;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -18,7 +24,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -142,15 +147,20 @@ class MissingVolumesTest {
         startNodes(SITES.subList(0, 2));
         waitUntilLost();
 
-        // The shard cannot become readable without its third replica.
-        CompletableFuture<CommandResult> result = CompletableFuture.supplyAsync(
-                () -> runCommand("accept-loss", "--all"),
-                command -> Thread.ofVirtual().start(command));
-        waitUntil(() -> getLoss(nodes.getFirst()).acceptedThrough() > 0);
-        startNodes(SITES.subList(2, 3));
+        // The third replica starts in the first poll after the acceptance. Without it, the shard soon becomes readable.
+        ClusterMap map = nodes.getFirst().getMap();
+        var lostShards = new LostShards(map, node -> {
+            if (node.equals(map.getNodes().getLast())
+                    && nodes.size() == 2
+                    && nodes.stream().anyMatch(server -> getLoss(server).acceptedThrough() > 0)) {
+                assertThatNoException().isThrownBy(() -> startNodes(SITES.subList(2, 3)));
+            }
+            return ClientCredentials.NONE.openConnection(Endpoint.ofNode(map.getClusterId(), node), TIMEOUT);
+        });
 
-        assertThat(result.get().errors()).contains("site3/0 has started");
-        assertThat(result.get().exitStatus()).isEqualTo(1);
+        assertThatIOException()
+                .isThrownBy(() -> lostShards.acceptLoss(List.of(0)))
+                .withMessageContaining("site3/0 has started");
         waitUntilLost();
         assertThat(runCommand("accept-loss", "--all").exitStatus()).isZero();
         waitUntilHealthy();

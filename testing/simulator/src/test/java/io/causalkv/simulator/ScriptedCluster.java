@@ -355,7 +355,11 @@ final class ScriptedCluster {
         /** Performs a put that must fail. */
         Failure getPutRefusal(Key key) {
             var failures = new ArrayList<Failure>();
-            checked.putValue(key, 0, Callback.of(version -> assertThat(version).as("a refused put").isNull(), failures::add));
+            checked.putValue(
+                    key,
+                    0,
+                    Callback.of(
+                            version -> assertThat(version).as("a refused put").isNull(), failures::add));
             runUntil(() -> !failures.isEmpty(), 2 * EngineConfig.DEFAULT.timeoutMicros());
             return failures.getFirst();
         }
