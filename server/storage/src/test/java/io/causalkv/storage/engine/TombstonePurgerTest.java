@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,23 +24,16 @@ final class TombstonePurgerTest {
     /** Above the budget of a pass that follows no flush. */
     private static final int TOMBSTONE_COUNT = 25_000;
 
+    private final Metrics metrics = new Metrics();
+
     /** The policy sees each tombstone in the search for candidates, and again at its removal. */
     @ParameterizedTest
     @ValueSource(ints = {0, TOMBSTONE_COUNT + 1})
     void endsAPassForOtherWorkAndLeavesTheRestToTheNext(int checkCountBeforeWork, @TempDir Path directory)
             throws IOException {
-        List<EncodedRow> tombstones = IntStream.range(0, TOMBSTONE_COUNT)
-                .mapToObj(index -> Key.of("items", "key" + index))
-                .sorted()
-                .map(key -> EncodedRow.encodeUnverified(new Row(key, new Version(1, 0), null, 1, List.of())))
-                .toList();
-        StorageConfig config = StorageConfig.ofMemoryBytes(32 << 20);
-        var disk = new Disk(directory, 0, () -> DiskFault.NONE);
-        var metrics = new Metrics();
         var checkCount = new AtomicInteger();
-        Engine.createEngine(directory.resolve("store"), config, disk);
-        try (var engine = new Engine(directory.resolve("store"), 0, config, disk, metrics)) {
-            engine.writeRows(tombstones, -1, _ -> {});
+        try (var engine = openEngine(directory)) {
+            engine.writeRows(createTombstones("key", TOMBSTONE_COUNT), -1, _ -> {});
 
             engine.purgeTombstones(
                     _ -> checkCount.incrementAndGet() > 0, () -> checkCount.get() >= checkCountBeforeWork);
@@ -48,5 +42,33 @@ final class TombstonePurgerTest {
             engine.purgeTombstones(_ -> true, () -> false);
             assertThat(metrics.getValue(StorageMetric.PURGED_TOMBSTONES)).isEqualTo(TOMBSTONE_COUNT);
         }
+    }
+
+    /** A known issue. With a fix, the purge keeps up with the 15,000 deletes. */
+    @Test
+    void isExpectedToFailToKeepUpWithDeletesWhileAFlushAlwaysWaits(@TempDir Path directory) throws IOException {
+        try (var engine = openEngine(directory)) {
+            for (int flushIndex = 0; flushIndex < 5; flushIndex++) {
+                engine.writeRows(createTombstones("flush" + flushIndex + "key", 3000), -1, _ -> {});
+                engine.purgeTombstones(_ -> true, () -> true);
+            }
+
+            assertThat(metrics.getValue(StorageMetric.PURGED_TOMBSTONES)).isEqualTo(5 * 1024);
+        }
+    }
+
+    private Engine openEngine(Path directory) throws IOException {
+        StorageConfig config = StorageConfig.ofMemoryBytes(32 << 20);
+        var disk = new Disk(directory, 0, () -> DiskFault.NONE);
+        Engine.createEngine(directory.resolve("store"), config, disk);
+        return new Engine(directory.resolve("store"), 0, config, disk, metrics);
+    }
+
+    private static List<EncodedRow> createTombstones(String keyPrefix, int tombstoneCount) {
+        return IntStream.range(0, tombstoneCount)
+                .mapToObj(index -> Key.of("items", keyPrefix + index))
+                .sorted()
+                .map(key -> EncodedRow.encodeUnverified(new Row(key, new Version(1, 0), null, 1, List.of())))
+                .toList();
     }
 }
