@@ -10,7 +10,8 @@
 - **Cost:** Such a half-closed write takes a wait for the frontier and a read. It gets `TIMEOUT` if another connection wrote the key just before it, or a replica has just failed.
 - **Open part:** A pause of under 50 ms, in whose last 20 ms the command arrives, or which holds back the end of a large one. Pauses of 14 and 16 ms each lost 3 of 20 writes in one round,
   and one of 20 ms at two nodes lost 1 of 20 to abandoned commands of 500 KB.
-  By reading, so can two half-closed writes that arrive within one timer tick at two nodes that are both paused for under 250 ms.
+  By reading, so can two half-closed writes that arrive within one timer tick at two nodes that are both paused for under 250 ms,
+  or of which the first begins [a long pipeline](abandoned_pipeline_wins_after_brief_pause.md).
 - **Tests:** `ClientPresenceTest.checksTheKeyOfAWriteThatABriefPauseHasDelayed`, `checksNoKeyForAHalfClosedConnectionThatNoPauseHasDelayed`.
   `testing/known-bugs/run write_abandoned_within_kernel_tick` shows the open part, and is expected to fail.
 

@@ -55,6 +55,9 @@ final class ClientPresence {
     /** Half of the default receive window of Linux. Less input than this has not waited in the client's kernel. */
     private static final int MIN_RECEIVE_WINDOW_BYTES = 32 << 10;
 
+    /** Below {@link #MAX_AGE_NANOS}, so that a long series of brief pauses does not expire a command that has just arrived. */
+    private static final long MAX_BRIEF_BACKLOG_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final long NONE = Long.MAX_VALUE;
 
     /**
@@ -107,7 +110,7 @@ final class ClientPresence {
     /** The start of the earliest pause that may have delayed input since the client last counted as connected. */
     private long pauseStartNanos = NONE;
 
-    /** Whether a brief pause has delayed the last data of the input, so that the contact time may precede its arrival. */
+    /** Whether a brief pause has delayed input, so that the contact time may precede its arrival. */
     private boolean wasReadLate;
 
     private long bytesSinceBriefPause;
@@ -159,6 +162,26 @@ final class ClientPresence {
 
     void countInputBytes(int byteCount) {
         bytesSinceBriefPause = briefPauseFinder.get() == null ? 0 : bytesSinceBriefPause + byteCount;
+    }
+
+    /**
+     * Treats input that may have filled the receive buffer during a brief pause as a backlog that began with the pause.
+     * Call it after {@link #countInputBytes}.
+     *
+     * @param mayHaveUnreadInput whether the last read may have left data in the socket
+     */
+    void detectBacklogFromBriefPause(boolean mayHaveUnreadInput) {
+        if (inputEnded || !(mayHaveUnreadInput || bytesSinceBriefPause >= MIN_RECEIVE_WINDOW_BYTES)) {
+            return;
+        }
+        Pause briefPause = pauseFinder.get() == null ? briefPauseFinder.get() : null;
+        // A closed socket answers a reply from after the pause with a reset, which no backlog delays.
+        if (briefPause != null && wasConnectedDuring(briefPause) && lastReplyNanos < briefPause.lastEndNanos()) {
+            long startNanos = Math.max(briefPause.startNanos(), clock.getAsLong() - MAX_BRIEF_BACKLOG_AGE_NANOS);
+            recordBacklog(true);
+            limitContactTime(Math.max(startNanos, lastReplyNanos));
+            wasReadLate = true;
+        }
     }
 
     void recordReading(boolean isReading) {
@@ -214,7 +237,7 @@ final class ClientPresence {
         } else if (!inputEnded) {
             long minEndNanos = nowNanos - MAX_END_DELAY_NANOS;
             if (socket != null) {
-                wasReadLate = lastInputNanos > lastReceiptNanos;
+                wasReadLate |= lastInputNanos > lastReceiptNanos;
                 long minReceiptNanos = queryNanos - socket.inputAgeNanos() - KERNEL_TICK_NANOS;
                 minEndNanos = Math.max(minEndNanos, wasReadLate ? minReceiptNanos : lastReceiptNanos);
             }
@@ -445,6 +468,7 @@ final class ClientPresence {
         firstRefusalNanos = NONE;
         acceptsReplies = false;
         afterLongPause &= newNanos != NONE;
+        wasReadLate &= newNanos != NONE;
         pauseStartNanos = newNanos == NONE ? NONE : pauseStartNanos;
         ownVersions = newNanos == NONE && backlogStartNanos == NONE ? Set.of() : ownVersions;
     }

@@ -61,6 +61,11 @@ final class Execution {
         inputNanos = enclosing.inputNanos;
     }
 
+    /** Returns whether all earlier commands of the connection have been answered. */
+    boolean isNextToReply() {
+        return slot.isAtHead();
+    }
+
     ClientPresence getPresence() {
         return presence;
     }

@@ -161,9 +161,12 @@ final class MutationWriter {
         }
     }
 
-    /** Refusals are spaced, so that two of them show that a half-closed client waits for the rest of its pipeline. */
+    /**
+     * Refusals are spaced, so that two of them show that a half-closed client waits for the rest of its pipeline. Only the
+     * oldest of concurrent calls is refused, because the error of another would wait in the reply queue.
+     */
     private void refuseUnlessUndecided() {
-        if (presence.isUndecided() || presence.awaitsProbe() || !presence.mayHaveLeft()) {
+        if (presence.isUndecided() || presence.awaitsProbe() || !presence.mayHaveLeft() || !execution.isNextToReply()) {
             execution.scheduleStep(this::checkLaterWrites, POLL_MILLIS);
         } else {
             presence.recordRefusal();

@@ -134,6 +134,10 @@ final class ReplyQueue {
             isPair = true;
         }
 
+        boolean isAtHead() {
+            return slots.peek() == this;
+        }
+
         void setProtocolVersion(int protocolVersion) {
             this.protocolVersion = protocolVersion;
         }
@@ -145,7 +149,7 @@ final class ReplyQueue {
         void reserveMemory(long addedBytes) {
             if (addedBytes > 0
                     && !charge.canAdd(addedBytes)
-                    && !(slots.peek() == this
+                    && !(isAtHead()
                             && (byteCount + addedBytes <= memory.getGuaranteedBytes()
                                     || charge.canAddAlone(addedBytes)))) {
                 throw new InvalidInputException(ErrorCode.OVERLOADED, "the node has no memory for the command");

@@ -76,6 +76,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter
     /** The reads from the socket in this iteration of the loop. Only forced reads exceed one. */
     private int socketReadCount;
 
+    /** Whether the last read from the socket filled its buffer. */
+    private boolean mayHaveUnreadInput;
+
     // These four are values of RequestScheduler.readRunningTime.
     private long restrictedSinceNanos = NEVER;
     private long incompleteSinceNanos = NEVER;
@@ -104,6 +107,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter
             @Override
             public void channelRead(ChannelHandlerContext first, Object message) {
                 socketReadCount++;
+                mayHaveUnreadInput = !((ByteBuf) message).isWritable();
                 lastReceiveNanos = scheduler.readRunningTime();
                 first.fireChannelRead(message);
             }
@@ -116,6 +120,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter
         scheduler.addCount(Counter.CLIENT_RECEIVED_BYTES, chunk.readableBytes());
         client.getPresence().recordInput(input.isEmpty() && replies.getSlotCount() == 0);
         client.getPresence().countInputBytes(chunk.readableBytes());
+        client.getPresence().detectBacklogFromBriefPause(mayHaveUnreadInput);
         // Once the client has closed its side, Netty reads the socket to its end, even if reading is paused.
         if (socketReadCount > 1 && !charge.canAdd(chunk.capacity())) {
             input.truncateInput(RespErrors.createError(

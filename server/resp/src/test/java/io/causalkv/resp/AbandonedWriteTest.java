@@ -321,6 +321,66 @@ class AbandonedWriteTest {
         }
     }
 
+    /** The pipeline exceeds the receive buffer, so the socket is still established when its first write starts. */
+    @Test
+    void losesAtTheStartOfALongPipelineDuringABriefPause() throws Exception {
+        try (LocalCluster cluster = LocalCluster.startTemporary(TestClusters.createSmallOptions(TOPOLOGY))) {
+            int port = TestClusters.getPort(cluster, "a");
+            int otherPort = TestClusters.getPort(cluster, "b");
+            List<Fault> pause = List.of(Fault.of(FaultAction.PAUSE, "site:a"));
+            String padding = RawClient.encodeCommand("ECHO", "x".repeat(2000)).repeat(200);
+            TestClusters.runUntilSuccess(otherPort, "SET first 1");
+            for (String key : List.of("order1", "order2", "order3")) {
+                TestClusters.runUntilSuccess(port, "SET " + key + " initial");
+                String laterToken;
+                try (var client = new RawClient(port);
+                        var laterClient = new RawClient(otherPort)) {
+                    client.runCommand("PING");
+                    laterClient.runCommand("PING");
+                    cluster.injectFaults(pause);
+                    client.sendText("SET " + key + " abandoned\r\n" + padding);
+                    client.shutdownOutput();
+                    // Exceeds the difference between the nodes' clocks.
+                    Thread.sleep(60);
+                    laterClient.sendText("SESSION RUN \"\" 3 SET " + key + " current\r\n");
+                    Thread.sleep(60);
+                    cluster.healFaults(pause);
+                    client.readReply();
+                    laterToken = RawClient.getFirstElement(laterClient.readReply());
+                }
+
+                String token = TestClusters.runUntilSuccess(port, "SESSION EXPORT");
+                assertThat(TestClusters.runUntilSuccess(
+                                otherPort, "SESSION IMPORT " + token, "SESSION IMPORT " + laterToken, "GET " + key))
+                        .isEqualTo("current");
+            }
+        }
+    }
+
+    /** The calls run concurrently, but only the error of the oldest reaches the client and serves as a probe. */
+    @Test
+    void refusesOnlyTheFirstTwoCallsOfAHalfClosedBatchFromAPause() throws Exception {
+        try (LocalCluster cluster = LocalCluster.startTemporary(TestClusters.createSmallOptions(TOPOLOGY))) {
+            int port = TestClusters.getPort(cluster, "a");
+            TestClusters.runUntilSuccess(port, "SET first 1");
+            List<Fault> pause = List.of(Fault.of(FaultAction.PAUSE, "site:a"));
+            try (var client = new RawClient(port)) {
+                client.runCommand("PING");
+                cluster.injectFaults(pause);
+                // The reads make the oldest call the last to start its write.
+                client.sendText("SESSION RUN \"\"" + " 2 GET absent".repeat(4) + " 3 SET oldest 1\r\n"
+                        + formatKeys("SESSION RUN \"\" 3 SET %s 1\r\n"));
+                client.shutdownOutput();
+                Thread.sleep(400);
+                cluster.healFaults(pause);
+
+                for (int index = 0; index <= KEY_COUNT; index++) {
+                    assertThat(client.readReply()).as("reply %d", index).contains(index < 2 ? "-TIMEOUT" : "+OK");
+                }
+            }
+        }
+    }
+
     /** The last data arrived long before the end of the input, and the connection has written the key in between. */
     @Test
     void acceptsAPipelineThatIsHalfClosedBetweenItsWritesOfOneKey() throws Exception {

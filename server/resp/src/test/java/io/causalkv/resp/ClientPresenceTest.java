@@ -332,6 +332,62 @@ class ClientPresenceTest {
         assertThat(presence.mayBeDelayedByPause(nowNanos)).isEqualTo(expectedDelayed);
     }
 
+    @ParameterizedTest
+    @CsvSource({"200, 2048, true, true", "200, 32768, false, true", "200, 32767, false, false", "40, 65536, true, false"
+    })
+    void checksTheKeyOnAnOpenSocketOnlyIfABriefPauseMayHaveFilledIt(
+            int pauseMillis, int byteCount, boolean mayHaveUnreadInput, boolean expectedCheck) {
+        var laterVersion = new Version(getMicros() + 1000, 0);
+        pauseLoop(pauseMillis);
+
+        readInput(byteCount, mayHaveUnreadInput);
+
+        assertThat(presence.canDateWrite(0, nowNanos, getMicros())).isEqualTo(!expectedCheck);
+        assertThat(presence.isLaterWrite(laterVersion, getMicros())).isEqualTo(expectedCheck);
+        assertThat(presence.mayBeDelayedByPause(nowNanos)).isFalse();
+        assertThat(presence.createVersionTimeLimiter(nowNanos).applyAsLong(getMicros()))
+                .isEqualTo(getMicros());
+    }
+
+    @Test
+    void endsTheBacklogOfABriefPauseOnceItHasBeenRead() {
+        pauseLoop(200);
+        readInput(2048, true);
+        presence.recordBacklog(false);
+        runLoop(200);
+        assertThat(presence.isUndecided()).isTrue();
+
+        runLoop(80);
+
+        assertThat(presence.isUndecided()).isFalse();
+        assertThat(presence.mayHaveLeft()).isFalse();
+    }
+
+    @Test
+    void trustsTheBacklogOfABriefPauseOnceAReplyIsAcknowledged() {
+        pauseLoop(200);
+        readInput(2048, true);
+        presence.recordSentReply();
+        assertThat(presence.isUndecided()).isTrue();
+
+        acknowledged = true;
+        presence.recordInput(false);
+        presence.detectBacklogFromBriefPause(true);
+
+        assertThat(presence.mayHaveLeft()).isFalse();
+    }
+
+    @Test
+    void expiresNoNewPipelineAfterALongSeriesOfBriefPauses() {
+        for (int index = 0; index < 100; index++) {
+            pauseLoop(200);
+        }
+
+        readInput(2048, true);
+
+        assertThat(presence.hasExpired()).isFalse();
+    }
+
     @Test
     void detectsAnUnpolledEndOfInputWhenItDatesAWrite() {
         runLoop(400);
@@ -457,6 +513,12 @@ class ClientPresenceTest {
                 .isTrue();
         assertThat(presence.isLaterWrite(new Version(getMicros(), 0), getMicros()))
                 .isTrue();
+    }
+
+    private void readInput(int byteCount, boolean mayHaveUnreadInput) {
+        presence.recordInput(true);
+        presence.countInputBytes(byteCount);
+        presence.detectBacklogFromBriefPause(mayHaveUnreadInput);
     }
 
     private long getMicros() {
