@@ -8,5 +8,5 @@
 - **Safety:** without a restart of the time, every lost write is below the gap's end, and only a fence passes that end. A restart before the gap opened is in the gap itself, so the mark waits for no other message. A gap without a time origin is always marked.
 - **A wrong first version,** e806b45d, used only the node's origin, which arrives with a status. A node that failed between the gap and that status never marked it, which gave a stale read.
 - **Cost:** 15 bytes of a checkpoint for each such gap.
-- **Not covered:** the refusal remains below feature level 3, where gaps have no time origin. By reading, the false mark also returns if cluster time restarts while the gap is open. A fence that stops inside the gap causes [another](intact_disk_marked_as_rolled_back.md).
+- **Not covered:** the refusal remains below feature level 4, where gaps have no time origin. The false mark also returns if cluster time restarts [before the gap opens](half_restart_marked_as_rollback.md) or, by reading, while it is open. A fence that stops inside the gap causes [another](intact_disk_marked_as_rolled_back.md).
 - **Tests:** `RestartInPartitionTest`, `GapRollbackTest`, `LostPeriodRowTest.refusesTheMessageIfTheGapArrivesBeforeTheTimeOrigin` and `publishesTheRollbackWithoutAStatus`.

@@ -8,7 +8,7 @@ package io.causalkv.core.map;
  * ClusterProperties#featureLevel()} has reached that level. Its nodes can therefore replace older ones one at a time.
  */
 public record FeatureLevels(int min, int max) {
-    public static final FeatureLevels SUPPORTED = new FeatureLevels(2, 3);
+    public static final FeatureLevels SUPPORTED = new FeatureLevels(2, 4);
 
     public boolean contains(int featureLevel) {
         return min <= featureLevel && featureLevel <= max;

@@ -117,13 +117,13 @@ class MapRulesTest {
         try (var cluster = new TestCluster(directory, UnaryOperator.identity())) {
             cluster.startNode(0);
 
-            assertThat(sendHelloWithLevels(cluster, 3, 4)).isInstanceOf(Reply.Done.class);
+            assertThat(sendHelloWithLevels(cluster, 4, 5)).isInstanceOf(Reply.Done.class);
             assertThat(sendHelloWithLevels(cluster, 1, 1))
                     .asString()
                     .contains("UNSUPPORTED_VERSION", "supports feature level 1");
-            assertThat(sendHelloWithLevels(cluster, 4, 5))
+            assertThat(sendHelloWithLevels(cluster, 5, 6))
                     .asString()
-                    .contains("UNSUPPORTED_VERSION", "supports feature levels 4 to 5");
+                    .contains("UNSUPPORTED_VERSION", "supports feature levels 5 to 6");
         }
     }
 

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One script for each rule of fencing. Node 0 is the origin that is down. */
 @ParameterizedClass
-@ValueSource(ints = {2, 3})
+@ValueSource(ints = {2, 3, 4})
 class FenceTest {
     private static final Key KEY = ScriptedCluster.getKeys(0).getFirst();
     private static final long OUTAGE_MICROS = 100 * SECOND;
@@ -249,7 +249,7 @@ class FenceTest {
         cluster.runFor(30 * MILLISECOND);
     }
 
-    /** At feature level 3 a follower may resubmit the write, at a position after its arrival. */
+    /** From feature level 3 a follower may resubmit the write, at a position after its arrival. */
     private void assertWriteIsAborted(ScriptedCluster cluster) {
         cluster.runFor(8 * SECOND);
         cluster.awaitConvergence();

@@ -26,7 +26,7 @@ public record StreamGap(
         NodeSet sourceIds,
         NodeSet witnessIds,
         long timeOriginMicros) {
-    public static final int TIME_ORIGIN_FEATURE_LEVEL = 3;
+    public static final int TIME_ORIGIN_FEATURE_LEVEL = 4;
 
     /** The {@code timeOriginMicros} of a gap that was opened below {@link #TIME_ORIGIN_FEATURE_LEVEL}. */
     public static final long UNKNOWN_TIME_ORIGIN = 0;

@@ -72,7 +72,7 @@ public final class GapExchange {
                         .map(gaps -> gaps.markRollbacks(
                                 state.getFrontier().getLimit(gaps.origin()), table, clock.getOriginMicros()))
                         .map(gaps ->
-                                gaps.markRollbacks(rowFrontier.getLimit(gaps.origin()), table, clock.getOriginMicros()))
+                                gaps.markRollbacks(getLimitWithRows(gaps.origin()), table, clock.getOriginMicros()))
                         .toList();
         if (!changes.isEmpty()) {
             table = table.uniteWith(changes);
@@ -161,6 +161,11 @@ public final class GapExchange {
                 ? Objects.requireNonNullElse(sentVersionByNodeId.put(nodeId, version), NO_VERSION)
                 : NO_VERSION;
         return new PeerMessage.GapEnvelope(baseVersion, version, listChangesSince(baseVersion), message);
+    }
+
+    /** Returns the frontier's limit for {@code origin} as it is once all received rows are in the log. */
+    private long getLimitWithRows(int origin) {
+        return Math.max(state.getFrontier().getLimit(origin), rowFrontier.getLimit(origin));
     }
 
     private void markRollbacks(Context frontier, GapTable known) {
