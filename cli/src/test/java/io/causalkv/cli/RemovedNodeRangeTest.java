@@ -80,7 +80,7 @@ class RemovedNodeRangeTest {
             cluster.startNode(returning.id());
 
             String event = isOutdated ? "lost_writes_not_returned" : "lost_writes_returned";
-            String detail = isOutdated ? "cause=\"the node's frontier" : "rows=1";
+            String detail = isOutdated ? "cause=\"the node's rows may be older" : "rows=1";
             await().atMost(TIMEOUT)
                     .until(() -> Files.readString(Path.of(returning.logFile()))
                             .contains("event=" + event + " shard=" + shard.id() + " " + detail));

@@ -504,6 +504,11 @@ public final class ProtocolNode {
         return node.state().mayLackRetainedRows();
     }
 
+    /** Returns the position up to which this dead node's rows of {@code shardId} include every write and delete, or 0. */
+    public long getRetainedPosition(int shardId) {
+        return node.state().getRetainedPosition(shardId);
+    }
+
     public PurgeHolds getPurgeHolds() {
         return holds;
     }

@@ -145,11 +145,11 @@ final class LostWriteReturner {
         }
     }
 
-    /** A node that was removed before the purge horizon lacks later deletes, so its older rows must not fill a lost range. */
+    /** A replica that stopped below the purge horizon lacks later deletes, so its older rows must not fill a lost range. */
     private LossExtent limitToOwnRows(LossExtent extent) throws IOException {
-        long frontierTimestamp = AdminClient.awaitResult(node.queryProtocol(
-                protocol -> protocol.getDiagnostics().frontier().getTimestamp()));
-        return frontierTimestamp >= extent.purgeHorizon()
+        long retainedPosition =
+                AdminClient.awaitResult(node.queryProtocol(protocol -> protocol.getRetainedPosition(extent.shardId())));
+        return retainedPosition >= extent.purgeHorizon()
                 ? extent
                 : new LossExtent(extent.shardId(), extent.endPosition(), LocatorRanges.EMPTY, extent.purgeHorizon());
     }
@@ -176,7 +176,7 @@ final class LostWriteReturner {
                         .getOrDefault(shardId, LocatorRanges.EMPTY)
                         .isEmpty()) {
                     LOGGER.warn(
-                            "event=lost_writes_not_returned shard={} cause=\"the node's frontier is below the purge"
+                            "event=lost_writes_not_returned shard={} cause=\"the node's rows may be older than the purge"
                                     + " horizon, so it fills no damaged range; {} other rows were written\"",
                             shardId,
                             rowCount);

@@ -117,7 +117,10 @@ public sealed interface LogRecord
         public static final int FEATURE_LEVEL = 3;
     }
 
-    /** Raises a replica's purge horizon to {@code purgeHorizon}, or as far as the purge holds allow. */
+    /**
+     * Raises a replica's purge horizon to {@code purgeHorizon}, or as far as the purge holds allow. At a dead node with no
+     * replica of {@code shardId}, it states only that the retained rows include every write up to {@code purgeHorizon}.
+     */
     record HorizonAdvanced(int shardId, long purgeHorizon) implements LogRecord {}
 
     /** Adds a purge hold, or merges it into the one with the same name. */

@@ -56,6 +56,7 @@ public final class DurableState {
     private final Map<Integer, LogRecord.SitePastAdvanced> pastsBySiteId = new TreeMap<>();
     private final Map<Long, List<HeldEntry>> receivedEntries = new HashMap<>();
     private final HoldTable holds = new HoldTable();
+    private final RetainedPositions retainedPositions = new RetainedPositions();
 
     private final LogSalvage salvage;
     private final UnseenGaps unseenGaps = new UnseenGaps(this);
@@ -309,6 +310,11 @@ public final class DurableState {
         return mayLackRetainedRows;
     }
 
+    /** See {@link RetainedPositions}. */
+    public long getRetainedPosition(int shardId) {
+        return retainedPositions.getPosition(shardId);
+    }
+
     /** Applies {@code damage} before it is durable, which only makes the node refuse more. */
     public void anticipateDamage(LogRecord.StoreDamaged damage) {
         damageCount++;
@@ -461,6 +467,8 @@ public final class DurableState {
                 if (replica != null && replica.isInitialized()) {
                     replica.raiseCommonSettledPosition(advanced.purgeHorizon());
                     replica.raisePurgeHorizon(holds.limitHorizon(advanced.purgeHorizon()));
+                } else if (replica == null && !mayDeleteCopies(map)) {
+                    retainedPositions.raisePosition(advanced.shardId(), advanced.purgeHorizon());
                 }
             }
             case LogRecord.HoldChanged changed -> holds.mergeHold(changed.hold(), replicas);
@@ -482,6 +490,7 @@ public final class DurableState {
         if (mayLackRetainedRows) {
             records.add(new LogRecord.StoreDamaged(LocatorRanges.EMPTY, 0));
         }
+        retainedPositions.addSnapshotRecords(records);
         if (!gaps.isEmpty()) {
             records.add(new LogRecord.GapsAdvanced(gaps.listOriginGaps()));
             records.addAll(unseenGaps.listRecords());
@@ -665,6 +674,11 @@ public final class DurableState {
                 successors[shard.id()] = replica;
             } else if (self != null || !mayDeleteCopies(newMap)) {
                 keptShardIds.set(shard.id());
+                retainedPositions.raisePosition(
+                        shard.id(),
+                        old == null
+                                ? retainedPositions.getPosition(ancestorId)
+                                : RetainedPositions.computePosition(old));
             }
         }
         if (!keptShardIds.isEmpty()) {
