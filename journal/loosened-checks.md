@@ -95,3 +95,15 @@ A third independent reviewer (a model) judged these at d5cc63bd.
 | 7617c9d6 | `TokenFile` | Both tests of links failed |
 | 7617c9d6 | the exit status of `DATA_LOST` | `ExitStatusTest` failed with the old mapping, but passed with the old `SessionCommand`. No test runs the command on a lost key |
 | a7c08279 | the wait for copies; the refusal of single expired rows; the rows below the horizon; the report of damage; the activation of a member that lacks only lost ranges | `LostShardRestoreTest` failed for the first, `RetainedRowSenderTest` for the second, and `ForcedRemovalTest` for the others. [The wider hold](bugs/late_row_stops_returned_writes.md) has no test |
+
+## Changes since d5cc63bd
+
+An independent reviewer (a model) judged these at fe1e2a17.
+
+| test | verdict |
+| --- | --- |
+| `MissingVolumesTest.acceptsNoLossThatAppearsWhileTheCommandWaits`, before fe1e2a17 | The test was wrong, not the product. It assumed that the shard stays unreadable without its third replica, but two suffice after an acceptance. With that start delayed by 6 s, the command had already ended with status 0 |
+| the same, after fe1e2a17 | **Repaired.** It had lost the assertion of exit status 1, and by reading it still raced with the commit of the acceptance. The replica now starts in the second poll, which always runs, because the first returns the state before the declaration. The status comes from the command line's `ErrorReporter`; `AcceptLossCommand` itself is not on the failing path. Without the check for a started member in `LossMembers`, the test fails |
+| de0f2c8c, `UnmarkedCopyTest` | Stricter. With the same faults, the expected stale read became a required refusal, and then the newest version |
+| `ScriptedCluster`, `SlowLinkWriteTest` | As strict: one helper was added, and one moved with the same request |
+| acdfa8a4, `InboundConnectionTest` | Stricter: the three assertions name the inbound direction, and a fourth excludes the outbound one |

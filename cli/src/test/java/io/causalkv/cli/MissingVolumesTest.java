@@ -1,7 +1,6 @@
 package io.causalkv.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.awaitility.Awaitility.await;
 
@@ -9,7 +8,6 @@ import io.causalkv.client.transport.Endpoint;
 import io.causalkv.cluster.NodePorts;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.monitoring.MonitoringService;
-import io.causalkv.protocol.message.ShardLoss;
 import io.causalkv.server.NodeServer;
 import io.causalkv.server.admin.LostShards;
 import io.causalkv.server.config.NodeConfig;
@@ -17,6 +15,8 @@ import io.causalkv.server.config.NodeConfigFile;
 import io.causalkv.server.security.ClientCredentials;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -24,12 +24,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
 
 /** A cluster from {@code cluster configure}, all of whose nodes start without their data directories. */
 class MissingVolumesTest {
@@ -147,29 +151,31 @@ class MissingVolumesTest {
         startNodes(SITES.subList(0, 2));
         waitUntilLost();
 
-        // The third replica starts in the first poll after the acceptance. Without it, the shard soon becomes readable.
+        // The first poll accepts the loss, and the second starts site3. A later poll can find the shard readable.
         ClusterMap map = nodes.getFirst().getMap();
+        var pollCount = new AtomicInteger();
         var lostShards = new LostShards(map, node -> {
-            if (node.equals(map.getNodes().getLast())
-                    && nodes.size() == 2
-                    && nodes.stream().anyMatch(server -> getLoss(server).acceptedThrough() > 0)) {
+            if (node.equals(map.getNodes().getLast()) && pollCount.incrementAndGet() == 2) {
                 assertThatNoException().isThrownBy(() -> startNodes(SITES.subList(2, 3)));
             }
             return ClientCredentials.NONE.openConnection(Endpoint.ofNode(map.getClusterId(), node), TIMEOUT);
         });
+        Callable<Integer> command = () -> {
+            lostShards.acceptLoss(List.of(0));
+            return ExitStatus.SUCCESS;
+        };
+        var errors = new StringWriter();
 
-        assertThatIOException()
-                .isThrownBy(() -> lostShards.acceptLoss(List.of(0)))
-                .withMessageContaining("site3/0 has started");
+        int exitStatus = new CommandLine(CommandSpec.wrapWithoutInspection(command))
+                .setExecutionExceptionHandler(new ErrorReporter())
+                .setErr(new PrintWriter(errors))
+                .execute();
+
+        assertThat(errors.toString()).contains("site3/0 has started");
+        assertThat(exitStatus).isEqualTo(1);
         waitUntilLost();
         assertThat(runCommand("accept-loss", "--all").exitStatus()).isZero();
         waitUntilHealthy();
-    }
-
-    private static ShardLoss getLoss(NodeServer node) {
-        return node.queryProtocol(protocol ->
-                        protocol.getDiagnostics().replicas().getFirst().status().loss())
-                .join();
     }
 
     private void remountVolumes(String... names) throws IOException {
