@@ -271,3 +271,15 @@ All fail in the same way at 229991db and d5cc63bd.
 | A hidden write's dependencies exceed a cap of the replica's frontier | 92000004, 92000038, 92000072, 92000112, 92000223, 92000224, 92000414 | [open](bugs/write_above_cap_stays_hidden.md), with a test |
 | Such writes have used their share of a lowered table: `CONTEXT_EXCEEDS_CAP` | 92000455, 92000499 | the same bug |
 | Both healthy replicas answer `VERSION_EXPIRED`, with a maximum version age lowered to 1 s or less. The oracle permits that, but the client reports a third replica's `RECOVERING` | 92000033, 92000389 | a refusal from the setting. The oracle was not changed |
+
+### Eight failures among the seeds from 94000000
+
+They failed at fcbce80d, and were traced at fe1e2a17. Seed 94000208 passes there, and was traced at fcbce80d.
+
+| Cause | Seeds | State |
+| --- | --- | --- |
+| An image's gap starts below the purge horizon, and all replicas mark all rows as missing | `HIDDEN_ROLLBACK` 94000518 | [new, open](bugs/purged_gap_loses_intact_shard.md) |
+| A shard dot lies above a closed gap that another shard keeps in the table | `VOLUME_FAULTS` 94000282, 94001241; `HIDDEN_ROLLBACK` 94000208, 94000611 | [new, open](bugs/closed_gap_refuses_shard_dot.md) |
+| A site's only node reboots, and another node fails 0.7 s later. The site's session is refused a shard whose fence is incomplete | default mix 94000068 | [open](bugs/rebooted_site_refuses_session.md) |
+| Two nodes restart the time a minute ahead, and both are destroyed: `TOKEN_FROM_FUTURE` | `VOLUME_FAULTS` 94000499 | [open](bugs/lost_cluster_time_refuses_token.md) |
+| Writes above a cap have used their share of a table of 16 KiB: `CONTEXT_EXCEEDS_CAP` | `HIDDEN_ROLLBACK` 94000570 | [open](bugs/write_above_cap_stays_hidden.md) |
