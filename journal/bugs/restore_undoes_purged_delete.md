@@ -1,8 +1,10 @@
-# A restore undoes the purged deletes of a volume that has lost `started`
+# `restore --lost-shards` undid the purged deletes of an intact volume
 
 - **Found by:** an independent tester (a model), on node processes.
-- **Symptom:** two replicas lost their disks, and the third started with its current volume but without `started`. After `restore --lost-shards`, 100 of 100 deleted keys had the backup's value.
-- **Cause:** with no verified replica the whole shard counts as damaged, so every item that no survivor has is raised above the purge horizon (`LostItems`).
-- **Tried:** a replica recorded its own horizon and undamaged ranges at a rollback, and the restore skipped the items that those covered. That needs a new checkpoint record and admin command.
-  Its unit tests passed, but its test on processes failed to connect in its only run. It was not adopted.
-- **Test:** `testing/known-bugs/run restore_undoes_purged_delete`.
+- **Symptom:** Two replicas lost their disks, and the third volume started without `started`. The restore exited 0, and all 100 keys deleted since the backup existed again.
+- **Cause:** The volume counts as rolled back, so no replica can supply the shard and all its ranges are lost. The restore took each absent key for a damaged one.
+- **Fix:** At a rollback, a replica records its own purge horizon and its undamaged ranges (`IntactRanges`). The restore skips an item that they cover if no replica has a row for its key.
+- **Safety:** Even an old copy had settled every write up to its own horizon, so it lacks such a key only after a purged delete. A later item is restored as before.
+  Damage shrinks the ranges, and a damaged log or a cleared shard discards them. If the restore's lookups find damage, it accepts nothing, and must run again.
+- **Cost:** A checkpoint record and an admin command, both from feature level 4. Below that level the deletes still return.
+- **Test:** `LostShardRestoreTest.keepsThePurgedDeletesOfAnUnverifiedVolumeAndFillsWhatItLacks`, `LostItemsTest` and `ReplicaTest`.

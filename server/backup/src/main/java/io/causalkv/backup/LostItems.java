@@ -7,10 +7,12 @@ import io.causalkv.core.Version;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.LossExtent;
+import io.causalkv.protocol.message.IntactRanges;
 import io.causalkv.protocol.message.PurgeHold;
 import io.causalkv.server.admin.DumpEntry;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +20,16 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /** Selects the items of a backup or a returned volume that shards may have lost, and the versions at which to write them. */
-public record LostItems(ClusterMap map, Map<Integer, LossExtent> extentsByShardId, SurvivorLookup survivors) {
+public record LostItems(
+        ClusterMap map,
+        Map<Integer, LossExtent> extentsByShardId,
+        List<IntactRanges> intactRanges,
+        SurvivorLookup survivors) {
+    /** For items that are current at the purge horizon, so that no purged delete supersedes them. */
+    public LostItems(ClusterMap map, Map<Integer, LossExtent> extentsByShardId, SurvivorLookup survivors) {
+        this(map, extentsByShardId, List.of(), survivors);
+    }
+
     /** Thread-safe. */
     public interface SurvivorLookup {
         /** Returns what each replica of the shard still holds of {@code keys}. */
@@ -80,7 +91,9 @@ public record LostItems(ClusterMap map, Map<Integer, LossExtent> extentsByShardI
     private List<Item> raiseAboveHorizon(int shardId, Map<Key, Item> itemsByKey) throws IOException {
         long purgeHorizon =
                 Objects.requireNonNull(extentsByShardId.get(shardId)).purgeHorizon();
+        var absentKeys = new HashSet<>(itemsByKey.keySet());
         for (DumpEntry survivor : survivors.fetchEntries(shardId, List.copyOf(itemsByKey.keySet()))) {
+            absentKeys.remove(survivor.key());
             Item item = itemsByKey.get(survivor.key());
             if (item != null
                     && !isOrderedByVersion(survivor.version(), purgeHorizon)
@@ -89,9 +102,16 @@ public record LostItems(ClusterMap map, Map<Integer, LossExtent> extentsByShardI
             }
         }
         return itemsByKey.values().stream()
+                .filter(item -> !(absentKeys.contains(item.key()) && isCoveredByIntactRanges(shardId, item)))
                 .map(item -> new Item(
                         item.key(), new Version(purgeHorizon + 1, item.version().timestamp()), item.value()))
                 .toList();
+    }
+
+    /** Returns whether a replica has had {@code item}, and can lack a row for its key only after a purged delete. */
+    private boolean isCoveredByIntactRanges(int shardId, Item item) {
+        return intactRanges.stream()
+                .anyMatch(intact -> intact.shardId() == shardId && intact.coversVersion(item.key(), item.version()));
     }
 
     /** Returns whether {@code survivor} is above every raised item, or is one, so that the higher version rightly wins. */

@@ -12,6 +12,7 @@ import io.causalkv.backup.load.ItemWriter;
 import io.causalkv.backup.load.LoadState;
 import io.causalkv.backup.load.LoadTarget;
 import io.causalkv.protocol.LossExtent;
+import io.causalkv.protocol.message.IntactRanges;
 import io.causalkv.protocol.message.PurgeHold;
 import io.causalkv.server.admin.LostShards;
 import java.io.IOException;
@@ -79,8 +80,15 @@ public record LostShardRestorer(LoadTarget target) {
                     .toList());
             waitUntilCopied(members, shardIds);
             Map<Integer, LossExtent> extents = waitForStableExtents(members, shardIds);
-            writeItems(blocks, manifest, new LostItems(target.map(), extents, members::fetchEntries));
-            if (!includesLosses(extents, members.fetchExtents(shardIds))) {
+            List<Integer> damagedShardIds = extents.values().stream()
+                    .filter(extent -> !extent.lostRanges().isEmpty())
+                    .map(LossExtent::shardId)
+                    .toList();
+            List<IntactRanges> intactRanges = members.fetchIntactRanges(damagedShardIds);
+            writeItems(blocks, manifest, new LostItems(target.map(), extents, intactRanges, members::fetchEntries));
+            // A lookup may have found a damaged block in an intact range, whose keys were then taken for deleted.
+            if (!includesLosses(extents, members.fetchExtents(shardIds))
+                    || !intactRanges.equals(members.fetchIntactRanges(damagedShardIds))) {
                 throw new IOException("shards " + shardIds + " may have lost more data during the restore, so they stay"
                         + " refused; run the command again");
             }

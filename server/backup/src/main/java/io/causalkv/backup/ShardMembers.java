@@ -6,6 +6,7 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
 import io.causalkv.protocol.LossExtent;
+import io.causalkv.protocol.message.IntactRanges;
 import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.admin.DumpEntry;
 import io.causalkv.server.admin.NodeStatus;
@@ -45,6 +46,18 @@ public final class ShardMembers implements Closeable {
             throw new IOException("the members of shards " + shardIds + " have changed; run the command again");
         }
         return extentsByShardId;
+    }
+
+    /** Returns the intact ranges of the shards' rolled-back replicas, or none if a node may be too old to report them. */
+    List<IntactRanges> fetchIntactRanges(List<Integer> shardIds) throws IOException {
+        var intactRanges = new ArrayList<IntactRanges>();
+        if (map.getProperties().featureLevel() >= IntactRanges.FEATURE_LEVEL) {
+            for (AdminClient client : connectToMembers(shardIds)) {
+                intactRanges.addAll(client.fetchIntactRanges());
+            }
+        }
+        intactRanges.removeIf(intact -> !shardIds.contains(intact.shardId()));
+        return intactRanges;
     }
 
     /** Returns the replicas of the shards that are still copying rows. */

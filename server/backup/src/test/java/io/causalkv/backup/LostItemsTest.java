@@ -9,6 +9,7 @@ import io.causalkv.core.Version;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.protocol.LossExtent;
+import io.causalkv.protocol.message.IntactRanges;
 import io.causalkv.protocol.message.PurgeHold;
 import io.causalkv.server.admin.DumpEntry;
 import io.causalkv.topology.NodeAddress;
@@ -37,6 +38,30 @@ class LostItemsTest {
         LostItems lostItems = createLostItems(new Version(timestamp, id));
 
         assertThat(lostItems.selectValues(List.of(ITEM))).as(survivorName).hasSize(expectedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "a purged delete, true, 500, false, 0",
+        "a copy from before the item, true, 499, false, 1",
+        "a damaged range, false, 500, false, 1",
+        "an older row at another replica, true, 500, true, 1"
+    })
+    void skipsAnAbsentItemOnlyIfIntactRangesCoverIt(
+            String caseName, boolean isIntact, long intactHorizon, boolean hasOlderRow, int expectedCount)
+            throws IOException {
+        LostItems base = createLostItems(new Version(400, 7));
+        var intact = new IntactRanges(
+                base.map().findShard(ITEM.key().getLocator()).id(),
+                isIntact ? LocatorRanges.FULL : LocatorRanges.EMPTY,
+                intactHorizon);
+        var lostItems = new LostItems(
+                base.map(),
+                base.extentsByShardId(),
+                List.of(intact),
+                hasOlderRow ? base.survivors() : (_, _) -> List.of());
+
+        assertThat(lostItems.selectValues(List.of(ITEM))).as(caseName).hasSize(expectedCount);
     }
 
     @Test

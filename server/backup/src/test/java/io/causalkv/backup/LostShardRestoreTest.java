@@ -27,11 +27,13 @@ import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Shard;
 import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.admin.LostShards;
+import io.causalkv.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -93,6 +95,74 @@ class LostShardRestoreTest {
             assertThatIllegalArgumentException()
                     .isThrownBy(() -> restorer.restoreShards(backup, true))
                     .withMessageContaining("no node reports");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsThePurgedDeletesOfAnUnverifiedVolumeAndFillsWhatItLacks(boolean isDamaged) throws Exception {
+        try (LocalCluster cluster = BackupFixtures.startCluster("sites: {a: {}, b: {}, c: {}}");
+                CausalKvClient client = BackupFixtures.connectClient(cluster, "a")) {
+            Node survivor = cluster.getMap().getNodes().getLast();
+            Path volume = Path.of(cluster.listNodes().getLast().dataDirectory());
+            Key deletedKey = Key.of("carts", "deleted");
+            Key keptKey = Key.of("carts", "kept");
+            Key laterKey = Key.of("carts", "later");
+            byte[] value = new byte[20_000];
+            new SplittableRandom(1).nextBytes(value);
+            byte[] shortValue = {1};
+            Session session = client.openSession();
+            var deletedItem = new Item(deletedKey, session.putValue(deletedKey, shortValue), shortValue);
+            var keptItem = new Item(keptKey, session.putValue(keptKey, value), value);
+            session.deleteValue(deletedKey);
+            try (AdminClient admin = AdminClient.connect(connectToNode(survivor))) {
+                waitUntil(() -> listKeys(admin).equals(List.of(keptKey)));
+            }
+            cluster.injectFaults(List.of(Fault.of(FaultAction.KILL, "site:c")));
+            var laterItem = new Item(laterKey, session.putValue(laterKey, shortValue), shortValue);
+            var backup = new BackupDirectory(directory.resolve("backup"));
+            try (BackupWriter writer = backup.createWriter()) {
+                PartBuilder part = writer.createPart(0, 1 << 20);
+                for (Item item : Stream.of(deletedItem, keptItem, laterItem)
+                        .sorted(Comparator.comparing(Item::key))
+                        .toList()) {
+                    part.addItem(item);
+                }
+                writer.writeManifest(Manifest.createManifest(
+                        cluster.getMap().getClusterId(),
+                        laterItem.version().timestamp(),
+                        List.of(part.finishPart()),
+                        Map.of()));
+            }
+            cluster.injectFaults(List.of(Fault.of(FaultAction.WIPE, "site:a"), Fault.of(FaultAction.WIPE, "site:b")));
+            deleteHostRecords(cluster, survivor);
+            if (isDamaged) {
+                damageValue(volume, value);
+            }
+            cluster.healAll();
+            for (Node node : cluster.getMap().getNodes()) {
+                waitUntil(() -> tryLookup(node, Key.of("carts", "absent")));
+            }
+            var lostShards = new LostShards(cluster.getMap(), BackupFixtures::connectToNode);
+            waitUntil(() -> lostShards.listShardIds().size()
+                    == cluster.getMap().getShards().size());
+            var restorer =
+                    new LostShardRestorer(BackupFixtures.createTarget(cluster, client, directory, Progress.IGNORED));
+
+            try {
+                restorer.restoreShards(backup, true);
+            } catch (IOException exception) {
+                // A compaction may have found the damage before the restore, which then needs only one run.
+                assertThat(exception).hasMessageContaining("may have lost more data");
+                assertThat(isDamaged).isTrue();
+                restorer.restoreShards(backup, true);
+            }
+
+            assertThat(session.getValue(keptKey).value()).isEqualTo(value);
+            assertThat(session.getValue(laterKey).value()).isEqualTo(shortValue);
+            if (!isDamaged) {
+                assertThat(session.getValue(deletedKey).value()).isNull();
+            }
         }
     }
 
@@ -319,6 +389,18 @@ class LostShardRestoreTest {
             return true;
         } catch (IOException e) {
             return false;
+        }
+    }
+
+    private static void deleteHostRecords(LocalCluster cluster, Node node) throws IOException {
+        String pattern = ".*/" + NodeConfig.MARKER_DIRECTORY_NAME + "/cluster-.*-node-" + node.id() + "\\b.*";
+        try (Stream<Path> files = Files.walk(cluster.getDirectory())) {
+            List<Path> records =
+                    files.filter(file -> file.toString().matches(pattern)).toList();
+            assertThat(records).isNotEmpty();
+            for (Path file : records) {
+                Files.delete(file);
+            }
         }
     }
 

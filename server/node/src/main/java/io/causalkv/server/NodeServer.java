@@ -335,6 +335,8 @@ public final class NodeServer implements NodeContext, AutoCloseable {
         var losses = new LossCommand(protocol, BLOCKING_EXECUTOR);
         registerAdminCommand(LossCommand.NAME, losses);
         registerAdminCommand(LossCommand.EXTENTS_NAME, _ -> CompletableFuture.completedFuture(losses.encodeExtents()));
+        registerAdminCommand(
+                LossCommand.INTACT_RANGES_NAME, _ -> CompletableFuture.completedFuture(losses.encodeIntactRanges()));
         new TokenCommands(getTokenAuthority()).registerCommands(runtime.getAdminCommands());
         registerAdminCommand(LookupCommand.NAME, new LookupCommand(protocol, store));
         registerAdminCommand(

@@ -9,6 +9,7 @@ import io.causalkv.core.wire.Fields;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.protocol.LossExtent;
 import io.causalkv.protocol.ShardCondition;
+import io.causalkv.protocol.message.IntactRanges;
 import io.causalkv.server.emulation.EmulationRules;
 import io.causalkv.server.emulation.Emulator;
 import io.causalkv.server.security.ClientCredentials;
@@ -83,6 +84,13 @@ public final class AdminClient implements Closeable {
         return Fields.decodeFully(
                 Unpooled.wrappedBuffer(executeCommand(LossCommand.EXTENTS_NAME, new byte[0])),
                 input -> Fields.readList(input, LossExtent::readExtent));
+    }
+
+    /** The cluster must be at {@link IntactRanges#FEATURE_LEVEL}. */
+    public List<IntactRanges> fetchIntactRanges() throws IOException {
+        return Fields.decodeFully(
+                Unpooled.wrappedBuffer(executeCommand(LossCommand.INTACT_RANGES_NAME, new byte[0])),
+                input -> Fields.readList(input, IntactRanges::readRanges));
     }
 
     /** Returns a digest for each shard of the node. The node reads all its rows. */

@@ -4,6 +4,7 @@ import io.causalkv.core.wire.Fields;
 import io.causalkv.protocol.LossExtent;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.ShardCondition;
+import io.causalkv.protocol.message.IntactRanges;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -19,6 +20,8 @@ public record LossCommand(ProtocolNode protocol, Executor blockingExecutor) impl
     public static final String NAME = "declare-loss";
     /** The command whose result is {@link #encodeExtents}. */
     public static final String EXTENTS_NAME = "loss-extents";
+    /** The command whose result is {@link #encodeIntactRanges}. */
+    public static final String INTACT_RANGES_NAME = "intact-ranges";
 
     /** The payload. See {@link ProtocolNode#declareLoss} for {@code accepted}. */
     record Declaration(boolean accepted, List<Integer> shardIds) {
@@ -39,6 +42,13 @@ public record LossCommand(ProtocolNode protocol, Executor blockingExecutor) impl
     public byte[] encodeExtents() {
         ByteBuf output = Unpooled.buffer();
         Fields.writeList(output, protocol.listLossExtents(), LossExtent::writeExtent);
+        return ByteBufUtil.getBytes(output);
+    }
+
+    /** Returns the {@link IntactRanges} of the node's replicas that have any. */
+    public byte[] encodeIntactRanges() {
+        ByteBuf output = Unpooled.buffer();
+        Fields.writeList(output, protocol.getPurgeHolds().listIntactRanges(), IntactRanges::writeRanges);
         return ByteBufUtil.getBytes(output);
     }
 

@@ -7,6 +7,7 @@ import io.causalkv.core.Version;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.wire.Fields;
 import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.message.IntactRanges;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PurgeHold;
 import io.causalkv.protocol.message.ReplicaStatus;
@@ -52,6 +53,14 @@ public final class PurgeHolds {
         this.peers = peers;
         table = node.state().getHolds();
         propagation = new HoldPropagation(node);
+    }
+
+    /** Returns the ranges of rolled-back replicas in which only a purge can have removed an old row. */
+    public List<IntactRanges> listIntactRanges() {
+        return node.state().getReplicas().stream()
+                .map(Replica::getIntactRanges)
+                .filter(intact -> !intact.isEmpty())
+                .toList();
     }
 
     /** Returns the active and the recently ended holds. */

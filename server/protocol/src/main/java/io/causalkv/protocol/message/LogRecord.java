@@ -28,6 +28,7 @@ public sealed interface LogRecord
                 LogRecord.PhaseChanged,
                 LogRecord.LossChanged,
                 LogRecord.HorizonAdvanced,
+                IntactRanges,
                 LogRecord.GapsAdvanced,
                 LogRecord.GapClosed,
                 LogRecord.GapPassedUnseen,

@@ -49,6 +49,7 @@ public final class LogRecordCodec {
     private static final int LOSS_CHANGED = 42;
     private static final int DISK_HISTORY = 43;
     private static final int REPLICA_RESET = 44;
+    private static final int INTACT_RANGES = 45;
     private static final int SITE_PAST_ADVANCED = 60;
 
     private static final int GAPS_ADVANCED = 70;
@@ -137,6 +138,7 @@ public final class LogRecordCodec {
             }
             case LogRecord.LossChanged changed ->
                 writeLoss(output.writeByte(LOSS_CHANGED).writeInt(changed.shardId()), changed.loss());
+            case IntactRanges intact -> IntactRanges.writeRanges(output.writeByte(INTACT_RANGES), intact);
             case LogRecord.HorizonAdvanced advanced ->
                 output.writeByte(HORIZON_ADVANCED).writeInt(advanced.shardId()).writeLong(advanced.purgeHorizon());
             case LogRecord.HoldChanged changed -> PurgeHold.writeHold(output.writeByte(HOLD_CHANGED), changed.hold());
@@ -195,6 +197,7 @@ public final class LogRecordCodec {
             case FIRST_STARTED -> new LogRecord.FirstStarted();
             case PHASE_CHANGED -> new LogRecord.PhaseChanged(input.readInt(), readPhase(input), readPhase(input));
             case LOSS_CHANGED -> new LogRecord.LossChanged(input.readInt(), readLoss(input));
+            case INTACT_RANGES -> IntactRanges.readRanges(input);
             case HORIZON_ADVANCED -> new LogRecord.HorizonAdvanced(input.readInt(), input.readLong());
             case HOLD_CHANGED -> new LogRecord.HoldChanged(PurgeHold.readHold(input));
             case HOLD_PROPAGATED ->

@@ -14,6 +14,7 @@ import io.causalkv.protocol.message.DiskHistory;
 import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.GapTable;
 import io.causalkv.protocol.message.HeldEntry;
+import io.causalkv.protocol.message.IntactRanges;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.MissingRows;
 import io.causalkv.protocol.message.PeerMessage;
@@ -431,7 +432,16 @@ public final class DurableState {
                 }
                 Replica replica = findReplica(marked.shardId());
                 if (replica != null) {
+                    if (!marked.initialized()) {
+                        replica.recordIntactRanges(config.maxVersionAgeMicros());
+                    }
                     replica.restorePhase(ReplicaPhase.fromFlags(marked.initialized(), marked.collecting()));
+                }
+            }
+            case IntactRanges intact -> {
+                Replica replica = findReplica(intact.shardId());
+                if (replica != null) {
+                    replica.setIntactRanges(intact);
                 }
             }
             case LogRecord.ReplicaReset reset -> {
@@ -467,6 +477,9 @@ public final class DurableState {
                 if (replica != null && replica.isInitialized()) {
                     replica.raiseCommonSettledPosition(advanced.purgeHorizon());
                     replica.raisePurgeHorizon(holds.limitHorizon(advanced.purgeHorizon()));
+                    if (replica.hasAllRows()) {
+                        replica.setIntactRanges(IntactRanges.createEmpty(advanced.shardId()));
+                    }
                 } else if (replica == null && !mayDeleteCopies(map)) {
                     retainedPositions.raisePosition(advanced.shardId(), advanced.purgeHorizon());
                 }
@@ -516,6 +529,10 @@ public final class DurableState {
                     List.of());
             records.add(new LogRecord.ReplicaRestored(status, replica.listSettledBounds()));
             replica.listFences().forEach(fence -> records.add(new LogRecord.FenceAdvanced(status.shardId(), fence)));
+            if (!replica.getIntactRanges().isEmpty()
+                    && map.getProperties().featureLevel() >= IntactRanges.FEATURE_LEVEL) {
+                records.add(replica.getIntactRanges());
+            }
             if (!replica.hasAllRows() || !replica.listRetainedWrites().isEmpty()) {
                 replica.listRetainedWrites()
                         .forEach(held ->
@@ -562,6 +579,7 @@ public final class DurableState {
     private void applyDamage(LogRecord.StoreDamaged damage) {
         mayLackRetainedRows |= !mayDeleteCopies(map);
         for (Replica replica : replicas) {
+            replica.setIntactRanges(replica.getIntactRanges().subtractRanges(damage.ranges()));
             replica.getMissingData()
                     .addMissingRanges(
                             damage.ranges().selectOverlapping(getLocators(replica)),

@@ -9,6 +9,7 @@ import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.message.Fence;
 import io.causalkv.protocol.message.HeldEntry;
+import io.causalkv.protocol.message.IntactRanges;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.MissingRows;
 import io.causalkv.protocol.message.ReplicaPhase;
@@ -47,12 +48,14 @@ public final class Replica {
     private MissedChanges missedChanges = MissedChanges.NONE;
     private ShardLoss loss = ShardLoss.NONE;
     private long purgeHorizon;
+    private IntactRanges intactRanges;
     private long commonSettledPosition;
     private long checkpointedPosition;
 
     /** Creates an empty replica. */
     Replica(Shard shard, Member self) {
         this.shard = shard;
+        intactRanges = IntactRanges.createEmpty(shard.id());
         this.self = self;
         for (Member member : shard.members()) {
             if (member.hasStream()) {
@@ -384,6 +387,24 @@ public final class Replica {
         loss = changed.uniteWith(loss);
     }
 
+    public IntactRanges getIntactRanges() {
+        return intactRanges;
+    }
+
+    void setIntactRanges(IntactRanges changed) {
+        intactRanges = changed;
+    }
+
+    /** Call it before a rollback makes the replica EMPTY. A horizon that an old disk has adopted from a peer proves nothing. */
+    void recordIntactRanges(long maxVersionAgeMicros) {
+        if (isInitialized()
+                && (intactRanges.isEmpty() || hasAllRows())
+                && purgeHorizon <= getStreamsSettledThrough() - maxVersionAgeMicros) {
+            intactRanges = new IntactRanges(shard.id(), LocatorRanges.FULL, purgeHorizon)
+                    .subtractRanges(getMissingRows().ranges());
+        }
+    }
+
     void raisePurgeHorizon(long position) {
         purgeHorizon = Math.max(purgeHorizon, position);
     }
@@ -412,6 +433,7 @@ public final class Replica {
         predecessorShard = old.shard;
         missingData.inheritFrom(old.missingData, locators);
         purgeHorizon = old.purgeHorizon;
+        intactRanges = new IntactRanges(shard.id(), old.intactRanges.ranges(), old.intactRanges.purgeHorizon());
         commonSettledPosition = old.commonSettledPosition;
         checkpointedPosition = Math.min(old.checkpointedPosition, getSettledThrough());
     }

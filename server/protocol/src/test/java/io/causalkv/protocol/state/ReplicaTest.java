@@ -12,12 +12,16 @@ import io.causalkv.protocol.ProtocolConfig;
 import io.causalkv.protocol.StalledHost;
 import io.causalkv.protocol.message.Entry;
 import io.causalkv.protocol.message.HeldEntry;
+import io.causalkv.protocol.message.IntactRanges;
 import io.causalkv.protocol.message.LogRecord;
+import io.causalkv.protocol.message.LogRecordCodec;
 import io.causalkv.protocol.message.MissingRows;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.ReplicaPhase;
 import io.causalkv.protocol.message.SettledBound;
 import io.causalkv.protocol.message.Watermarks;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -46,6 +50,41 @@ class ReplicaTest {
         state.applyRecord(new LogRecord.PhaseChanged(0, ReplicaPhase.COLLECTED, ReplicaPhase.OPEN));
 
         assertThat(state.getReplicas().getFirst().getPhase()).isEqualTo(ReplicaPhase.EMPTY);
+    }
+
+    @Test
+    void keepsTheIntactRangesOfARollbackInACheckpointWithoutTheDamagedOnes() {
+        StalledHost.INITIAL_RECORDS.forEach(state::applyRecord);
+        long position = 1000 + ProtocolConfig.DEFAULT.maxVersionAgeMicros();
+        for (int origin = 0; origin < 3; origin++) {
+            state.applyRecord(new PeerMessage.Append(
+                    0,
+                    0,
+                    new Watermarks(origin, 0, 0),
+                    new Watermarks(origin, position, position),
+                    List.of(),
+                    List.of()));
+        }
+        state.applyRecord(new LogRecord.HorizonAdvanced(0, 1000));
+        LocatorRanges damaged =
+                LocatorRanges.ofPartitions(LongStream.of(Key.of("k", "p").getLocator()));
+        state.applyRecord(new LogRecord.ReplicaMarked(0, false, true));
+        state.applyRecord(new LogRecord.RowsOmitted(0, 0, new MissingRows(LocatorRanges.FULL, List.of())));
+        state.applyRecord(new LogRecord.StoreDamaged(damaged, 0));
+        var restarted = new DurableState(
+                0,
+                StalledHost.MAP,
+                ProtocolConfig.DEFAULT,
+                new StalledHost().toHost().store());
+
+        for (LogRecord record : state.createSnapshot()) {
+            ByteBuf buffer = Unpooled.buffer();
+            LogRecordCodec.writeRecord(buffer, record);
+            restarted.applyRecord(LogRecordCodec.readRecord(buffer));
+        }
+
+        assertThat(restarted.getReplicas().getFirst().getIntactRanges())
+                .isEqualTo(new IntactRanges(0, LocatorRanges.FULL.subtractRanges(damaged), 1000));
     }
 
     @Test

@@ -1,7 +1,7 @@
-"""'backup restore --lost-shards' brings back deleted keys that an intact volume has purged, if that volume lacks its 'started' directory.
+"""'backup restore --lost-shards' keeps the rows of an old volume, although an intact, current volume has purged their deletes.
 
-After a backup, half of the keys are deleted and the others overwritten, and the tombstones are purged. Two replicas then lose their
-disks, and the third, current volume moves to another host without 'started'. No block is damaged. --control keeps 'started'.
+After a backup, half of the keys are deleted and the others overwritten, and the tombstones are purged. One replica then loses its disk,
+the second starts from an old copy of its volume, and the third, current volume lacks 'started'. --control wipes the old copy.
 The nodes have a max_version_age_micros of 6 s and a checkpoint_interval_millis of 2 s, which only shorten the wait for the purge.
 """
 
@@ -37,6 +37,12 @@ def detect_violation(deployment, arguments):
     time.sleep(3)
     expected_values = {f"carts/{index}": "new" if index % 2 else None for index in range(KEY_COUNT)}
     token = run_writes(None, [("SET", key, "old") for key in expected_values])
+    volume_directory = deployment.nodes["s2/0"]["directory"] / "volume"
+    time.sleep(3)
+    deployment.stop_nodes("s2/0")
+    shutil.copytree(volume_directory, deployment.root / "image")
+    deployment.start_nodes("s2/0")
+    deployment.wait_until_ready("s2/0")
     deployment.run_command("backup", "create", deployment.root / "backup")
     token = run_writes(token, [("SET", key, value) if value else ("DEL", key) for key, value in expected_values.items()])
     time.sleep(25)
@@ -45,7 +51,8 @@ def detect_violation(deployment, arguments):
     for name in ("s1/0", "s2/0"):
         shutil.rmtree(deployment.nodes[name]["directory"] / "volume")
     if not arguments.control:
-        shutil.rmtree(deployment.nodes["s3/0"]["directory"] / "started")
+        (deployment.root / "image").rename(volume_directory)
+    shutil.rmtree(deployment.nodes["s3/0"]["directory"] / "started")
     deployment.start_nodes(*deployment.nodes)
     if not wait_until(lambda: "Lost shards" in deployment.run_command("status", check=False).stdout, 60):
         raise HarnessError("status lists no lost shard")
