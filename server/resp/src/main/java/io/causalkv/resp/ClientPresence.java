@@ -174,9 +174,15 @@ final class ClientPresence {
         if (inputEnded || !(mayHaveUnreadInput || bytesSinceBriefPause >= MIN_RECEIVE_WINDOW_BYTES)) {
             return;
         }
-        Pause briefPause = pauseFinder.get() == null ? briefPauseFinder.get() : null;
+        Pause pause = pauseFinder.get();
+        Pause briefPause = briefPauseFinder.get();
+        // Both finders report a long pause, which detectBlindPeriod handles.
+        if (briefPause == null
+                || (pause != null && briefPause.lastEndNanos() <= pause.lastEndNanos() + KERNEL_TICK_NANOS)) {
+            return;
+        }
         // A closed socket answers a reply from after the pause with a reset, which no backlog delays.
-        if (briefPause != null && wasConnectedDuring(briefPause) && lastReplyNanos < briefPause.lastEndNanos()) {
+        if (wasConnectedDuring(briefPause) && lastReplyNanos < briefPause.lastEndNanos()) {
             long startNanos = Math.max(briefPause.startNanos(), clock.getAsLong() - MAX_BRIEF_BACKLOG_AGE_NANOS);
             recordBacklog(true);
             limitContactTime(Math.max(startNanos, lastReplyNanos));

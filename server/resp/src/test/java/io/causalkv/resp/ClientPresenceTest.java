@@ -350,6 +350,23 @@ class ClientPresenceTest {
     }
 
     @Test
+    void checksTheKeyAfterABriefPauseThatFollowsALongOneAndAReply() {
+        pauseLoop(300);
+        readInput(16, false);
+        presence.recordSentReply();
+        acknowledged = true;
+        presence.detectPause();
+        acknowledged = false;
+        assertThat(presence.mayHaveLeft()).isFalse();
+        var laterVersion = new Version(getMicros() + 1000, 0);
+        pauseLoop(180);
+
+        readInput(2048, true);
+
+        assertThat(presence.isLaterWrite(laterVersion, getMicros())).isTrue();
+    }
+
+    @Test
     void endsTheBacklogOfABriefPauseOnceItHasBeenRead() {
         pauseLoop(200);
         readInput(2048, true);
