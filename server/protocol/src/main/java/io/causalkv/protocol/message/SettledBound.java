@@ -1,4 +1,0 @@
-package io.causalkv.protocol.message;
-
-/** No row of a replica comes from an entry of {@code origin} above {@code position}. */
-public record SettledBound(int origin, long position) {}
