@@ -8,7 +8,12 @@ package io.causalkv.core.map;
  * ClusterProperties#featureLevel()} has reached that level. Its nodes can therefore replace older ones one at a time.
  */
 public record FeatureLevels(int min, int max) {
-    public static final FeatureLevels SUPPORTED = new FeatureLevels(2, 4);
+    public static final FeatureLevels SUPPORTED = new FeatureLevels(2, 5);
+
+    /** Returns whether every node of {@code map} understands the messages and stored formats of level 5. */
+    public static boolean hasLevel5(ClusterMap map) {
+        return map.getProperties().featureLevel() >= 5;
+    }
 
     public boolean contains(int featureLevel) {
         return min <= featureLevel && featureLevel <= max;

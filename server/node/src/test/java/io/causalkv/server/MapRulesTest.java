@@ -121,9 +121,9 @@ class MapRulesTest {
             assertThat(sendHelloWithLevels(cluster, 1, 1))
                     .asString()
                     .contains("UNSUPPORTED_VERSION", "supports feature level 1");
-            assertThat(sendHelloWithLevels(cluster, 5, 6))
+            assertThat(sendHelloWithLevels(cluster, 6, 7))
                     .asString()
-                    .contains("UNSUPPORTED_VERSION", "supports feature levels 5 to 6");
+                    .contains("UNSUPPORTED_VERSION", "supports feature levels 6 to 7");
         }
     }
 
