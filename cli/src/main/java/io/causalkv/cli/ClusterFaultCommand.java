@@ -17,8 +17,8 @@ final class ClusterFaultCommand implements Callable<Integer> {
     @Parameters(
             index = "0",
             paramLabel = "ACTION",
-            description = "kill, pause, power_loss, wipe, partition, one_way_partition, clock_skew, disk_rollback,"
-                    + " disk_stall, disk_full or disk_failure.")
+            description = "kill, pause, power_loss, wipe, partition, one_way_partition, bandwidth_limit, clock_skew,"
+                    + " disk_rollback, slow_disk, disk_stall, disk_full or disk_failure.")
     private String action;
 
     @Parameters(

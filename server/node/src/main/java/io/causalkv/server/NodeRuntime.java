@@ -82,8 +82,7 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
         EmulationConfig emulation = config.emulation();
         emulator = emulation == null
                 ? null
-                : new Emulator(
-                        emulation, loop, config.nodeId(), initialMap, storage::injectDiskFault, blockingExecutor);
+                : new Emulator(emulation, loop, config.nodeId(), initialMap, storage, blockingExecutor);
         adminCommands = new AdminRegistry(loop);
         admission = AdmissionControl.createControl(config.limits(), loop, metrics);
         frontend = new ClientFrontend(

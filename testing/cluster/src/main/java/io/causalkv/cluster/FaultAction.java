@@ -11,7 +11,7 @@ public enum FaultAction {
     KILL,
     /** SIGSTOP. The heal resumes the node. */
     PAUSE,
-    /** SIGSTOP, so that peers get no reset. The heal kills the node, discards its unsynced writes and restarts it. */
+    /** SIGSTOP, so that peers get no reset. The heal kills the node, discards its unsynced writes and starts it as after a reboot. */
     POWER_LOSS,
     /** SIGKILL, and the node's data is deleted. The heal restarts it with an empty disk. */
     WIPE,
@@ -19,12 +19,16 @@ public enum FaultAction {
     PARTITION,
     /** Drops what the target sends to the fault's {@code from}. */
     ONE_WAY_PARTITION,
+    /** Limits the rate of each connection from the target's nodes to those of the fault's {@code from}. */
+    BANDWIDTH_LIMIT,
     /** Offsets the wall clock. */
     CLOCK_SKEW,
     /** The node keeps running. The heal kills it, and restarts it with the disk that it had at the fault. */
     DISK_ROLLBACK,
     /** Reads, writes and fsyncs block. */
     DISK_STALL,
+    /** Every write takes longer. */
+    SLOW_DISK,
     /** Writes fail for lack of space. */
     DISK_FULL,
     /** The next fsync fails, which stops the node. The heal restarts it. */
@@ -44,8 +48,8 @@ public enum FaultAction {
         return name().toLowerCase(Locale.ROOT);
     }
 
-    public boolean isPartition() {
-        return this == PARTITION || this == ONE_WAY_PARTITION;
+    public boolean affectsLinks() {
+        return this == PARTITION || this == ONE_WAY_PARTITION || this == BANDWIDTH_LIMIT;
     }
 
     /** Returns whether the target's processes do not run until the heal. */

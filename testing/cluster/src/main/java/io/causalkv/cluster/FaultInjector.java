@@ -3,7 +3,9 @@ package io.causalkv.cluster;
 import io.causalkv.cluster.ClusterState.LocalNode;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
+import io.causalkv.server.config.NodeConfigFile;
 import io.causalkv.server.emulation.EmulationRules;
+import io.causalkv.server.hoststate.EmulatedReboot;
 import io.causalkv.storage.NodeStorage;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -60,6 +62,8 @@ final class FaultInjector {
         unpowered.removeAll(findNodeIds(state.faults(), FaultAction.POWER_LOSS::equals));
         processes.killNodes(state, unpowered);
         for (int nodeId : unpowered) {
+            EmulatedReboot.rebootMachine(
+                    NodeConfigFile.readConfig(directory.getConfigFile(state.getNode(nodeId))), map);
             Path storageDirectory =
                     directory.getDataDirectory(state.getNode(nodeId)).resolve("storage");
             if (Files.exists(storageDirectory)) {
@@ -76,7 +80,7 @@ final class FaultInjector {
                 Files.move(getOldDiskDirectory(local), directory.getDataDirectory(local));
             }
         }
-        return findNodeIds(faults, action -> !action.isPartition() && action != FaultAction.CLOCK_SKEW);
+        return findNodeIds(faults, action -> !action.affectsLinks() && action != FaultAction.CLOCK_SKEW);
     }
 
     /** Ends the faults that name a node or group which {@code nextMap} no longer has. It restarts no node. */

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.server.admin.Json;
 import io.causalkv.server.emulation.EmulationRules;
 import io.causalkv.server.emulation.EmulationRules.Endpoint;
 import io.causalkv.topology.AddressAllocator;
 import io.causalkv.topology.TopologyReader;
 import io.causalkv.topology.placement.Placement;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,6 +86,40 @@ class FaultTest {
     void refusesParametersOfOtherActions() {
         assertThatIllegalArgumentException().isThrownBy(() -> Fault.of(FaultAction.KILL, "site:na1", "site:na2"));
         assertThatIllegalArgumentException().isThrownBy(() -> Fault.of(FaultAction.CLOCK_SKEW, "site:na1"));
+    }
+
+    @Test
+    void refusesAMissingOrNegativeLatencyOrRate() {
+        FaultTarget site = FaultTarget.parseText("site:na1");
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Fault.of(FaultAction.SLOW_DISK, "site:na1"))
+                .withMessageContaining("latency in ms");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new Fault(FaultAction.BANDWIDTH_LIMIT, site, List.of(), 0, null, -1))
+                .withMessageContaining("rate in kbit/s");
+        assertThatIllegalArgumentException().isThrownBy(() -> new Fault(FaultAction.KILL, site, List.of(), 0, 5, null));
+    }
+
+    @Test
+    void limitsOnlyWhatTheTargetSendsToOtherSites() {
+        EmulationRules rules = createRules(
+                new Fault(FaultAction.BANDWIDTH_LIMIT, FaultTarget.parseText("site:na1"), List.of(), 0, null, 500));
+
+        assertThat(rules.findRateKbitPerSecond(new Endpoint("na1", 0), new Endpoint("eu1", 0)))
+                .isEqualTo(500);
+        assertThat(rules.findRateKbitPerSecond(new Endpoint("eu1", 0), new Endpoint("na1", 0)))
+                .isZero();
+        assertThat(rules.findRateKbitPerSecond(new Endpoint("na1", 0), new Endpoint("na1", 1)))
+                .isZero();
+    }
+
+    @Test
+    void readsRulesWithoutLatenciesAndBandwidthLimits() {
+        byte[] json = "{\"dropped_links\": [], \"clock_skew_millis\": {}, \"disk_faults\": {}}"
+                .getBytes(StandardCharsets.UTF_8);
+
+        assertThat(Json.decode(json, EmulationRules.class)).isEqualTo(EmulationRules.NONE);
     }
 
     private static EmulationRules createRules(Fault... faults) {

@@ -15,14 +15,17 @@ import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.admin.DumpEntry;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class LocalClusterTest {
@@ -66,6 +69,44 @@ class LocalClusterTest {
         cluster.waitUntilReady(TIMEOUT);
         assertThat(Polling.waitUntil(() -> fetchVersions(key).equals(List.of(version)), TIMEOUT))
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"KILL", "POWER_LOSS"})
+    void rebootsTheMachineOnlyAfterAPowerLoss(FaultAction action) throws IOException {
+        Path logFile = Path.of(getFirstNode().logFile());
+        cluster.injectFaults(List.of(Fault.of(action, "site:a")));
+        int logLength = Files.readString(logFile).length();
+
+        healCluster();
+
+        assertThat(Files.readString(logFile).substring(logLength).contains("event=batch_counter_unverified"))
+                .isEqualTo(action == FaultAction.POWER_LOSS);
+    }
+
+    /** A write needs two log writes in sequence, and its value of 20,000 bytes takes 400 ms at 400 kbit/s. */
+    @ParameterizedTest
+    @CsvSource({"SLOW_DISK,200,", "BANDWIDTH_LIMIT,,400"})
+    void delaysAWriteIfAllNodesAreSlow(FaultAction action, Integer latencyMillis, Integer rateKbitPerSecond)
+            throws IOException {
+        try (CausalKvClient client = connectClient()) {
+            cluster.injectFaults(Stream.of("site:a", "site:b", "site:c")
+                    .map(site -> new Fault(
+                            action, FaultTarget.parseText(site), List.of(), 0, latencyMillis, rateKbitPerSecond))
+                    .toList());
+            String expectedLogText = latencyMillis == null ? "bandwidth_limits=6" : "disk_latency_ms=200";
+            for (NodeInfo node : cluster.listNodes()) {
+                assertThat(Polling.waitUntil(
+                                () -> Files.readString(Path.of(node.logFile())).contains(expectedLogText), TIMEOUT))
+                        .isTrue();
+            }
+            for (int index = 0; index < 3; index++) {
+                long startNanos = System.nanoTime();
+                client.openSession().putText(Key.of("test", action.getName()), "x".repeat(20_000));
+
+                assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(390));
+            }
+        }
     }
 
     @Test
@@ -148,11 +189,15 @@ class LocalClusterTest {
         }
     }
 
-    private static Version writeKey(Key key) throws IOException {
-        try (CausalKvClient client = CausalKvClient.createBuilder()
+    private static CausalKvClient connectClient() throws IOException {
+        return CausalKvClient.createBuilder()
                 .setSeeds(cluster.getSeedAddresses().getLast())
                 .setTimeout(TIMEOUT)
-                .connect()) {
+                .connect();
+    }
+
+    private static Version writeKey(Key key) throws IOException {
+        try (CausalKvClient client = connectClient()) {
             return client.openSession().putText(key, "value");
         }
     }

@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a workload and checks it against a cluster. An invalid value is reported with its file and line. */
 public final class WorkloadReader {
@@ -207,7 +208,8 @@ public final class WorkloadReader {
     }
 
     private ScheduledFault readFault(YamlValue value, int durationSeconds) {
-        YamlMapping fields = value.asMapping("at_s", "for_s", "action", "target", "from", "skew_ms");
+        YamlMapping fields =
+                value.asMapping("at_s", "for_s", "action", "target", "from", "skew_ms", "latency_ms", "rate_kbit_s");
         FaultAction action = fields.getValue("action").asEnum(FaultAction.class);
         FaultTarget target = readTarget(fields.getValue("target"));
         List<FaultTarget> otherSide =
@@ -219,10 +221,20 @@ public final class WorkloadReader {
                         .map(this::readTarget)
                         .toList();
         long skewMillis = fields.getLong("skew_ms", -MAX_SKEW_MILLIS, MAX_SKEW_MILLIS, 0);
+        Integer latencyMillis = findPositiveInt(fields, "latency_ms");
+        Integer rateKbitPerSecond = findPositiveInt(fields, "rate_kbit_s");
         return new ScheduledFault(
                 readStartTime(fields, durationSeconds),
                 fields.getDouble("for_s", 0.001, Workload.MAX_DURATION_SECONDS, durationSeconds),
-                locateErrors(value, () -> new Fault(action, target, otherSide, skewMillis)));
+                locateErrors(
+                        value,
+                        () -> new Fault(action, target, otherSide, skewMillis, latencyMillis, rateKbitPerSecond)));
+    }
+
+    private static @Nullable Integer findPositiveInt(YamlMapping fields, String key) {
+        return fields.findValue(key)
+                .map(value -> value.asInt(1, Integer.MAX_VALUE))
+                .orElse(null);
     }
 
     private FaultTarget readTarget(YamlValue value) {

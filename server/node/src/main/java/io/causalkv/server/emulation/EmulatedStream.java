@@ -16,6 +16,7 @@ final class EmulatedStream implements ByteStream, ByteStream.Listener {
     private final ByteStream socket;
     private final Endpoint remote;
     private final boolean client;
+    private final InputThrottle throttle;
     private final DelayLine inbound;
     private final DelayLine outbound;
     private @Nullable Listener listener;
@@ -24,6 +25,7 @@ final class EmulatedStream implements ByteStream, ByteStream.Listener {
     private boolean inputLost;
     private boolean outputLost;
     private boolean closed;
+    private boolean reading = true;
 
     /** The output to a peer is only acknowledgments, which belong to the link from the peer and are not delayed. */
     EmulatedStream(NodeLoop loop, ByteStream socket, Endpoint remote, boolean client, long delayNanos) {
@@ -32,9 +34,11 @@ final class EmulatedStream implements ByteStream, ByteStream.Listener {
         this.client = client;
         inbound = new DelayLine(loop, delayNanos, this::deliverChunk, this::deliverClose);
         outbound = new DelayLine(loop, client ? delayNanos : 0, socket::writeChunk, socket::close);
+        throttle = new InputThrottle(loop, inbound::addChunk, this::updateReading);
     }
 
     void applyRules(EmulationRules rules, Endpoint local) {
+        throttle.setRate(client ? 0 : rules.findRateKbitPerSecond(remote, local));
         droppingInput = rules.dropsTraffic(remote, local);
         droppingOutput = client ? rules.dropsTraffic(local, remote) : droppingInput;
         if ((inputLost && !droppingInput) || (outputLost && !droppingOutput)) {
@@ -72,8 +76,9 @@ final class EmulatedStream implements ByteStream, ByteStream.Listener {
     }
 
     @Override
-    public void setReading(boolean reading) {
-        socket.setReading(reading);
+    public void setReading(boolean isReading) {
+        reading = isReading;
+        updateReading();
     }
 
     @Override
@@ -90,7 +95,7 @@ final class EmulatedStream implements ByteStream, ByteStream.Listener {
         if (inputLost) {
             chunk.release();
         } else {
-            inbound.addChunk(chunk);
+            throttle.addChunk(chunk);
         }
     }
 
@@ -104,7 +109,13 @@ final class EmulatedStream implements ByteStream, ByteStream.Listener {
     @Override
     public void handleClose() {
         closed = true;
+        throttle.discardBacklog();
         inbound.addEnd();
+    }
+
+    /** A backlog pauses the socket, so that the queue grows at the sender, as on a real link. */
+    private void updateReading() {
+        socket.setReading(reading && !throttle.hasBacklog());
     }
 
     private void deliverChunk(ByteBuf chunk) {

@@ -1,0 +1,24 @@
+package io.causalkv.server.hoststate;
+
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Lets a test cluster reboot the machine of one node, although all its nodes share a machine. */
+public final class EmulatedReboot {
+    private EmulatedReboot() {}
+
+    /** Removes all evidence that the machine of the stopped node has kept running. */
+    public static void rebootMachine(NodeConfig config, ClusterMap map) throws IOException {
+        Path counterFile = Path.of(new FirstStartMarker(config, map).getFile() + "-batches");
+        try (var volatileFile = new VolatileCounterFile(VolatileCounterFile.SHARED_MEMORY_DIRECTORY, counterFile)) {
+            Path path = volatileFile.getPath();
+            if (path != null) {
+                Files.deleteIfExists(path);
+                Files.deleteIfExists(Path.of(path + "-time"));
+            }
+        }
+    }
+}
