@@ -12,7 +12,7 @@ import java.util.function.Consumer;
  * <p>Arguments: the address of any node, the seller's site and the buyer's site.
  */
 public final class Marketplace {
-    /** A user's browser, which holds nothing but a cookie. */
+    /** A user's browser, which holds nothing but a cookie. Its requests are sequential; parallel ones need SessionCookies. */
     private static final class Browser {
         private String cookie = "";
 
