@@ -112,7 +112,9 @@ public final class SessionCookies {
                 String token = nameAndValue.length < 2 ? "" : nameAndValue[1].replace("\"", "");
                 if (!token.isEmpty()
                         && name.startsWith(namePrefix)
-                        && NAME_PATTERN.matcher(name.substring(namePrefix.length())).matches()) {
+                        && NAME_PATTERN
+                                .matcher(name.substring(namePrefix.length()))
+                                .matches()) {
                     tokensByName.put(name, token);
                 }
             }

@@ -45,6 +45,9 @@ final class NodeLink {
 
     private @Nullable Connection connection;
     private int connectionNumber;
+    /** Selects among the IP addresses of the host. Each failed attempt increments it. */
+    private int addressIndex;
+
     private boolean ready;
     private long lastReplyMicros = Long.MIN_VALUE / 2;
     private boolean bulkSocketUsed;
@@ -291,6 +294,7 @@ final class NodeLink {
     }
 
     private void closeConnection() {
+        addressIndex += connection != null && !ready ? 1 : 0;
         connectionNumber++;
         ready = false;
         bulkSocketUsed = false;
@@ -445,7 +449,7 @@ final class NodeLink {
 
         @Override
         public int selectAddress(int addressCount) {
-            return number % addressCount;
+            return Math.floorMod(addressIndex, addressCount);
         }
 
         @Override

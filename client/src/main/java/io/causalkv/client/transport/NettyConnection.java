@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class NettyConnection implements Connection {
     private static final String NO_REPLY_REASON = "the node closed the connection without a reply; it may require TLS";
 
+    /** The connect timeout for a host that has another address to try. */
+    private static final int NEXT_ADDRESS_TIMEOUT_MILLIS = 1000;
+
     private static final long BULK_IDLE_CHECK_SECONDS = 30;
 
     private final EventLoop loop;
@@ -168,7 +171,8 @@ final class NettyConnection implements Connection {
 
         /** Continues in a task, so that even an immediate failure reaches the listener outside the engine's call. */
         private void startConnect() {
-            HostResolver.resolveHost(address.host())
+            HostResolver.SYSTEM
+                    .resolveHost(address.host())
                     .whenCompleteAsync(
                             (resolved, error) -> {
                                 if (error == null) {
@@ -200,6 +204,9 @@ final class NettyConnection implements Connection {
                             created.pipeline().addLast(Lane.this);
                         }
                     });
+            if (resolved.size() > 1) {
+                bootstrap.option(ChannelOption.CONNECT_TIMEOUT_MILLIS, NEXT_ADDRESS_TIMEOUT_MILLIS);
+            }
             Sockets.connectSocket(
                     bootstrap,
                     new InetSocketAddress(resolved.get(listener.selectAddress(resolved.size())), address.port()),

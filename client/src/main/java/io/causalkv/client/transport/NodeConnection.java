@@ -15,6 +15,8 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -33,7 +35,11 @@ public final class NodeConnection implements AutoCloseable {
     private final Duration timeout;
     private final Map<Long, CompletableFuture<Reply>> pendingReplies = new ConcurrentHashMap<>();
     private final AtomicInteger lastRequestId = new AtomicInteger();
-    private final Connection connection;
+    private final @Nullable SslContext sslContext;
+    /** The requests to repeat at the host's next IP address; null once a node has answered. Confined to the loop. */
+    private @Nullable List<Request> initialRequests = new ArrayList<>();
+
+    private Connection connection;
     private volatile @Nullable Failure closeCause;
 
     /**
@@ -54,8 +60,9 @@ public final class NodeConnection implements AutoCloseable {
         this.loop = loop;
         address = endpoint.address();
         this.timeout = timeout;
-        connection = new NettyConnection(loop, address, sslContext, new Listener());
-        loop.execute(() -> connection.sendRequest(new Request.Hello(
+        this.sslContext = sslContext;
+        connection = new NettyConnection(loop, address, sslContext, new Listener(0));
+        loop.execute(() -> writeRequest(new Request.Hello(
                 HELLO_ID,
                 RequestCodec.WIRE_VERSION,
                 endpoint.clusterId(),
@@ -102,7 +109,7 @@ public final class NodeConnection implements AutoCloseable {
                     TimeUnit.NANOSECONDS.convert(timeout),
                     TimeUnit.NANOSECONDS);
             reply.whenComplete((result, error) -> timer.cancel(false));
-            connection.sendRequest(request);
+            writeRequest(request);
         });
         return reply.thenApply(replyType::cast);
     }
@@ -136,6 +143,13 @@ public final class NodeConnection implements AutoCloseable {
                 failConnection(new Failure(ErrorCode.CLOSED, "the connection to %s is closed".formatted(address))));
     }
 
+    private void writeRequest(Request request) {
+        if (initialRequests != null) {
+            initialRequests.add(request);
+        }
+        connection.sendRequest(request);
+    }
+
     private void failConnection(Failure cause) {
         if (closeCause == null) {
             closeCause = cause;
@@ -152,8 +166,22 @@ public final class NodeConnection implements AutoCloseable {
     }
 
     private final class Listener implements ConnectionListener {
+        private final int addressIndex;
+        private boolean hasNextAddress;
+
+        Listener(int addressIndex) {
+            this.addressIndex = addressIndex;
+        }
+
+        @Override
+        public int selectAddress(int addressCount) {
+            hasNextAddress = addressIndex + 1 < addressCount;
+            return addressIndex % addressCount;
+        }
+
         @Override
         public void handleReply(Reply reply) {
+            initialRequests = null;
             if (reply instanceof Reply.Failure refusal) {
                 var cause = new Failure(refusal.code(), refusal.message());
                 if (reply.id() == HELLO_ID) {
@@ -171,7 +199,12 @@ public final class NodeConnection implements AutoCloseable {
 
         @Override
         public void handleClose(String reason, boolean wasEstablished) {
-            failConnection(new Failure(ErrorCode.UNREACHABLE, address + ": " + reason));
+            if (!wasEstablished && hasNextAddress && initialRequests != null) {
+                connection = new NettyConnection(loop, address, sslContext, new Listener(addressIndex + 1));
+                initialRequests.forEach(connection::sendRequest);
+            } else {
+                failConnection(new Failure(ErrorCode.UNREACHABLE, address + ": " + reason));
+            }
         }
     }
 

@@ -38,7 +38,8 @@ class SessionCookiesTest {
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws Exception {
-        cluster = TestCluster.startCluster(directory, config -> config.withEmulation(new EmulationConfig(true, directory.resolve("rules.json"))));
+        cluster = TestCluster.startCluster(
+                directory, config -> config.withEmulation(new EmulationConfig(true, directory.resolve("rules.json"))));
         clients = List.of(
                 cluster.createClientBuilder(0).connect(),
                 cluster.createClientBuilder(2).connect());
@@ -62,7 +63,8 @@ class SessionCookiesTest {
         }));
         receiveResponse(readResponse);
 
-        receiveResponse(sendRequest(1, session -> assertThat(session.getText(key)).contains("2")));
+        receiveResponse(
+                sendRequest(1, session -> assertThat(session.getText(key)).contains("2")));
         assertThat(browser.getCookieStore().getCookies()).hasSize(1);
     }
 
@@ -74,7 +76,8 @@ class SessionCookiesTest {
         for (int index = 0; index < 30; index++) {
             Key key = Key.of("carts", "item" + index);
             pendingResponses.add(new Response(key, sendRequest(random.nextInt(2), session -> {
-                answeredKeys.forEach(answered -> assertThat(session.getText(answered)).contains("1"));
+                answeredKeys.forEach(
+                        answered -> assertThat(session.getText(answered)).contains("1"));
                 session.putText(key, "1");
             })));
             if (pendingResponses.size() == 4) {
@@ -104,10 +107,13 @@ class SessionCookiesTest {
     void refusesInvalidSettings() {
         CausalKvClient client = clients.getFirst();
         Duration day = Duration.ofDays(1);
-        assertThatThrownBy(() -> new SessionCookies(client, "a;b", day, "Path=/")).hasMessageContaining("name=");
-        assertThatThrownBy(() -> new SessionCookies(client, "a", Duration.ZERO, "Path=/")).hasMessageContaining("maxAge=");
+        assertThatThrownBy(() -> new SessionCookies(client, "a;b", day, "Path=/"))
+                .hasMessageContaining("name=");
+        assertThatThrownBy(() -> new SessionCookies(client, "a", Duration.ZERO, "Path=/"))
+                .hasMessageContaining("maxAge=");
         for (String attributes : List.of("Path=/\r\nX: y", "Path=/; max-age=5")) {
-            assertThatThrownBy(() -> new SessionCookies(client, "a", day, attributes)).hasMessageContaining("attributes=");
+            assertThatThrownBy(() -> new SessionCookies(client, "a", day, attributes))
+                    .hasMessageContaining("attributes=");
         }
     }
 

@@ -1,5 +1,6 @@
 package io.causalkv.server.metrics;
 
+import io.causalkv.server.logging.AsyncLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.GarbageCollectorMXBean;
@@ -29,6 +30,7 @@ public final class ProcessMetrics {
                 ManagementFactory.getGarbageCollectorMXBeans().stream()
                         .mapToLong(GarbageCollectorMXBean::getCollectionTime)
                         .sum());
+        target.put("log_lines_dropped_total", AsyncLog.getDroppedLineCount());
         exportKernelValue(target, "process_resident_bytes", "status", "VmRSS:", 1024);
         exportKernelValue(target, "process_disk_read_bytes_total", "io", "read_bytes:", 1);
         exportKernelValue(target, "process_disk_written_bytes_total", "io", "write_bytes:", 1);

@@ -61,21 +61,28 @@ final class OutboundConnection implements ByteStream.Listener {
     private long slowUntilNanos = Long.MIN_VALUE;
     private @Nullable String closeCause;
 
-    /** Starts to connect. Messages are dropped while {@code maxHeldBytes} wait for the handshake. */
+    /** Starts to connect to the address at {@code addressIndex}, modulo their count. Messages are dropped while {@code maxHeldBytes} wait for the handshake. */
     OutboundConnection(
-            PeerEnvironment environment, PeerHello hello, InetSocketAddress unresolvedAddress, long maxHeldBytes) {
+            PeerEnvironment environment,
+            PeerHello hello,
+            InetSocketAddress unresolvedAddress,
+            int addressIndex,
+            long maxHeldBytes) {
         this.maxHeldBytes = maxHeldBytes;
         this.environment = environment;
         this.loop = environment.loop();
         this.hello = hello;
         startTimeout(HANDSHAKE_TIMEOUT_NANOS);
-        var _ = HostResolver.resolveHost(unresolvedAddress.getHostString())
+        var _ = HostResolver.SYSTEM
+                .resolveHost(unresolvedAddress.getHostString())
                 .whenCompleteAsync(
                         (addresses, error) -> {
                             if (error != null) {
-                                close("the host name does not resolve");
+                                close("the host name " + unresolvedAddress.getHostString() + " does not resolve");
                             } else if (closeCause == null) {
-                                connectSocket(new InetSocketAddress(addresses.getFirst(), unresolvedAddress.getPort()));
+                                connectSocket(new InetSocketAddress(
+                                        addresses.get(Math.floorMod(addressIndex, addresses.size())),
+                                        unresolvedAddress.getPort()));
                             }
                         },
                         loop);

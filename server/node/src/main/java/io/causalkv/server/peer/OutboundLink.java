@@ -27,6 +27,9 @@ final class OutboundLink {
     private final InetSocketAddress address;
     private final String description;
     private @Nullable OutboundConnection connection;
+    /** Selects among the IP addresses of the host. Each failed attempt increments it. */
+    private int addressIndex;
+
     private long backoffNanos;
     private long nextAttemptNanos;
     private long lastUseNanos;
@@ -51,7 +54,7 @@ final class OutboundLink {
             }
             long maxHeldBytes =
                     Math.min(environment.bufferBytes(), failing ? MAX_HELD_BYTES_AFTER_FAILURE : Long.MAX_VALUE);
-            connection = new OutboundConnection(environment, helloSupplier.get(), address, maxHeldBytes);
+            connection = new OutboundConnection(environment, helloSupplier.get(), address, addressIndex, maxHeldBytes);
         }
         return connection.sendMessage(message, deferrable);
     }
@@ -106,6 +109,7 @@ final class OutboundLink {
             refusalLogged = connection.isRefused();
             LOGGER.warn("event=peer_disconnected {} cause=\"{}\"", description, connection.getCloseCause());
         }
+        addressIndex += connection.isEstablished() ? 0 : 1;
         backoffNanos =
                 connection.isEstablished() ? 0 : Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
         nextAttemptNanos = environment.loop().getNanos()
