@@ -1,7 +1,5 @@
 package io.causalkv.core;
 
-import org.jspecify.annotations.Nullable;
-
 /** The cause of a failed request. Names and numbers are stable across releases. */
 public enum ErrorCode {
     /** The replica does not hold everything that the session may have seen. */
@@ -44,7 +42,7 @@ public enum ErrorCode {
     /** The key names a home that is not a site of the cluster. */
     UNKNOWN_HOME(36, false),
     /** The write names a keyspace that is not listed, in a cluster that restricts the regions of another. */
-    UNKNOWN_KEYSPACE(50, false, INVALID_REQUEST),
+    UNKNOWN_KEYSPACE(50, false),
     /** The token is truncated or corrupt, or its signature is wrong. */
     TOKEN_INVALID(37, false),
     /** The token or connection belongs to another cluster, or to this one before a restore. */
@@ -56,22 +54,14 @@ public enum ErrorCode {
     /** The peer uses a format version that this release does not support. */
     UNSUPPORTED_VERSION(42, false),
     /** The key's newest write may be lost. Its reads fail until it is rewritten or restored, or the loss is accepted. */
-    DATA_LOST(45, false, RECOVERING),
+    DATA_LOST(45, false),
     /** The client is closed. */
     CLOSED(43, false);
 
     private final int number;
     private final boolean retryable;
-    private final @Nullable ErrorCode version1Code;
 
-    /** Declares a code of client wire version 1. */
     ErrorCode(int number, boolean retryable) {
-        this(number, retryable, null);
-    }
-
-    /** Declares a later code. A client of wire version 1 receives {@code version1Code} with the same message. */
-    ErrorCode(int number, boolean retryable, @Nullable ErrorCode version1Code) {
-        this.version1Code = version1Code;
         this.number = number;
         this.retryable = retryable;
     }
@@ -83,11 +73,6 @@ public enum ErrorCode {
     /** Returns whether the same request can succeed later or at another replica. */
     public boolean isRetryable() {
         return retryable;
-    }
-
-    /** Returns this code, or its substitute if client wire version 1 lacks it. */
-    public ErrorCode getVersion1Code() {
-        return version1Code == null ? this : version1Code;
     }
 
     public static ErrorCode fromNumber(int number) {

@@ -65,8 +65,7 @@ public final class ClusterMapCodec {
         }
     }
 
-    /** Writes format version 1, which is all that a client of {@link WireVersion#V1} decodes. */
-    static void writeBase(ByteBuf output, ClusterMap map) {
+    private static void writeBase(ByteBuf output, ClusterMap map) {
         output.writeByte(BASE_FORMAT_VERSION).writeInt(map.getClusterId()).writeInt(map.getEpoch());
         writeList(output, map.getSites(), ClusterMapCodec::writeSite);
         writeList(output, map.getNodes(), ClusterMapCodec::writeNode);

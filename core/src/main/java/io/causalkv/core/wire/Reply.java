@@ -53,7 +53,7 @@ public sealed interface Reply {
      * @param value null if the key is absent or deleted
      * @param validUntil see {@link io.causalkv.core.context.ReadValidity}; 0 in the mode LATEST
      * @param inherited for a stable read, the causal past of the result alone, without the request's context
-     * @param cappedValidity extends {@code validUntil} while a stream of the shard has stopped; not sent in wire version 1
+     * @param cappedValidity extends {@code validUntil} while a stream of the shard has stopped
      */
     record Value(
             long id,

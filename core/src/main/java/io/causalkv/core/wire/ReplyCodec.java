@@ -62,8 +62,7 @@ public final class ReplyCodec {
             }
             writeNullableBytes(output, value.value());
             writeVarLong(output, value.validUntil());
-            writeValueExtensions(
-                    output, value.inherited(), wireVersion == WireVersion.V1 ? null : value.cappedValidity());
+            writeValueExtensions(output, value.inherited(), value.cappedValidity());
         } else if (reply instanceof Reply.Done done) {
             writeContext(writeHeader(output, DONE, reply), done.context());
         } else if (reply instanceof Reply.Page page) {
@@ -71,11 +70,11 @@ public final class ReplyCodec {
         } else if (reply instanceof Reply.SnapshotPage snapshot) {
             writePage(writeHeader(output, SNAPSHOT_PAGE, reply).writeLong(snapshot.snapshotId()), snapshot.page());
         } else if (reply instanceof Reply.Failure failure) {
-            ErrorCode code = wireVersion == WireVersion.V1 ? failure.code().getVersion1Code() : failure.code();
-            writeString(writeHeader(output, FAILURE, reply).writeByte(code.getNumber()), failure.message());
+            writeString(
+                    writeHeader(output, FAILURE, reply).writeByte(failure.code().getNumber()), failure.message());
             int flags = (failure.imminent() ? IMMINENT_FLAG : 0)
                     | (failure.refusesLastResort() ? REFUSES_LAST_RESORT_FLAG : 0);
-            if (flags != 0 && wireVersion != WireVersion.V1) {
+            if (flags != 0) {
                 output.writeByte(flags);
             }
         } else if (reply instanceof Reply.NodeState state) {
@@ -86,17 +85,12 @@ public final class ReplyCodec {
                     .writeLong(state.timeMicros())
                     .writeBoolean(state.available());
             writeNodeSet(output, state.liveNodes());
-            writeTrailingFlag(output, state.siteIndependent(), wireVersion);
+            writeTrailingFlag(output, state.siteIndependent());
         } else if (reply instanceof Reply.MapChunks chunks) {
             writeList(writeHeader(output, MAP_CHUNKS, reply), chunks.chunkHashes(), ByteBuf::writeLong);
             writeList(output, chunks.missingChunks(), Fields::writeBytes);
         } else if (reply instanceof Reply.CurrentMap current) {
-            writeHeader(output, CURRENT_MAP, reply);
-            if (wireVersion == WireVersion.V1) {
-                ClusterMapCodec.writeBase(output, current.map());
-            } else {
-                ClusterMapCodec.writeMap(output, current.map());
-            }
+            ClusterMapCodec.writeMap(writeHeader(output, CURRENT_MAP, reply), current.map());
         } else {
             writeBytes(writeHeader(output, ADMIN_RESULT, reply), ((Reply.AdminResult) reply).payload());
         }
@@ -139,8 +133,8 @@ public final class ReplyCodec {
                 id, code, message, (flags & IMMINENT_FLAG) != 0, (flags & REFUSES_LAST_RESORT_FLAG) != 0);
     }
 
-    private static void writeTrailingFlag(ByteBuf output, boolean flag, WireVersion wireVersion) {
-        if (flag && wireVersion != WireVersion.V1) {
+    private static void writeTrailingFlag(ByteBuf output, boolean flag) {
+        if (flag) {
             output.writeBoolean(true);
         }
     }
@@ -184,7 +178,7 @@ public final class ReplyCodec {
                         : new CappedValidity(readVarLong(input), readContext(input)));
     }
 
-    /** The field is last and has no marker, so the reply to a read that is not stable has the encoding of version 1. */
+    /** The field is last and has no marker. */
     private static void writeInherited(ByteBuf output, @Nullable Context inherited) {
         if (inherited != null) {
             writeContext(output, inherited);

@@ -24,8 +24,8 @@ public sealed interface Request {
      * @param clusterId the expected cluster, or 0 if the client does not know it yet
      * @param site the client's site, or empty
      * @param user empty if the client has no credentials
-     * @param nodeId the expected node, or {@link #ANY_NODE}; not sent in wire version 1
-     * @param administrative whether the connection is for commands and not for sessions; not sent in wire version 1
+     * @param nodeId the expected node, or {@link #ANY_NODE}
+     * @param administrative whether the connection is for commands and not for sessions
      */
     record Hello(
             long id,
@@ -143,7 +143,7 @@ public sealed interface Request {
         SNAPSHOT_FIRST,
         /** The oldest version that is correct under the context, so that later rounds of a multi-get terminate. */
         SNAPSHOT_REPEAT,
-        /** As SNAPSHOT_FIRST, but no round follows, so the node keeps no older versions for one. Since wire version 2. */
+        /** As SNAPSHOT_FIRST, but no round follows, so the node keeps no older versions for one. */
         CACHE_REFRESH
     }
 }

@@ -77,9 +77,7 @@ public final class RequestCodec {
             writeString(output, hello.site());
             writeString(output, hello.user());
             writeString(output, hello.password());
-            if (hello.wireVersion() > WireVersion.V1.getNumber()) {
-                output.writeInt(hello.nodeId()).writeBoolean(hello.administrative());
-            }
+            output.writeInt(hello.nodeId()).writeBoolean(hello.administrative());
         } else if (request instanceof Request.Admin admin) {
             writeString(writeHeader(output, ADMIN, request), admin.command());
             writeBytes(output, admin.payload());
@@ -128,8 +126,7 @@ public final class RequestCodec {
     }
 
     private static Request.Hello readHello(ByteBuf input, long id) {
-        int wireVersion = input.readUnsignedShort();
-        boolean isVersion1 = WireVersion.fromNumber(wireVersion) == WireVersion.V1;
+        int wireVersion = WireVersion.fromNumber(input.readUnsignedShort()).getNumber();
         var hello = new Request.Hello(
                 id,
                 wireVersion,
@@ -137,12 +134,10 @@ public final class RequestCodec {
                 readString(input),
                 readString(input),
                 readString(input),
-                isVersion1 ? Request.Hello.ANY_NODE : input.readInt(),
-                !isVersion1 && input.readBoolean());
-        if (!isVersion1) {
-            // A later client can offer a higher version in trailing fields, and still connect to this release.
-            input.skipBytes(input.readableBytes());
-        }
+                input.readInt(),
+                input.readBoolean());
+        // A later client can offer a higher version in trailing fields, and still connect to this release.
+        input.skipBytes(input.readableBytes());
         return hello;
     }
 

@@ -10,8 +10,6 @@ import io.causalkv.core.InvalidInputException;
  * without knowing which, and only the encoder of replies needs the version of the connection.
  */
 public enum WireVersion {
-    /** Release 0.1.0. Its decoder rejects unknown error numbers, trailing fields, and maps with sections. */
-    V1(1),
     V2(2);
 
     public static final WireVersion LATEST = V2;
@@ -35,7 +33,7 @@ public enum WireVersion {
         }
         throw new InvalidInputException(
                 ErrorCode.UNSUPPORTED_VERSION,
-                "client has wire version " + number + "; this node serves versions " + V1.number + " to "
-                        + LATEST.number);
+                "client has wire version " + number + "; this node serves versions " + V2.number + " to "
+                        + LATEST.number + (number < V2.number ? "; upgrade the client library" : ""));
     }
 }

@@ -1,6 +1,7 @@
 package io.causalkv.core.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.map.ClusterMap;
@@ -20,22 +21,19 @@ class WireVersionTest {
             .withProperties(ClusterProperties.DEFAULT.withFeatureLevel(5));
 
     @Test
-    void version1ReceivesOnlyReleasedErrorNumbers() {
-        for (ErrorCode code : ErrorCode.values()) {
-            int number =
-                    encodeFields(new Reply.Failure(1, code, ""), WireVersion.V1).readUnsignedByte();
+    void refusesVersion1() {
+        ByteBuf frame = Unpooled.buffer();
+        RequestCodec.writeRequest(frame, new Request.Hello(0, 1, 7, "site", "", ""));
 
-            assertThat((number >= 1 && number <= 16) || (number >= 32 && number <= 43))
-                    .as("%s is sent as number %d", code, number)
-                    .isTrue();
-        }
+        assertThatThrownBy(() -> Fields.decodeFully(frame, RequestCodec::readRequest))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNSUPPORTED_VERSION)
+                .hasMessageContaining("upgrade the client library");
     }
 
     @Test
-    void onlyVersion2ReceivesMapSections() {
+    void encodesMapSections() {
         var reply = new Reply.CurrentMap(1, MAP);
 
-        assertThat(ByteBufUtil.hexDump(encodeFields(reply, WireVersion.V1))).isEqualTo("01" + BASE_FIELDS_HEX);
         assertThat(ByteBufUtil.hexDump(encodeFields(reply, WireVersion.V2)))
                 .isEqualTo("02" + BASE_FIELDS_HEX + "010105" + "00");
     }

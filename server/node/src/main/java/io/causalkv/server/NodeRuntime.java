@@ -90,8 +90,7 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
                 admission,
                 metrics,
                 this::dispatchRequest,
-                keys -> getProtocol().prefetchKeys(keys),
-                (request, reply) -> getProtocol().adaptLegacyReply(request, reply));
+                keys -> getProtocol().prefetchKeys(keys));
         long silenceTimeoutNanos =
                 2 * TimeUnit.MICROSECONDS.toNanos(config.protocol().failureTimeoutMicros());
         peers = new PeerTransport(

@@ -219,14 +219,7 @@ final class ClientConnection
         }
         requestsInFlight++;
         Consumer<Reply> onReply = scheduler.startRequest(request, getArrivalNanos(), this);
-        frontend.handler()
-                .handleRequest(
-                        request,
-                        principal,
-                        wireVersion == WireVersion.V1
-                                ? reply -> onReply.accept(
-                                        frontend.legacyReplyAdapter().apply(request, reply))
-                                : onReply);
+        frontend.handler().handleRequest(request, principal, onReply);
     }
 
     private long getArrivalNanos() {

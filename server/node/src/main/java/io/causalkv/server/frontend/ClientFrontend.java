@@ -1,8 +1,6 @@
 package io.causalkv.server.frontend;
 
 import io.causalkv.core.Key;
-import io.causalkv.core.wire.Reply;
-import io.causalkv.core.wire.Request;
 import io.causalkv.core.wire.WireVersion;
 import io.causalkv.server.admission.AdmissionControl;
 import io.causalkv.server.metrics.ServerMetrics;
@@ -10,22 +8,19 @@ import io.causalkv.server.net.ByteStream;
 import io.causalkv.server.net.NodeLoop;
 import io.causalkv.server.security.Principal;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /**
  * What the connections of native clients share.
  *
  * @param rowPrefetcher receives the keys of gets shortly before {@code handler} receives the requests
- * @param legacyReplyAdapter replaces each reply on a connection of wire version 1
  */
 public record ClientFrontend(
         NodeLoop loop,
         AdmissionControl admission,
         ServerMetrics metrics,
         RequestHandler handler,
-        Consumer<List<Key>> rowPrefetcher,
-        BiFunction<Request, Reply, Reply> legacyReplyAdapter) {
+        Consumer<List<Key>> rowPrefetcher) {
 
     /** Returns the listener for the stream of an authenticated client, whose site is {@code roundTripMicros} away. */
     public ByteStream.Listener acceptConnection(

@@ -48,7 +48,7 @@ class ClientFrontendTest {
     private final ServerMetrics metrics = new ServerMetrics();
     private final AdmissionControl admission = AdmissionControl.createControl(ServerLimits.DEFAULT, loop, metrics);
     private final ClientFrontend frontend =
-            new ClientFrontend(loop, admission, metrics, this::handleSlowly, _ -> prefetchCount++, (_, reply) -> reply);
+            new ClientFrontend(loop, admission, metrics, this::handleSlowly, _ -> prefetchCount++);
 
     @AfterEach
     void stopLoop() {
@@ -198,8 +198,7 @@ class ClientFrontendTest {
         var closeCount = new AtomicInteger();
         var limits = new ServerLimits(65_536, 65_536, 128L << 20, 32L << 20, stallTimeoutMillis, 100, 3_400, 1_700);
         AdmissionControl control = AdmissionControl.createControl(limits, loop, metrics);
-        ByteStream.Listener connection = new ClientFrontend(
-                        loop, control, metrics, this::handleSlowly, _ -> {}, (_, reply) -> reply)
+        ByteStream.Listener connection = new ClientFrontend(loop, control, metrics, this::handleSlowly, _ -> {})
                 .acceptConnection(
                         new StubByteStream(ByteBuf::release, closeCount::incrementAndGet),
                         Principal.UNRESTRICTED,
@@ -225,7 +224,7 @@ class ClientFrontendTest {
         AdmissionControl control = AdmissionControl.createControl(limits, loop, metrics);
         var stream = new StubByteStream(ByteBuf::release, closeCount::incrementAndGet);
         stream.setBlocked(60_000_000_000L);
-        new ClientFrontend(loop, control, metrics, this::handleSlowly, _ -> {}, (_, reply) -> reply)
+        new ClientFrontend(loop, control, metrics, this::handleSlowly, _ -> {})
                 .acceptConnection(stream, Principal.UNRESTRICTED, WireVersion.LATEST, 0)
                 .handleChunk(Unpooled.buffer().writeInt(1000).writeZero(100));
         control.scheduler().serveRequests();
