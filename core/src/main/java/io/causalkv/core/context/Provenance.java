@@ -76,6 +76,20 @@ public record Provenance(Stamp stamp, List<Operand> operands) {
         return position;
     }
 
+    /** Returns this provenance with {@link Stamp#OLDEST} in place of each {@link Stamp#NONE}. */
+    public Provenance replaceMissingStamps() {
+        return of(
+                replaceMissingStamp(stamp),
+                operands.stream()
+                        .map(operand ->
+                                new Operand(replaceMissingStamp(operand.stamp), operand.limits, operand.maxPosition))
+                        .toList());
+    }
+
+    private static Stamp replaceMissingStamp(Stamp stamp) {
+        return stamp.equals(Stamp.NONE) ? Stamp.OLDEST : stamp;
+    }
+
     /** Returns the provenance of the union of two contexts. */
     static Provenance uniteProvenances(Context left, Context right) {
         Provenance first = left.getProvenance();

@@ -16,6 +16,11 @@ public record Stamp(long timeOriginMicros, long gapEnd) {
     /** Replaces stamps for which there is no room. It makes a node assume a dependency on every gap that the context has passed. */
     public static final Stamp OLDEST = new Stamp(1, 0);
 
+    /** Returns a stamp that names no time origin. It differs from {@link #NONE} and {@link #MIXED} even if {@code gapEnd} is 0. */
+    public static Stamp createWithoutTimeOrigin(long gapEnd) {
+        return new Stamp(0, Math.max(gapEnd, MIXED.gapEnd + 1));
+    }
+
     /** Returns whether the stamp is known to be from before cluster time started again at {@code currentOriginMicros}. */
     public boolean precedesTimeOrigin(long currentOriginMicros) {
         return timeOriginMicros > 0 && timeOriginMicros < currentOriginMicros;

@@ -214,6 +214,7 @@ class WitnessTest {
 
     private Reply readAtFrontier(Key key) {
         assertThat(cluster.getFrontierLagMicros(5)).isLessThan(SECOND);
-        return cluster.sendGet(2, key, cluster.getDiagnostics(5).frontier(), Request.ReadMode.LATEST);
+        return cluster.sendGet(
+                2, key, cluster.stampContext(5, cluster.getDiagnostics(5).frontier()), Request.ReadMode.LATEST);
     }
 }

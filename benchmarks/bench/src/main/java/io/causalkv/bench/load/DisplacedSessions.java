@@ -54,6 +54,7 @@ final class DisplacedSessions {
         Context template = templates.get((int) (nextNumber % templates.size()));
         Context context = newestContext
                 .truncateAt(newestContext.getTimestamp() - nextNumber++)
+                .withProvenance(template.getProvenance())
                 .addDots(template.getDots().toArray(new Dot[0]));
         TokenCodec codec = shared.tokenCodec;
         return new UserSession(

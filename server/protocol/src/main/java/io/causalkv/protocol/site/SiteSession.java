@@ -77,9 +77,11 @@ public final class SiteSession {
                 this::deliverLocalMessages);
     }
 
-    /** As {@link ContextCompactor#findCoveringFrontier}, but also while the log is stalled. */
+    /** As {@link ContextCompactor#findCoveringFrontier}, but with a stamp, and also while the log is stalled. */
     public @Nullable Context findCoveringFrontier(Context context, long minTimestamp) {
-        return environment.frontier().findCoveringFrontier(context, minTimestamp);
+        Context covering =
+                environment.frontier().findCoveringFrontier(stamper.replaceMissingStamps(context), minTimestamp);
+        return covering == null ? null : stampPast(covering);
     }
 
     /** Call before the node starts. */
