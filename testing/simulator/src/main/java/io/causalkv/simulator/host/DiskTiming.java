@@ -9,7 +9,8 @@ public final class DiskTiming {
     private long stalledUntilMicros;
     private long fullUntilMicros;
     private long slowUntilMicros;
-    private long slowLatencyMicros;
+    private long minSlowLatencyMicros;
+    private long maxSlowLatencyMicros;
 
     DiskTiming(Environment environment, long latencyMicros) {
         this.environment = environment;
@@ -27,8 +28,13 @@ public final class DiskTiming {
     }
 
     public void slowDownUntil(long endMicros, long maxLatencyMicros) {
+        slowDownUntil(endMicros, 1, maxLatencyMicros);
+    }
+
+    public void slowDownUntil(long endMicros, long minLatencyMicros, long maxLatencyMicros) {
         slowUntilMicros = Math.max(slowUntilMicros, endMicros);
-        slowLatencyMicros = maxLatencyMicros;
+        minSlowLatencyMicros = minLatencyMicros;
+        maxSlowLatencyMicros = maxLatencyMicros;
     }
 
     boolean isFull() {
@@ -38,8 +44,10 @@ public final class DiskTiming {
     /** Returns the duration of an operation that starts now. */
     long drawDurationMicros() {
         long nowMicros = environment.getNowMicros();
-        long maxMicros = nowMicros < slowUntilMicros ? slowLatencyMicros : latencyMicros;
+        boolean isSlow = nowMicros < slowUntilMicros;
         return Math.max(0, stalledUntilMicros - nowMicros)
-                + environment.random().drawBetween(1, maxMicros);
+                + environment
+                        .random()
+                        .drawBetween(isSlow ? minSlowLatencyMicros : 1, isSlow ? maxSlowLatencyMicros : latencyMicros);
     }
 }

@@ -19,6 +19,7 @@ public final class Network {
     private final long jitterMicros;
     private final IntFunction<Site> sitesById;
     private final List<LinkFault> activeFaults = new ArrayList<>();
+    private final List<LinkRate> activeRates = new ArrayList<>();
     private long bytesPerSecond;
 
     Network(Environment environment, long jitterMicros, IntFunction<Site> sitesById) {
@@ -30,6 +31,11 @@ public final class Network {
     public void addFault(LinkFault fault) {
         activeFaults.add(fault);
         environment.events().scheduleAt(fault.endMicros(), () -> activeFaults.remove(fault));
+    }
+
+    public void limitRate(LinkRate rate) {
+        activeRates.add(rate);
+        environment.events().scheduleAt(rate.endMicros(), () -> activeRates.remove(rate));
     }
 
     /** Limits each lane of each link between nodes. 0 means no limit. */
@@ -86,8 +92,10 @@ public final class Network {
             long arrivalMicros = Math.max(
                     departureMicros + delayMicros + environment.random().drawBetween(0, jitterMicros),
                     earliestArrivalByLane[lane.ordinal()]);
-            if (bytesPerSecond > 0 && message instanceof PeerMessage peerMessage) {
-                long durationMicros = Codecs.countBytes(peerMessage) * EventQueue.SECOND / bytesPerSecond;
+            long durationMicros = message instanceof PeerMessage peerMessage
+                    ? computeDurationMicros(peerMessage, lane, arrivalMicros)
+                    : 0;
+            if (durationMicros > 0) {
                 receptions.removeIf(
                         reception -> reception.endMicros < environment.getNowMicros() - MAX_RECEPTION_AGE_MICROS);
                 receptions.add(new Reception(lane, arrivalMicros, arrivalMicros + durationMicros));
@@ -96,6 +104,25 @@ public final class Network {
             earliestArrivalByLane[lane.ordinal()] = arrivalMicros;
             environment.events().scheduleAt(arrivalMicros, onArrival);
             return true;
+        }
+
+        private long computeDurationMicros(PeerMessage message, Lane lane, long startMicros) {
+            long durationMicros = bytesPerSecond == 0 ? 0 : computeTransmissionMicros(message, bytesPerSecond);
+            for (int index = 0; index < activeRates.size() && lane != Lane.FRONTIER; index++) {
+                LinkRate rate = activeRates.get(index);
+                if (rate.affectsLink().test(sender, receiver)) {
+                    durationMicros = Math.max(
+                            durationMicros,
+                            Math.min(
+                                    computeTransmissionMicros(message, rate.bytesPerSecond()),
+                                    rate.endMicros() - startMicros));
+                }
+            }
+            return durationMicros;
+        }
+
+        private static long computeTransmissionMicros(PeerMessage message, long bytesPerSecond) {
+            return Codecs.countBytes(message) * EventQueue.SECOND / bytesPerSecond;
         }
 
         /** See {@link io.causalkv.protocol.host.PeerNetwork#hasSlowInboundMessage}. The sender learns of it after the link's delay. */

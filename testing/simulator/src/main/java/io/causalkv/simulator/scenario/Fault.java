@@ -25,7 +25,7 @@ public record Fault(Action action, Scope target, long startMicros, long duration
     }
 
     /** What a fault does. */
-    public sealed interface Action permits NodeAction, SlowDisk, ClockSkew, LinkAction {}
+    public sealed interface Action permits NodeAction, SlowDisk, BandwidthLimit, ClockSkew, LinkAction {}
 
     /** The actions that have no parameter. */
     public enum NodeAction implements Action {
@@ -54,7 +54,15 @@ public record Fault(Action action, Scope target, long startMicros, long duration
         DISK_FULL
     }
 
-    public record SlowDisk(long maxLatencyMicros) implements Action {}
+    /** Gives each disk operation a uniformly distributed latency. */
+    public record SlowDisk(long minLatencyMicros, long maxLatencyMicros) implements Action {
+        public SlowDisk(long maxLatencyMicros) {
+            this(1, maxLatencyMicros);
+        }
+    }
+
+    /** Limits each link between the target's nodes and all others. See {@link io.causalkv.simulator.host.LinkRate}. */
+    public record BandwidthLimit(Direction direction, long bytesPerSecond) implements Action {}
 
     public record ClockSkew(long skewMicros) implements Action {}
 

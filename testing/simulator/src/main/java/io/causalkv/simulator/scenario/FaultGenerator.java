@@ -242,6 +242,7 @@ final class FaultGenerator {
             case OVERLAPPING_OUTAGE -> outages.drawOverlappingOutage();
             case INTERRUPTED_SURVIVORS -> outages.drawSurvivorInterruptions();
             case PARTIAL_PARTITION -> outages.drawPartialPartition();
+            case SLOW_NODES -> outages.drawSlowNodes();
             case AGED_CLUSTER -> outages.drawAgedClusterFaults();
             case LARGE_CLUSTER -> outages.drawLargeClusterOutage();
         };

@@ -6,6 +6,7 @@ import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.simulator.host.Endpoint;
 import io.causalkv.simulator.host.LinkFault;
+import io.causalkv.simulator.host.LinkRate;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.oracle.FaultHistory;
@@ -117,9 +118,19 @@ public final class FaultInjector implements FaultHistory {
                 environment.counters().incrementSum("fault", action);
                 nodes.forEach(node -> applyNodeAction(action, node, endMicros));
             }
-            case Fault.SlowDisk(long maxLatencyMicros) -> {
+            case Fault.SlowDisk(long minLatencyMicros, long maxLatencyMicros) -> {
                 environment.counters().incrementSum("fault.slow_disk");
-                nodes.forEach(node -> node.getDiskTiming().slowDownUntil(endMicros, maxLatencyMicros));
+                nodes.forEach(
+                        node -> node.getDiskTiming().slowDownUntil(endMicros, minLatencyMicros, maxLatencyMicros));
+            }
+            case Fault.BandwidthLimit(Fault.Direction direction, long bytesPerSecond) -> {
+                environment.counters().incrementSum("fault.bandwidth_limit");
+                var links = Fault.LinkAction.delayMessages(fault.target().invertScope(), direction, 0);
+                cluster.getNetwork()
+                        .limitRate(new LinkRate(
+                                (sender, receiver) -> affectsLink(fault.target(), links, sender, receiver),
+                                bytesPerSecond,
+                                endMicros));
             }
             case Fault.ClockSkew(long skewMicros) -> {
                 environment.counters().incrementSum("fault.clock_skew");

@@ -207,6 +207,35 @@ final class OutageGenerator {
         return faults;
     }
 
+    /** The oracle counts a slow node as down, so it may cause no refusal that a dead one would not. */
+    List<Fault> drawSlowNodes() {
+        long durationMicros = 20 * SECOND;
+        List<Node> nodes = random.drawSample(map.getNodes(), 2);
+        List<Fault> faults = new ArrayList<>();
+        faults.add(new Fault(drawSlowdown(), Scope.ofNodes(nodes.getFirst().id()), firstStartMicros, durationMicros));
+        boolean hasSecondNode = random.nextBoolean();
+        if (hasSecondNode) {
+            faults.add(new Fault(
+                    random.drawOne(NodeAction.POWER_LOSS, drawSlowdown()),
+                    Scope.ofNodes(nodes.getLast().id()),
+                    firstStartMicros,
+                    durationMicros));
+        }
+        long rebootMicros = firstStartMicros + random.drawBetween(5 * SECOND, 8 * SECOND);
+        for (List<Site> group : random.drawSample(groups, random.nextInt(hasSecondNode ? 2 : 3))) {
+            faults.add(new Fault(
+                    NodeAction.POWER_LOSS, Scope.ofSites(group), rebootMicros, random.drawBetween(SECOND, 7 * SECOND)));
+        }
+        return faults;
+    }
+
+    private Fault.Action drawSlowdown() {
+        long latencyMicros = random.drawOne(100, 300, 600, 900, 1500) * MILLISECOND;
+        return random.drawOne(
+                new Fault.SlowDisk(random.drawOne(1L, latencyMicros), latencyMicros),
+                new Fault.BandwidthLimit(random.drawOne(Direction.values()), random.drawOne(500, 2000, 4000, 8000)));
+    }
+
     /** Returns the nodes of a site without its clients. */
     private Scope selectNodes(int siteId) {
         return Scope.ofNodes(map.getNodes().stream()

@@ -32,6 +32,8 @@ public enum ScenarioKind {
     INTERRUPTED_SURVIVORS(5),
     /** Links between nodes fail, in one direction or both. */
     PARTIAL_PARTITION(5),
+    /** One or two nodes have a slow disk or little bandwidth, while another may be dead and groups reboot. */
+    SLOW_NODES(0),
     /** Missing volumes, remounts, wipes, forced removals, and restarts of all nodes with wrong clocks, in sequence. */
     VOLUME_FAULTS(0),
     /** The reference deployment with many nodes per site: some are down throughout, and both large groups fail. */
@@ -82,6 +84,7 @@ public enum ScenarioKind {
                     OVERLAPPING_OUTAGE,
                     INTERRUPTED_SURVIVORS,
                     PARTIAL_PARTITION,
+                    SLOW_NODES,
                     LARGE_CLUSTER,
                     AGED_CLUSTER -> true;
         };
