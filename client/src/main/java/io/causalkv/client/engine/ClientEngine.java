@@ -74,11 +74,6 @@ public final class ClientEngine {
         return dispatcher.findMap();
     }
 
-    /** Returns whether a {@link SessionState#setVersionTimeMapper mapped} version may be below its session's positions. */
-    public boolean allowsBackdating() {
-        return dispatcher.findMap() != null && dispatcher.allowsBackdating();
-    }
-
     /** Returns the estimate of cluster time in microseconds, or 0 if no node has reported it. */
     public long getClusterTimeMicros() {
         return dispatcher.view.getClusterTime(dispatcher.host.getMonotonicMicros());

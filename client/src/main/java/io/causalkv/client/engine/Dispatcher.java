@@ -83,10 +83,6 @@ final class Dispatcher {
         return Objects.requireNonNull(map);
     }
 
-    boolean allowsBackdating() {
-        return getMap().getProperties().featureLevel() >= Request.Write.BACKDATING_FEATURE_LEVEL;
-    }
-
     /** Returns null until the engine has a map. */
     @Nullable
     SiteSelector findSelector() {

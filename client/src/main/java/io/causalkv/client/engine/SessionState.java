@@ -60,8 +60,7 @@ public final class SessionState {
      * its own client was last connected. Call it on the engine's thread.
      *
      * @param mapper maps cluster time to a timestamp above every version of the written keys in the session's causal past.
-     *     Below {@link Request.Write#BACKDATING_FEATURE_LEVEL}, the timestamp is raised above the whole past. Null restores
-     *     the default
+     *     Null restores the default
      */
     public void setVersionTimeMapper(@Nullable LongUnaryOperator mapper) {
         versionTimeMapper = mapper;
@@ -73,9 +72,9 @@ public final class SessionState {
     }
 
     /** Returns the timestamp of a version that is assigned at the cluster time {@code nowMicros}. */
-    long computeVersionTime(long nowMicros, Context sent, boolean allowsBackdating) {
+    long computeVersionTime(long nowMicros, Context sent) {
         long timeMicros = versionTimeMapper == null ? nowMicros : versionTimeMapper.applyAsLong(nowMicros);
-        long floor = versionTimeMapper != null && allowsBackdating ? 0 : sent.getMaxPosition();
+        long floor = versionTimeMapper != null ? 0 : sent.getMaxPosition();
         return Math.max(timeMicros, Math.max(floor, versionFloor) + 1);
     }
 

@@ -97,8 +97,7 @@ final class WriteOperation extends Operation {
     Request createRequest(long id, boolean lastResort, long nowMicros) {
         if (version == null || !(isImport || isIndeterminate())) {
             context = session.getContext();
-            long timeMicros = session.computeVersionTime(
-                    dispatcher.view.getClusterTime(nowMicros), context, dispatcher.allowsBackdating());
+            long timeMicros = session.computeVersionTime(dispatcher.view.getClusterTime(nowMicros), context);
             version = new Version(timeMicros, dispatcher.host.getRandom().nextLong());
         }
         dispatcher.recordValueSize(key.getLocator(), getValueSize());

@@ -14,7 +14,6 @@ import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.NodeSet;
-import io.causalkv.core.map.ClusterProperties;
 import io.causalkv.core.wire.Request;
 import java.util.List;
 import java.util.Objects;
@@ -47,18 +46,6 @@ class WriteTest extends EngineFixture {
         assertThat(cluster.listRequests(Request.Write.class))
                 .isNotEmpty()
                 .allMatch(write -> write.backdated() && write.version().timestamp() == mappedTime);
-    }
-
-    @Test
-    void raisesAMappedVersionAboveTheContextAtFeatureLevel2() {
-        cluster.map = cluster.map.withProperties(ClusterProperties.INITIAL.withFeatureLevel(2));
-        restartEngine(CONFIG);
-        long pastTime = cluster.getClusterTime() - 1000;
-        session.mergeState(new SessionState(Context.of(0, pastTime), 0));
-        session.setVersionTimeMapper(nowMicros -> pastTime - 1000);
-
-        assertThat(runPut().getResult().timestamp()).isEqualTo(pastTime + 1);
-        assertThat(cluster.listRequests(Request.Write.class)).noneMatch(Request.Write::backdated);
     }
 
     @Test

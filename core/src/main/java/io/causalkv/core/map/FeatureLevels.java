@@ -1,14 +1,14 @@
 package io.causalkv.core.map;
 
 /**
- * The inclusive range of feature levels that a release supports. A level is a set of peer messages and stored formats;
- * level 1 is that of release 0.1.0.
+ * The inclusive range of feature levels that a release supports. A level is a set of peer messages and stored formats.
+ * The stored formats of the levels below {@code min} are still read.
  *
  * <p>A release that adds a message or a format raises {@code max}, and uses the addition only when {@link
  * ClusterProperties#featureLevel()} has reached that level. Its nodes can therefore replace older ones one at a time.
  */
 public record FeatureLevels(int min, int max) {
-    public static final FeatureLevels SUPPORTED = new FeatureLevels(2, 5);
+    public static final FeatureLevels SUPPORTED = new FeatureLevels(4, 5);
 
     /** Returns whether every node of {@code map} understands the messages and stored formats of level 5. */
     public static boolean hasLevel5(ClusterMap map) {

@@ -15,6 +15,7 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.ClusterProperties;
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
@@ -91,7 +92,13 @@ public final class ClusterMapCodec {
                         readList(input, ClusterMapCodec::readShard),
                         readList(input, ClusterMapCodec::readRing))
                 .withProperties(ClusterProperties.DEFAULT);
-        return formatVersion == BASE_FORMAT_VERSION ? map : readSections(input, map);
+        return raiseToSupportedLevel(formatVersion == BASE_FORMAT_VERSION ? map : readSections(input, map));
+    }
+
+    /** Every node that can connect to this release understands its lowest level, whichever level the map states. */
+    private static ClusterMap raiseToSupportedLevel(ClusterMap map) {
+        int featureLevel = Math.max(map.getProperties().featureLevel(), FeatureLevels.SUPPORTED.min());
+        return map.withProperties(map.getProperties().withFeatureLevel(featureLevel));
     }
 
     private static ClusterMap readSections(ByteBuf input, ClusterMap base) {

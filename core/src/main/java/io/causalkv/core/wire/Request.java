@@ -111,8 +111,6 @@ public sealed interface Request {
      */
     record Write(long id, Key key, byte @Nullable [] value, Version version, Context context, boolean backdated)
             implements WithContext {
-        /** From this feature level, every node accepts {@code backdated}. */
-        public static final int BACKDATING_FEATURE_LEVEL = 3;
 
         public Write(long id, Key key, byte @Nullable [] value, Version version, Context context) {
             this(id, key, value, version, context, false);

@@ -39,6 +39,15 @@ class WireVersionTest {
     }
 
     @Test
+    void raisesTheLevelOfAnOlderMapTo4() {
+        for (String hex : List.of("01" + BASE_FIELDS_HEX, "02" + BASE_FIELDS_HEX + "010103" + "00")) {
+            ClusterMap map = ClusterMapCodec.fromBytes(ByteBufUtil.decodeHexDump(hex));
+
+            assertThat(map.getProperties().featureLevel()).isEqualTo(4);
+        }
+    }
+
+    @Test
     void skipsUnknownMapSections() {
         ClusterMap map = ClusterMapCodec.fromBytes(
                 ByteBufUtil.decodeHexDump("02" + BASE_FIELDS_HEX + "7f02abcd" + "010105" + "00"));

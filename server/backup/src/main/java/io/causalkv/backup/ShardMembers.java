@@ -48,13 +48,11 @@ public final class ShardMembers implements Closeable {
         return extentsByShardId;
     }
 
-    /** Returns the intact ranges of the shards' rolled-back replicas, or none if a node may be too old to report them. */
+    /** Returns the intact ranges of the shards' rolled-back replicas. */
     List<IntactRanges> fetchIntactRanges(List<Integer> shardIds) throws IOException {
         var intactRanges = new ArrayList<IntactRanges>();
-        if (map.getProperties().featureLevel() >= IntactRanges.FEATURE_LEVEL) {
-            for (AdminClient client : connectToMembers(shardIds)) {
-                intactRanges.addAll(client.fetchIntactRanges());
-            }
+        for (AdminClient client : connectToMembers(shardIds)) {
+            intactRanges.addAll(client.fetchIntactRanges());
         }
         intactRanges.removeIf(intact -> !shardIds.contains(intact.shardId()));
         return intactRanges;

@@ -121,6 +121,9 @@ class MapRulesTest {
             assertThat(sendHelloWithLevels(cluster, 1, 1))
                     .asString()
                     .contains("UNSUPPORTED_VERSION", "supports feature level 1");
+            assertThat(sendHelloWithLevels(cluster, 2, 2))
+                    .asString()
+                    .contains("UNSUPPORTED_VERSION", "supports feature level 2", "upgrade steps");
             assertThat(sendHelloWithLevels(cluster, 6, 7))
                     .asString()
                     .contains("UNSUPPORTED_VERSION", "supports feature levels 6 to 7");

@@ -86,7 +86,6 @@ public final class AdminClient implements Closeable {
                 input -> Fields.readList(input, LossExtent::readExtent));
     }
 
-    /** The cluster must be at {@link IntactRanges#FEATURE_LEVEL}. */
     public List<IntactRanges> fetchIntactRanges() throws IOException {
         return Fields.decodeFully(
                 Unpooled.wrappedBuffer(executeCommand(LossCommand.INTACT_RANGES_NAME, new byte[0])),

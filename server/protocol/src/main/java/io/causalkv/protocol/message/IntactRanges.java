@@ -8,10 +8,9 @@ import io.netty.buffer.ByteBuf;
 /**
  * What a replica still has after its disk was taken for an old copy, even if it has {@link MissingRows} there since: every write
  * to {@code ranges} with a timestamp up to {@code purgeHorizon}, unless a newer write or a purged delete has superseded it.
- * Only checkpoints have this record, from {@link #FEATURE_LEVEL}.
+ * Only checkpoints have this record.
  */
 public record IntactRanges(int shardId, LocatorRanges ranges, long purgeHorizon) implements LogRecord {
-    public static final int FEATURE_LEVEL = 4;
 
     public static IntactRanges createEmpty(int shardId) {
         return new IntactRanges(shardId, LocatorRanges.EMPTY, 0);

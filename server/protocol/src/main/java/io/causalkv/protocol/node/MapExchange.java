@@ -50,9 +50,6 @@ public final class MapExchange {
     public boolean stagePendingMap() {
         ClusterMap map = pendingMap;
         if (map != null) {
-            if (node.state().isMapLogged()) {
-                map = DeadNodeList.restoreEntry(node, map);
-            }
             MapCompatibility.checkSuccession(node.id(), node.getMap(), map);
             pendingMap = null;
             node.commits().stageRecord(new PeerMessage.MapUpdate(map));

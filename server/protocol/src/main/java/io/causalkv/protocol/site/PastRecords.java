@@ -19,8 +19,6 @@ import java.util.TreeMap;
  * which may be an image of the whole machine.
  */
 final class PastRecords {
-    /** At a lower level, each upgraded node would count as rebooted. */
-    private static final int IMAGE_FEATURE_LEVEL = 3;
 
     /** A call of {@link #savePast} or {@link #savePartialPast} that has not ended. */
     private static final class Save {
@@ -168,8 +166,7 @@ final class PastRecords {
         return unverifiedMicros > 0
                 && logged != null
                 && logged.past().getTimestamp()
-                        < unverifiedMicros + node.config().maxClockAheadMicros()
-                && node.getMap().getProperties().featureLevel() >= IMAGE_FEATURE_LEVEL;
+                        < unverifiedMicros + node.config().maxClockAheadMicros();
     }
 
     private void mirrorPast(Registrars registrars, Context past, Runnable onSaved) {

@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * <p>While only the past is missing, the registrar grants leases for reads, under {@link #findLostPastBound}.
  */
 final class RegistrarRecovery {
-    private static final int READ_LEASE_FEATURE_LEVEL = 3;
 
     /** Every read under a bound carries its dots. */
     private static final int MAX_BOUND_DOTS = 1024;
@@ -100,10 +99,7 @@ final class RegistrarRecovery {
 
     /** Returns whether the registrar should vote without the past, because the recovery may last as long as an outage. */
     boolean canGrantReadLeases() {
-        return node.getMap().getProperties().featureLevel() >= READ_LEASE_FEATURE_LEVEL
-                && lacksOnlyPast()
-                && cappedOrigins != null
-                && !isWithinNormalDuration();
+        return lacksOnlyPast() && cappedOrigins != null && !isWithinNormalDuration();
     }
 
     /**
