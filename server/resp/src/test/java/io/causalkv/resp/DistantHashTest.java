@@ -66,6 +66,36 @@ class DistantHashTest {
         }
     }
 
+    /** The pipeline exceeds what the node reads ahead. A write without dependencies is visible as soon as it arrives. */
+    @Test
+    void deletesAHashThatAnotherClientWritesBehindABacklog() throws Exception {
+        try (var cluster = LocalCluster.startTemporary(TestClusters.createOptions());
+                var writer = new RawClient(TestClusters.getPort(cluster, "a"));
+                var client = new RawClient(TestClusters.getPort(cluster, "d"))) {
+            String key = TestClusters.findKeyWithoutReplicaAt(cluster.getMap(), "d");
+            setField(client, key, "field", "initial");
+            client.runLine("SESSION RESET");
+            var writes = new FutureTask<>(() -> {
+                while (!finished) {
+                    writer.runLine("SESSION RUN  4 HSET " + key + " field other");
+                }
+                return true;
+            });
+            Thread.startVirtualThread(writes);
+
+            client.sendInBackground("DEL %1$s\r\nHSET %1$s field %2$s\r\n".formatted(key, "x".repeat(1000)).repeat(10_000));
+
+            try {
+                for (int index = 0; index < 20; index++) {
+                    assertThat(client.readReply()).as("reply %d", index).isEqualTo(":1");
+                }
+            } finally {
+                finished = true;
+            }
+            writes.get();
+        }
+    }
+
     private static void setField(RawClient client, String key, String field, String value) throws Exception {
         TestClusters.waitUntil(
                 () -> client.runCommand("HSET", key, field, value).startsWith(":"));

@@ -8,6 +8,8 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -60,6 +62,16 @@ final class RawClient implements AutoCloseable {
 
     void sendText(String text) throws IOException {
         socket.getOutputStream().write(text.getBytes(StandardCharsets.ISO_8859_1));
+    }
+
+    /** Sends on another thread, so that the caller can read replies meanwhile. */
+    Future<Void> sendInBackground(String text) {
+        var sender = new FutureTask<Void>(() -> {
+            sendText(text);
+            return null;
+        });
+        Thread.startVirtualThread(sender);
+        return sender;
     }
 
     void shutdownOutput() throws IOException {

@@ -1,0 +1,32 @@
+# Dating a Redis write at the last proof of presence
+
+## Problem
+
+A Redis client that gives up closes its connection and writes the key elsewhere. The abandoned command may still wait in a socket, and must not win.
+At 448517e1 the node guessed from its own pauses whether a client had left. Each of about twenty fixes added a threshold, and the last ones each caused the next bug.
+Five were open ([1](bugs/write_abandoned_within_kernel_tick.md), [2](bugs/later_pause_hides_brief_pause.md), [3](bugs/backlog_fails_del_of_changed_hash.md),
+[4](bugs/brief_pause_stalls_open_pipeline.md), [5](bugs/two_pauses_stall_uncontended_pipeline.md)). A node that was paused for 400 of every 500 ms also refused 80% of the
+single `SET`s on open connections, with a median of 8.4 s.
+
+## The rule
+
+The contact time is the latest time at which the client provably had not closed (`ClientPresence` lists the proofs). It is the write's version, so the write loses to any later one,
+even one in flight. No proof depends on pauses, so the pause detector, the table of delayed writes and the wait for the frontier are deleted.
+The entries in bugs/ that name those, or former methods of `ClientPresenceTest`, describe the earlier design.
+
+| option | result |
+| --- | --- |
+| detect pauses (448517e1) | The bugs above |
+| the kernel's receive times alone | A client sent 500 KB and closed. 434 KB were dated over 100 ms after the close, because the window had been full |
+| refuse only if the connection has ended | The same backlog hides the end |
+| use the present time if the key is unchanged | A later write that is still in flight loses |
+| **the contact time** | Chosen. The five cases and the repeated pauses pass |
+
+The first form took the node's own record of a full send buffer as proof that the client has unread replies, and would therefore close with a reset.
+That record can predate a pause in which the client read them all. By reading, this would date an abandoned pipeline at the present, so the node now asks the kernel.
+
+## What remains
+
+- A command that a proxy [delivers late](bugs/delayed_write_overwrites_later_write.md) is a new command.
+- The proofs assume Linux's defaults: a receive window of at least 32 KiB, a send buffer of at most 5 MiB, and a client within a round trip of 250 ms.
+- The half-closed write of a client that is still there is refused if another connection wrote the key in the preceding 20 ms, since the kernel's receive time is no more exact.
