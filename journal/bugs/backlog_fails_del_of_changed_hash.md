@@ -1,4 +1,4 @@
-# Behind a backlog, a DEL fails if it finds a field that was written since the last reply (open)
+# Behind a backlog, a DEL fails if it finds a field that was written since the last reply
 
 - **Found by:** the author of the fix for [backlog_fails_contended_pipeline](backlog_fails_contended_pipeline.md) (a model), on node processes. It is the remainder of that bug.
 - **Trigger:** The same pipeline in a connection's own session, whose scans return a write without dependencies on arrival. By reading, also a `DEL` of so many keys that the frontier passes the last reply.
@@ -6,4 +6,5 @@
 - **Tried:** Scanning only up to the frontier while there is a backlog. One of three runs still had a failure, probably of the first `DEL`, which starts before the backlog is known.
   It does not help a long `DEL`, and changes which concurrent fields survive, so it was not kept.
 - **Considered:** Dating the `DEL` at the last reply anyway would return 1 for a field that survives. Sending the reply's first byte early leaves no way to report a failed write.
-- **Test:** `testing/known-bugs/run backlog_fails_del_of_changed_hash`, which is expected to fail.
+- **Fix:** [The contact time](../redis-contact-time.md) replaced the detection of pauses. The rest of this entry describes commit 448517e1.
+- **Test:** `DistantHashTest.deletesAHashThatAnotherClientWritesBehindABacklog`.

@@ -1,9 +1,10 @@
-# A Redis write that the network delays overwrites a later one (open: no fix is possible)
+# A Redis write that the network delays overwrites a later one (no violation)
 
 - **Found by:** the author of the earlier fix (a model), from reading, and then shown on real processes.
 - **Symptom:** A proxy held a `SET` for 8 s. Its client had given up and written the key again, and the old value won.
 - **Cause:** The node assigns the version when the command arrives, and the Redis protocol carries no time of sending.
-- **Test:** `testing/known-bugs/run delayed_write_overwrites_later_write`, which is expected to fail.
+- **Verdict:** It breaks no promise. A write without a reply is concurrent with all later ones. Behind the same proxy it overwrote 20 of 20 later writes in Redis 7.0 and in etcd 3.4.
+- **Test:** `DelayedWriteTest` asserts what is promised: the write takes effect at its delivery, in the same order at every site.
 
 ## Two executions that the cluster cannot tell apart
 

@@ -1,4 +1,4 @@
-# A Redis write that is abandoned at once wins after a pause too short to detect (open)
+# A Redis write that is abandoned at once wins after a pause too short to detect
 
 - **Found by:** the author of the fix for [abandoned_write_wins_after_brief_pause](abandoned_write_wins_after_brief_pause.md) (a model), on node processes.
 - **Symptom:** During a pause of 200 ms, a client sent a write, closed the socket after 2 ms, and wrote the key elsewhere. The abandoned write won.
@@ -12,8 +12,8 @@
   and one of 20 ms at two nodes lost 1 of 20 to abandoned commands of 500 KB.
   By reading, so can two half-closed writes that arrive within one timer tick at two nodes that are both paused for under 250 ms,
   or of which the first begins [a long pipeline](abandoned_pipeline_wins_after_brief_pause.md).
-- **Tests:** `ClientPresenceTest.checksTheKeyOfAWriteThatABriefPauseHasDelayed`, `checksNoKeyForAHalfClosedConnectionThatNoPauseHasDelayed`.
-  `testing/known-bugs/run write_abandoned_within_kernel_tick` shows the open part, and is expected to fail.
+- **Fix:** [The contact time](../redis-contact-time.md) replaced the detection of pauses. The rest of this entry describes commit 448517e1.
+- **Test:** `PausedNodeWriteTest.keepsALaterWriteThatFollowsAnAbandonedOneWithinAKernelTick`.
 
 ## Two executions that the cluster cannot tell apart
 

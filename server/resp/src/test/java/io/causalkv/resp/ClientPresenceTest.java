@@ -273,7 +273,8 @@ class ClientPresenceTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"14, 0, 0", "200, 0, 0", "3000, 0, 0", "180, 2, 300", "300, 2, 180", "1500, 40, 2000", "2000, 960, 1500"})
+    @CsvSource({"14, 0, 0", "200, 0, 0", "3000, 0, 0", "180, 2, 300", "300, 2, 180", "1500, 40, 2000", "2000, 960, 1500"
+    })
     void datesAnEndOfInputAtItsLastDataWhateverPausesFollow(int firstMillis, int runMillis, int secondMillis) {
         nowMillis += 12;
         long sendMillis = nowMillis;

@@ -39,8 +39,8 @@ class DelayedWriteTest {
 
             assertThat(directClient.runLine("GET delayed")).isEqualTo(expectedValue);
             for (String site : List.of("b", "c", "d")) {
-                TestClusters.waitUntil(() ->
-                        TestClusters.runUntilSuccess(CLUSTER.getPort(site), "GET delayed").equals(expectedValue));
+                TestClusters.waitUntil(() -> TestClusters.runUntilSuccess(CLUSTER.getPort(site), "GET delayed")
+                        .equals(expectedValue));
             }
             assertThat(directClient.runPipeline(List.of("GET delayed", "SET delayed final", "GET delayed")))
                     .containsExactly(expectedValue, "+OK", "final");

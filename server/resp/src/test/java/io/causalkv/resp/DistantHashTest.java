@@ -83,7 +83,9 @@ class DistantHashTest {
             });
             Thread.startVirtualThread(writes);
 
-            client.sendInBackground("DEL %1$s\r\nHSET %1$s field %2$s\r\n".formatted(key, "x".repeat(1000)).repeat(10_000));
+            client.sendInBackground("DEL %1$s\r\nHSET %1$s field %2$s\r\n"
+                    .formatted(key, "x".repeat(1000))
+                    .repeat(10_000));
 
             try {
                 for (int index = 0; index < 20; index++) {

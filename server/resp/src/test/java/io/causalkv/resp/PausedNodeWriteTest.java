@@ -33,7 +33,8 @@ class PausedNodeWriteTest {
 
     @BeforeAll
     static void startCluster() throws Exception {
-        cluster = LocalCluster.startTemporary(TestClusters.createThreeSiteOptions().setNodesPerSite(2));
+        cluster = LocalCluster.startTemporary(
+                TestClusters.createThreeSiteOptions().setNodesPerSite(2));
         pausedNode = TestClusters.listNodes(cluster, "a").getFirst();
         otherPort = TestClusters.listNodes(cluster, "a").getLast().respPort();
         shell = new ProcessBuilder("sh").start();
