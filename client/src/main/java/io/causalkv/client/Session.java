@@ -261,7 +261,8 @@ public final class Session {
         List<Mutation> copy = mutations.stream()
                 .map(mutation -> new Mutation(
                         Objects.requireNonNull(mutation.key(), "key"),
-                        mutation.value() == null ? null : mutation.value().clone()))
+                        mutation.value() == null ? null : mutation.value().clone(),
+                        mutation.expiration()))
                 .toList();
         return (engine, callback) -> engine.writeBatch(state, copy, callback);
     }

@@ -55,6 +55,8 @@ public enum ErrorCode {
     UNSUPPORTED_VERSION(42, false),
     /** The key's newest write may be lost. Its reads fail until it is rewritten or restored, or the loss is accepted. */
     DATA_LOST(45, false),
+    /** The request needs a feature level that the cluster has not reached; see {@code topology upgrade}. */
+    FEATURE_NOT_ENABLED(85, false),
     /** The client is closed. */
     CLOSED(43, false);
 

@@ -5,14 +5,34 @@ package io.causalkv.core;
  *
  * @param timestamp microseconds of cluster time, above every position in the writer's context
  * @param id a random number that breaks ties
+ * @param revision 0 for a plain write; orders the results of transactions that share a timestamp and an id
  */
-public record Version(long timestamp, long id) implements Comparable<Version> {
+public record Version(long timestamp, long id, long revision) implements Comparable<Version> {
+    public Version {
+        if (revision < 0) {
+            throw new IllegalArgumentException("revision=" + revision + " is negative");
+        }
+    }
+
+    /** Creates the version of a plain write. */
+    public Version(long timestamp, long id) {
+        this(timestamp, id, 0);
+    }
+
     @Override
     public int compareTo(Version other) {
-        return timestamp != other.timestamp ? Long.compare(timestamp, other.timestamp) : Long.compare(id, other.id);
+        if (timestamp != other.timestamp) {
+            return Long.compare(timestamp, other.timestamp);
+        }
+        return id != other.id ? Long.compare(id, other.id) : Long.compare(revision, other.revision);
     }
 
     public boolean isNewerThan(Version other) {
         return compareTo(other) > 0;
+    }
+
+    @Override
+    public String toString() {
+        return "Version[timestamp=" + timestamp + ", id=" + id + (revision == 0 ? "" : ", revision=" + revision) + "]";
     }
 }

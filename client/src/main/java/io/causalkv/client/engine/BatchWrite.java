@@ -188,8 +188,7 @@ final class BatchWrite implements PolledTask {
         var write = new WriteOperation(
                 dispatcher,
                 writer,
-                mutation.key(),
-                mutation.value(),
+                mutation,
                 Callback.of(
                         version -> recorder.accept(new WriteOutcome(mutation.key(), version, null)),
                         failure -> recorder.accept(new WriteOutcome(mutation.key(), null, failure))));

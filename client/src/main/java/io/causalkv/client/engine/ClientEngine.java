@@ -205,8 +205,14 @@ public final class ClientEngine {
 
     /** Writes {@code value}, which is not copied: a hedged attempt may still read it after the callback. */
     public void putValue(SessionState session, Key key, byte[] value, Callback<Version> callback) {
-        if (checkValue(value, callback) && checkSession(session, key, callback)) {
-            new WriteOperation(dispatcher, session, key, value, callback).startOperation();
+        applyMutation(session, new Mutation(key, value), callback);
+    }
+
+    /** Puts or deletes one key. See {@link #putValue}. */
+    public void applyMutation(SessionState session, Mutation mutation, Callback<Version> callback) {
+        if ((mutation.value() == null || checkValue(mutation.value(), callback))
+                && checkSession(session, mutation.key(), callback)) {
+            new WriteOperation(dispatcher, session, mutation, callback).startOperation();
         }
     }
 
@@ -241,9 +247,7 @@ public final class ClientEngine {
     }
 
     public void deleteValue(SessionState session, Key key, Callback<Version> callback) {
-        if (checkSession(session, key, callback)) {
-            new WriteOperation(dispatcher, session, key, null, callback).startOperation();
-        }
+        applyMutation(session, new Mutation(key, null), callback);
     }
 
     /**

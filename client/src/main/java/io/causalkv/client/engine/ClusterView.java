@@ -17,11 +17,19 @@ final class ClusterView {
     /** How long the live set must be unconfirmed before it is ignored. */
     private static final long EXPIRY_MICROS = 1_750_000;
 
+    /** Cluster time gains at most a microsecond on a client's monotonic clock in this many: its slew, and their drift. */
+    private static final long MICROS_PER_DRIFT_MICROSECOND = 1000;
+
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
     private final Map<Integer, Long> changeMicrosByNode = new HashMap<>();
     private boolean timeKnown;
     private long timeOffsetMicros;
+
+    /** An upper bound on the offset of cluster time at the monotonic time {@code timeSampleMicros}. */
+    private long maxTimeOffsetMicros;
+
+    private long timeSampleMicros;
     private @Nullable NodeSet liveNodes;
     private boolean expired;
     private long reportMicros = LONG_AGO;
@@ -41,6 +49,13 @@ final class ClusterView {
     /** Returns the estimate of cluster time at the monotonic time {@code nowMicros}, or 0 if there is none. */
     long getClusterTime(long nowMicros) {
         return timeKnown ? nowMicros + timeOffsetMicros : 0;
+    }
+
+    /** Returns an upper bound on cluster time. A time to live that counts from it does not end early. */
+    long getMaxClusterTime(long nowMicros) {
+        return timeKnown
+                ? nowMicros + maxTimeOffsetMicros + (nowMicros - timeSampleMicros) / MICROS_PER_DRIFT_MICROSECOND
+                : 0;
     }
 
     boolean isLive(int nodeId) {
@@ -83,6 +98,9 @@ final class ClusterView {
         long minOffset = state.timeMicros() - nowMicros;
         long maxOffset = state.timeMicros() - sentMicros;
         timeOffsetMicros = timeKnown ? Math.max(minOffset, Math.min(timeOffsetMicros, maxOffset)) : minOffset;
+        long previousBound = getMaxClusterTime(nowMicros) - nowMicros;
+        maxTimeOffsetMicros = timeKnown && previousBound >= minOffset ? Math.min(previousBound, maxOffset) : maxOffset;
+        timeSampleMicros = nowMicros;
         timeKnown = true;
     }
 

@@ -51,7 +51,7 @@ final class GetOperation extends Operation {
 
     private void reportResult(Reply.Value value) {
         session.applyRead(context, value.context(), value.inherited());
-        callback.handleSuccess(new ReadResult(key, value.version(), value.value()));
+        callback.handleSuccess(new ReadResult(key, value.version(), value.value(), value.expiry()));
     }
 
     @Override

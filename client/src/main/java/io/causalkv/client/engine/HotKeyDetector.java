@@ -62,7 +62,7 @@ final class HotKeyDetector {
         if (retained && slot.locator != locator) {
             return false;
         }
-        long versionId = version == null ? 0 : version.id();
+        long versionId = version == null ? 0 : version.id() + version.revision();
         if (!retained
                 || !reachesRate(
                         slot.readCount + MIN_READ_COUNT,

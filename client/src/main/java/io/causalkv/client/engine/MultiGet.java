@@ -156,7 +156,7 @@ final class MultiGet {
             long keyLocator = keys.get(index).getLocator();
             if (new ReadValidity(reply.context(), reply.validUntil(), originsKnownUntil[index], reply.cappedValidity())
                     .holdsUnder(united, locator -> locator == keyLocator)) {
-                results.add(new ReadResult(keys.get(index), reply.version(), reply.value()));
+                results.add(new ReadResult(keys.get(index), reply.version(), reply.value(), reply.expiry()));
             } else {
                 resultBytes -= reply.getValueSize();
                 invalidReplies[index] = reply;
@@ -260,14 +260,9 @@ final class MultiGet {
         private Reply.Value removeUnrelatedDots(Reply.Value reply) {
             return session.isStable() || reply.context().getDotCount() == 0
                     ? reply
-                    : new Reply.Value(
-                            reply.id(),
+                    : reply.withContexts(
                             reply.context().removeDotsIf(dot -> !dot.isShardDot() && dot.locator() != key.getLocator()),
-                            reply.version(),
-                            reply.value(),
-                            reply.validUntil(),
-                            null,
-                            reply.cappedValidity());
+                            null);
         }
 
         private void addResult(Reply.Value reply) {

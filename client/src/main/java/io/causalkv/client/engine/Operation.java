@@ -96,6 +96,12 @@ abstract class Operation {
         return false;
     }
 
+    /** Returns the name of the feature for which the operation needs feature level 5, or null. */
+    @Nullable
+    String findLevel5Feature() {
+        return null;
+    }
+
     /** Returns the context under which a read is sent. It is empty for any other operation. */
     Context getReadContext() {
         return Context.EMPTY;

@@ -2,6 +2,7 @@ package io.causalkv.client.engine;
 
 import io.causalkv.client.model.Failure;
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
 import java.util.List;
@@ -30,6 +31,11 @@ final class Router {
         Shard target = dispatcher.getMap().findShard(operation.key.getLocator());
         if (target == null) {
             StaleStatePolicy.handleUnknownHome(operation, nowMicros);
+            return;
+        }
+        String feature = operation.findLevel5Feature();
+        if (feature != null && !FeatureLevels.hasLevel5(dispatcher.getMap())) {
+            StaleStatePolicy.handleMissingFeature(operation, feature, nowMicros);
             return;
         }
         Binding route = operation.binding == null || operation.binding.isClosed()

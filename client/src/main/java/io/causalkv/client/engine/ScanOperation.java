@@ -51,7 +51,7 @@ final class ScanOperation extends Operation {
         var items = new ArrayList<ReadResult>(page.items().size());
         int byteCount = 0;
         for (Reply.Item item : page.items()) {
-            items.add(new ReadResult(key.withSortKey(item.sortKey()), item.version(), item.value()));
+            items.add(new ReadResult(key.withSortKey(item.sortKey()), item.version(), item.value(), item.expiry()));
             byteCount += item.value().length;
         }
         dispatcher.recordValueSize(key.getLocator(), byteCount);

@@ -4,6 +4,7 @@ import io.causalkv.client.model.Failure;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.FeatureLevels;
 
 /** Keeps an operation from failing permanently because the map or the time of the engine, or of one node, is old. */
 final class StaleStatePolicy {
@@ -18,6 +19,7 @@ final class StaleStatePolicy {
                 contradictsRefusal(map, operation.key, code) || operation.getSessionEpoch() > map.getEpoch()
                         ? ErrorCode.NOT_REPLICA
                         : code;
+            case FEATURE_NOT_ENABLED -> FeatureLevels.hasLevel5(map) ? ErrorCode.NOT_REPLICA : code;
             case TOKEN_FROM_FUTURE ->
                 dispatcher.confirmState(getStartMicros(operation, nowMicros), nowMicros) && isTimeUnique(dispatcher)
                         ? code
@@ -42,6 +44,20 @@ final class StaleStatePolicy {
                 "home '" + home + "' is not a site in the map of epoch " + epoch
                         + ", and the client could not get the current map");
         operation.setTimer(nowMicros + 1);
+    }
+
+    /** Fails the operation once the engine's map is known to be current. A node of an earlier release cannot decode it. */
+    static void handleMissingFeature(Operation operation, String feature, long nowMicros) {
+        Dispatcher dispatcher = operation.dispatcher;
+        String message = FeatureLevels.describeMissingLevel5(feature, dispatcher.getMap());
+        if (dispatcher.confirmState(getStartMicros(operation, nowMicros), nowMicros)) {
+            operation.failOperation(ErrorCode.FEATURE_NOT_ENABLED, message);
+        } else {
+            operation.lastFailure = new Failure(
+                    ErrorCode.NOT_REPLICA,
+                    "the client could not get the current map. By the map that it has, " + message);
+            operation.setTimer(nowMicros + 1);
+        }
     }
 
     /** Returns whether all nodes are live. Those that have restarted behind a partition may have a later cluster time. */

@@ -1,10 +1,12 @@
 package io.causalkv.client.engine;
 
+import io.causalkv.client.model.Expiration;
 import io.causalkv.client.model.Failure;
+import io.causalkv.client.model.Mutation;
 import io.causalkv.client.model.VersionedValue;
 import io.causalkv.core.ErrorCode;
-import io.causalkv.core.Key;
 import io.causalkv.core.Version;
+import io.causalkv.core.Versioned;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
@@ -17,7 +19,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts or deletes one key for a session. Once any attempt may have been stored, all later ones repeat its version and
+ * Puts or deletes one key for a session. Once any attempt may have been stored, all later ones repeat its version, expiry and
  * context, so the write takes effect at most once in the order of versions.
  */
 final class WriteOperation extends Operation {
@@ -29,24 +31,28 @@ final class WriteOperation extends Operation {
 
     private final SessionState session;
     private final byte @Nullable [] value;
+    private final Expiration expiration;
     private final Callback<Version> callback;
     private Context context = Context.EMPTY;
     private @Nullable Version version;
+    private long expiry = Versioned.NO_EXPIRY;
     private boolean isImport;
     private boolean mayBeStored;
 
-    WriteOperation(
-            Dispatcher dispatcher, SessionState session, Key key, byte @Nullable [] value, Callback<Version> callback) {
-        super(dispatcher, key);
+    WriteOperation(Dispatcher dispatcher, SessionState session, Mutation mutation, Callback<Version> callback) {
+        super(dispatcher, mutation.key());
         this.session = session;
-        this.value = value;
+        this.value = mutation.value();
+        this.expiration = mutation.expiration();
         this.callback = callback;
     }
 
     /** Returns a put outside any session, whose attempts all have the version of {@code item}. */
     static WriteOperation createImport(
             Dispatcher dispatcher, VersionedValue item, Context dependencies, Callback<Version> callback) {
-        var operation = new WriteOperation(dispatcher, new SessionState(), item.key(), item.value(), callback);
+        var operation =
+                new WriteOperation(dispatcher, new SessionState(), new Mutation(item.key(), item.value()), callback);
+        operation.expiry = item.expiry();
         operation.version = item.version();
         operation.context = dependencies;
         operation.isImport = true;
@@ -56,6 +62,12 @@ final class WriteOperation extends Operation {
     @Override
     boolean isWrite() {
         return true;
+    }
+
+    @Override
+    @Nullable
+    String findLevel5Feature() {
+        return expiration.equals(Expiration.NEVER) && expiry == Versioned.NO_EXPIRY ? null : "expiry";
     }
 
     @Override
@@ -99,10 +111,11 @@ final class WriteOperation extends Operation {
             context = session.getContext();
             long timeMicros = session.computeVersionTime(dispatcher.view.getClusterTime(nowMicros), context);
             version = new Version(timeMicros, dispatcher.host.getRandom().nextLong());
+            expiry = expiration.computeExpiry(dispatcher.view.getMaxClusterTime(nowMicros));
         }
         dispatcher.recordValueSize(key.getLocator(), getValueSize());
         return new Request.Write(
-                id, key, value, version, context, !isImport && version.timestamp() <= context.getMaxPosition());
+                id, key, value, version, context, !isImport && version.timestamp() <= context.getMaxPosition(), expiry);
     }
 
     @Override

@@ -9,4 +9,15 @@ import org.jspecify.annotations.Nullable;
  * @param value null for a delete
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record Mutation(Key key, byte @Nullable [] value) {}
+public record Mutation(Key key, byte @Nullable [] value, Expiration expiration) {
+    public Mutation {
+        if (!expiration.equals(Expiration.NEVER) && value == null) {
+            throw new IllegalArgumentException("the delete of key " + key + " has expiration=" + expiration);
+        }
+    }
+
+    /** Creates a delete, or a put that never expires. */
+    public Mutation(Key key, byte @Nullable [] value) {
+        this(key, value, Expiration.NEVER);
+    }
+}

@@ -2,17 +2,33 @@ package io.causalkv.client.model;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
+import io.causalkv.core.Versioned;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a read found under one key.
  *
  * @param version the version of the value or of the deletion; null if the replica has neither
- * @param value null if the key is absent or deleted
+ * @param value null if the key is absent, deleted or expired
+ * @param expiry that of {@code version} in microseconds of cluster time, or {@link Versioned#NO_EXPIRY}
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record ReadResult(Key key, @Nullable Version version, byte @Nullable [] value) {
+public record ReadResult(Key key, @Nullable Version version, byte @Nullable [] value, long expiry) {
+    public ReadResult(Key key, @Nullable Version version, byte @Nullable [] value) {
+        this(key, version, value, Versioned.NO_EXPIRY);
+    }
+
+    /** Returns the cluster time at which the value expires, or an empty result if it is permanent or absent. */
+    public Optional<Instant> getExpiryTime() {
+        return value == null || expiry == Versioned.NO_EXPIRY
+                ? Optional.empty()
+                : Optional.of(Instant.EPOCH.plus(expiry, ChronoUnit.MICROS));
+    }
+
     public boolean isFound() {
         return value != null;
     }

@@ -15,6 +15,12 @@ public record FeatureLevels(int min, int max) {
         return map.getProperties().featureLevel() >= 5;
     }
 
+    /** Returns the message of the refusal of {@code feature} under {@code map}, which is below level 5. */
+    public static String describeMissingLevel5(String feature, ClusterMap map) {
+        return feature + " needs feature level 5, and the cluster is at level "
+                + map.getProperties().featureLevel() + "; upgrade every node, then run 'causalkv topology upgrade'";
+    }
+
     public boolean contains(int featureLevel) {
         return min <= featureLevel && featureLevel <= max;
     }

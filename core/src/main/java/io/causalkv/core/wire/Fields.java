@@ -4,12 +4,15 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
+import io.causalkv.core.TaggedFields;
 import io.causalkv.core.Version;
+import io.causalkv.core.Versioned;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  * {@link IndexOutOfBoundsException} from the buffer; {@link #decodeFully} turns the second into the first.
  */
 public final class Fields {
+    // Optional fields precede a version, each after its tag. No timestamp that a node accepts starts with such a byte.
+    private static final byte EXPIRY_TAG = 0x70;
+    private static final byte REVISION_TAG = 0x71;
+
     private Fields() {}
 
     /** Runs {@code reader}, which must consume all of {@code input}. */
@@ -146,12 +153,53 @@ public final class Fields {
         return Key.fromEncoded(readBytes(input));
     }
 
+    /** Writes nothing for {@link Versioned#NO_EXPIRY}. A version must follow. */
+    public static void writeExpiry(ByteBuf output, long expiry) {
+        if (expiry != Versioned.NO_EXPIRY) {
+            output.writeByte(EXPIRY_TAG).writeLong(expiry);
+        }
+    }
+
+    /** Reads the optional expiry that precedes a version. */
+    public static long readExpiry(ByteBuf input) {
+        return skipTag(input, EXPIRY_TAG) ? input.readLong() : Versioned.NO_EXPIRY;
+    }
+
     public static void writeVersion(ByteBuf output, Version version) {
+        long firstByte = version.timestamp() >>> (Long.SIZE - Byte.SIZE);
+        if (version.revision() != 0 || firstByte == EXPIRY_TAG || firstByte == REVISION_TAG) {
+            output.writeByte(REVISION_TAG).writeLong(version.revision());
+        }
         output.writeLong(version.timestamp()).writeLong(version.id());
     }
 
     public static Version readVersion(ByteBuf input) {
-        return new Version(input.readLong(), input.readLong());
+        long revision = skipTag(input, REVISION_TAG) ? input.readLong() : 0;
+        return new Version(input.readLong(), input.readLong(), revision);
+    }
+
+    public static void writeTaggedFields(ByteBuf output, TaggedFields fields) {
+        writeVarLong(output, fields.valuesByTag().size());
+        fields.valuesByTag().forEach((tag, value) -> {
+            writeVarLong(output, tag);
+            writeVarLong(output, value);
+        });
+    }
+
+    public static TaggedFields readTaggedFields(ByteBuf input) {
+        var valuesByTag = new TreeMap<Integer, Long>();
+        for (int remainingCount = readCount(input); remainingCount > 0; remainingCount--) {
+            valuesByTag.put(readVarInt(input), readVarLong(input));
+        }
+        return new TaggedFields(valuesByTag);
+    }
+
+    private static boolean skipTag(ByteBuf input, byte tag) {
+        if (input.getByte(input.readerIndex()) != tag) {
+            return false;
+        }
+        input.skipBytes(1);
+        return true;
     }
 
     private static byte[] readArray(ByteBuf input, int length) {

@@ -2,6 +2,7 @@ package io.causalkv.core.wire;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Version;
+import io.causalkv.core.Versioned;
 import io.causalkv.core.context.CappedValidity;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.NodeSet;
@@ -52,6 +53,7 @@ public sealed interface Reply {
      * @param version null if the replica has no version of the key, not even a tombstone
      * @param value null if the key is absent or deleted
      * @param validUntil see {@link io.causalkv.core.context.ReadValidity}; 0 in the mode LATEST
+     * @param expiry that of {@code version}, even if it has expired; see {@link Versioned#expiry}
      * @param inherited for a stable read, the causal past of the result alone, without the request's context
      * @param cappedValidity extends {@code validUntil} while a stream of the shard has stopped
      */
@@ -62,10 +64,26 @@ public sealed interface Reply {
             byte @Nullable [] value,
             long validUntil,
             @Nullable Context inherited,
-            @Nullable CappedValidity cappedValidity)
+            @Nullable CappedValidity cappedValidity,
+            long expiry)
             implements Reply {
+        public Value(
+                long id,
+                Context context,
+                @Nullable Version version,
+                byte @Nullable [] value,
+                long validUntil,
+                @Nullable Context inherited,
+                @Nullable CappedValidity cappedValidity) {
+            this(id, context, version, value, validUntil, inherited, cappedValidity, Versioned.NO_EXPIRY);
+        }
+
         public Value(long id, Context context, @Nullable Version version, byte @Nullable [] value, long validUntil) {
             this(id, context, version, value, validUntil, null, null);
+        }
+
+        public Value withContexts(Context newContext, @Nullable Context newInherited) {
+            return new Value(id, newContext, version, value, validUntil, newInherited, cappedValidity, expiry);
         }
 
         public int getValueSize() {
@@ -99,7 +117,11 @@ public sealed interface Reply {
     }
 
     /** An element of a {@link Page}. */
-    record Item(byte[] sortKey, Version version, byte[] value) {}
+    record Item(byte[] sortKey, Version version, byte[] value, long expiry) {
+        public Item(byte[] sortKey, Version version, byte[] value) {
+            this(sortKey, version, value, Versioned.NO_EXPIRY);
+        }
+    }
 
     record Done(long id, Context context) implements Reply {}
 

@@ -20,6 +20,7 @@ import static io.causalkv.core.wire.Fields.writeVersion;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Version;
+import io.causalkv.core.Versioned;
 import io.causalkv.core.context.CappedValidity;
 import io.causalkv.core.context.Context;
 import io.netty.buffer.ByteBuf;
@@ -58,7 +59,7 @@ public final class ReplyCodec {
             Version version = value.version();
             output.writeBoolean(version != null);
             if (version != null) {
-                writeVersion(output, version);
+                writeVersionFields(output, version, value.expiry(), wireVersion);
             }
             writeNullableBytes(output, value.value());
             writeVarLong(output, value.validUntil());
@@ -66,9 +67,12 @@ public final class ReplyCodec {
         } else if (reply instanceof Reply.Done done) {
             writeContext(writeHeader(output, DONE, reply), done.context());
         } else if (reply instanceof Reply.Page page) {
-            writePage(writeHeader(output, PAGE, reply), page);
+            writePage(writeHeader(output, PAGE, reply), page, wireVersion);
         } else if (reply instanceof Reply.SnapshotPage snapshot) {
-            writePage(writeHeader(output, SNAPSHOT_PAGE, reply).writeLong(snapshot.snapshotId()), snapshot.page());
+            writePage(
+                    writeHeader(output, SNAPSHOT_PAGE, reply).writeLong(snapshot.snapshotId()),
+                    snapshot.page(),
+                    wireVersion);
         } else if (reply instanceof Reply.Failure failure) {
             writeString(
                     writeHeader(output, FAILURE, reply).writeByte(failure.code().getNumber()), failure.message());
@@ -162,7 +166,9 @@ public final class ReplyCodec {
 
     private static Reply.Value readValue(ByteBuf input, long id) {
         Context context = readContext(input);
-        Version version = input.readBoolean() ? readVersion(input) : null;
+        boolean hasVersion = input.readBoolean();
+        long expiry = hasVersion ? Fields.readExpiry(input) : Versioned.NO_EXPIRY;
+        Version version = hasVersion ? readVersion(input) : null;
         byte[] value = readNullableBytes(input);
         long validUntil = readVarLong(input);
         int flags = input.isReadable() ? input.readUnsignedByte() : 0;
@@ -173,9 +179,8 @@ public final class ReplyCodec {
                 value,
                 validUntil,
                 (flags & INHERITED_FLAG) == 0 ? null : readContext(input),
-                (flags & CAPPED_VALIDITY_FLAG) == 0
-                        ? null
-                        : new CappedValidity(readVarLong(input), readContext(input)));
+                (flags & CAPPED_VALIDITY_FLAG) == 0 ? null : new CappedValidity(readVarLong(input), readContext(input)),
+                expiry);
     }
 
     /** The field is last and has no marker. */
@@ -189,9 +194,9 @@ public final class ReplyCodec {
         return input.isReadable() ? readContext(input) : null;
     }
 
-    private static void writePage(ByteBuf output, Reply.Page page) {
+    private static void writePage(ByteBuf output, Reply.Page page, WireVersion wireVersion) {
         writeContext(output, page.context());
-        writeList(output, page.items(), ReplyCodec::writeItem);
+        writeList(output, page.items(), (buffer, item) -> writeItem(buffer, item, wireVersion));
         writeNullableBytes(output, page.nextSortKey());
         writeInherited(output, page.inherited());
     }
@@ -205,13 +210,24 @@ public final class ReplyCodec {
                 readInherited(input));
     }
 
-    private static void writeItem(ByteBuf output, Reply.Item item) {
+    private static void writeVersionFields(ByteBuf output, Version version, long expiry, WireVersion wireVersion) {
+        if (wireVersion == WireVersion.V2) {
+            writeVersion(output, new Version(version.timestamp(), version.id()));
+        } else {
+            Fields.writeExpiry(output, expiry);
+            writeVersion(output, version);
+        }
+    }
+
+    private static void writeItem(ByteBuf output, Reply.Item item, WireVersion wireVersion) {
         writeBytes(output, item.sortKey());
-        writeVersion(output, item.version());
+        writeVersionFields(output, item.version(), item.expiry(), wireVersion);
         writeBytes(output, item.value());
     }
 
     private static Reply.Item readItem(ByteBuf input) {
-        return new Reply.Item(readBytes(input), readVersion(input), readBytes(input));
+        byte[] sortKey = readBytes(input);
+        long expiry = Fields.readExpiry(input);
+        return new Reply.Item(sortKey, readVersion(input), readBytes(input), expiry);
     }
 }

@@ -3,6 +3,7 @@ package io.causalkv.core.wire;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Version;
+import io.causalkv.core.Versioned;
 import io.causalkv.core.context.Context;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -109,16 +110,22 @@ public sealed interface Request {
      * @param backdated whether {@code version} may be at or below a position of {@code context}. The sender has then
      *     verified that it exceeds every version of {@code key} in the session's causal past
      */
-    record Write(long id, Key key, byte @Nullable [] value, Version version, Context context, boolean backdated)
-            implements WithContext {
+    record Write(
+            long id, Key key, byte @Nullable [] value, Version version, Context context, boolean backdated, long expiry)
+            implements WithContext, Versioned {
 
         public Write(long id, Key key, byte @Nullable [] value, Version version, Context context) {
             this(id, key, value, version, context, false);
         }
 
+        /** Creates a write that never expires. */
+        public Write(long id, Key key, byte @Nullable [] value, Version version, Context context, boolean backdated) {
+            this(id, key, value, version, context, backdated, NO_EXPIRY);
+        }
+
         @Override
         public Request withContext(Context changed) {
-            return new Write(id, key, value, version, changed, backdated);
+            return new Write(id, key, value, version, changed, backdated, expiry);
         }
     }
 

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class RequestCodec {
     public static final int WIRE_VERSION = WireVersion.LATEST.getNumber();
 
+    /** A hello starts with this version, which every node accepts, and offers a higher one in its last field. */
+    private static final int BASE_WIRE_VERSION = WireVersion.V2.getNumber();
+
     private static final int HELLO = 1;
     private static final int PING = 2;
     private static final int FETCH_MAP = 3;
@@ -55,6 +58,7 @@ public final class RequestCodec {
         } else if (request instanceof Request.Write write) {
             writeKey(writeHeader(output, WRITE, request), write.key());
             writeNullableBytes(output, write.value());
+            Fields.writeExpiry(output, write.expiry());
             writeVersion(output, write.version());
             writeContext(output, write.context());
             if (write.backdated()) {
@@ -73,11 +77,16 @@ public final class RequestCodec {
         } else if (request instanceof Request.Compact compact) {
             writeContext(writeHeader(output, COMPACT, request), compact.context());
         } else if (request instanceof Request.Hello hello) {
-            writeHeader(output, HELLO, request).writeShort(hello.wireVersion()).writeInt(hello.clusterId());
+            writeHeader(output, HELLO, request)
+                    .writeShort(Math.min(hello.wireVersion(), BASE_WIRE_VERSION))
+                    .writeInt(hello.clusterId());
             writeString(output, hello.site());
             writeString(output, hello.user());
             writeString(output, hello.password());
             output.writeInt(hello.nodeId()).writeBoolean(hello.administrative());
+            if (hello.wireVersion() > BASE_WIRE_VERSION) {
+                output.writeShort(hello.wireVersion());
+            }
         } else if (request instanceof Request.Admin admin) {
             writeString(writeHeader(output, ADMIN, request), admin.command());
             writeBytes(output, admin.payload());
@@ -96,14 +105,7 @@ public final class RequestCodec {
         long id = input.readLong();
         return switch (type) {
             case GET -> readGet(input, id);
-            case WRITE ->
-                new Request.Write(
-                        id,
-                        readKey(input),
-                        readValue(input),
-                        readVersion(input),
-                        readClientContext(input),
-                        input.isReadable() && input.readBoolean());
+            case WRITE -> readWrite(input, id);
             case SCAN -> readScan(input, id);
             case COMPACT -> new Request.Compact(id, readClientContext(input));
             case HELLO -> readHello(input, id);
@@ -127,18 +129,18 @@ public final class RequestCodec {
 
     private static Request.Hello readHello(ByteBuf input, long id) {
         int wireVersion = WireVersion.fromNumber(input.readUnsignedShort()).getNumber();
-        var hello = new Request.Hello(
-                id,
-                wireVersion,
-                input.readInt(),
-                readString(input),
-                readString(input),
-                readString(input),
-                input.readInt(),
-                input.readBoolean());
-        // A later client can offer a higher version in trailing fields, and still connect to this release.
+        int clusterId = input.readInt();
+        String site = readString(input);
+        String user = readString(input);
+        String password = readString(input);
+        int nodeId = input.readInt();
+        boolean administrative = input.readBoolean();
+        if (input.isReadable(Short.BYTES)) {
+            wireVersion = Math.max(wireVersion, Math.min(input.readUnsignedShort(), WIRE_VERSION));
+        }
+        // A later client can add trailing fields, and still connect to this release.
         input.skipBytes(input.readableBytes());
-        return hello;
+        return new Request.Hello(id, wireVersion, clusterId, site, user, password, nodeId, administrative);
     }
 
     private static List<Long> readChunkHashes(ByteBuf input) {
@@ -162,6 +164,20 @@ public final class RequestCodec {
         Request.ReadMode mode = readEnum(input, READ_MODES);
         int flags = input.readByte();
         return new Request.Get(id, key, context, mode, (flags & LAST_RESORT_FLAG) != 0, (flags & STABLE_FLAG) != 0);
+    }
+
+    private static Request readWrite(ByteBuf input, long id) {
+        Key key = readKey(input);
+        byte[] value = readValue(input);
+        long expiry = Fields.readExpiry(input);
+        return new Request.Write(
+                id,
+                key,
+                value,
+                readVersion(input),
+                readClientContext(input),
+                input.isReadable() && input.readBoolean(),
+                expiry);
     }
 
     private static Request readScan(ByteBuf input, long id) {

@@ -10,9 +10,11 @@ import io.causalkv.core.InvalidInputException;
  * without knowing which, and only the encoder of replies needs the version of the connection.
  */
 public enum WireVersion {
-    V2(2);
+    V2(2),
+    /** Adds the revision and the expiry of a version. */
+    V3(3);
 
-    public static final WireVersion LATEST = V2;
+    public static final WireVersion LATEST = V3;
 
     private final int number;
 

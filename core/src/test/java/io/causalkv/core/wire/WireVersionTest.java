@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
+import io.causalkv.core.Version;
+import io.causalkv.core.Versioned;
+import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.ClusterProperties;
 import io.netty.buffer.ByteBuf;
@@ -57,13 +61,86 @@ class WireVersionTest {
 
     @Test
     void skipsUnknownHelloFields() {
-        var hello = new Request.Hello(0, WireVersion.V2.getNumber(), 7, "site", "", "", 4, true);
+        var hello = new Request.Hello(0, WireVersion.V3.getNumber(), 7, "site", "", "", 4, true);
         ByteBuf frame = Unpooled.buffer();
         RequestCodec.writeRequest(frame, hello);
 
         Request decoded = Fields.decodeFully(frame.writeShort(3), RequestCodec::readRequest);
 
         assertThat(decoded).isEqualTo(hello);
+    }
+
+    @Test
+    void offersVersion3AfterAHelloOfVersion2() {
+        String version2Hex = encodeToHex(new Request.Hello(0, 2, 7, "site", "", ""));
+
+        assertThat(encodeToHex(new Request.Hello(0, 3, 7, "site", "", ""))).isEqualTo(version2Hex + "0003");
+        assertThat(decodeRequest(version2Hex)).hasFieldOrPropertyWithValue("wireVersion", 2);
+        assertThat(decodeRequest(version2Hex + "0063"))
+                .hasFieldOrPropertyWithValue("wireVersion", RequestCodec.WIRE_VERSION);
+    }
+
+    @Test
+    void addsNoBytesToAPlainVersion() {
+        ByteBuf output = Unpooled.buffer();
+
+        Fields.writeExpiry(output, Versioned.NO_EXPIRY);
+        Fields.writeVersion(output, new Version(1, 2));
+
+        assertThat(ByteBufUtil.hexDump(output)).isEqualTo("0000000000000001" + "0000000000000002");
+    }
+
+    @Test
+    void decodesAWriteWhoseTimestampStartsWithAnyByte() {
+        for (long firstByte = 0; firstByte < 256; firstByte++) {
+            for (long expiry : new long[] {Versioned.NO_EXPIRY, 9}) {
+                for (long revision : new long[] {0, 5}) {
+                    var write = new Request.Write(
+                            1,
+                            Key.of("k", "p"),
+                            null,
+                            new Version(firstByte << 56, -1, revision),
+                            Context.EMPTY,
+                            true,
+                            expiry);
+
+                    assertThat(decodeRequest(encodeToHex(write))).isEqualTo(write);
+                }
+            }
+        }
+    }
+
+    @Test
+    void sendsRevisionsAndExpiriesOnlyInVersion3() {
+        List<Reply> extended = createReadReplies(new Version(1, 2, 3), 4);
+        List<Reply> plain = createReadReplies(new Version(1, 2), Versioned.NO_EXPIRY);
+
+        for (int index = 0; index < extended.size(); index++) {
+            ByteBuf frame = encodeFields(extended.get(index), WireVersion.V3).readerIndex(0);
+
+            assertThat(Fields.decodeFully(frame, ReplyCodec::readReply))
+                    .usingRecursiveComparison()
+                    .isEqualTo(extended.get(index));
+            assertThat(ByteBufUtil.hexDump(encodeFields(extended.get(index), WireVersion.V2)))
+                    .isEqualTo(ByteBufUtil.hexDump(encodeFields(plain.get(index), WireVersion.V3)));
+        }
+    }
+
+    private static List<Reply> createReadReplies(Version version, long expiry) {
+        byte[] bytes = {1};
+        return List.of(
+                new Reply.Value(1, Context.EMPTY, version, bytes, 0, null, null, expiry),
+                new Reply.Page(1, Context.EMPTY, List.of(new Reply.Item(bytes, version, bytes, expiry)), null));
+    }
+
+    private static String encodeToHex(Request request) {
+        ByteBuf frame = Unpooled.buffer();
+        RequestCodec.writeRequest(frame, request);
+        return ByteBufUtil.hexDump(frame);
+    }
+
+    private static Request decodeRequest(String hex) {
+        return Fields.decodeFully(Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump(hex)), RequestCodec::readRequest);
     }
 
     private static ByteBuf encodeFields(Reply reply, WireVersion wireVersion) {

@@ -3,7 +3,9 @@ package io.causalkv.backup.file;
 import io.causalkv.client.model.VersionedValue;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
+import io.causalkv.core.Versioned;
 import io.causalkv.core.wire.Fields;
+import io.causalkv.protocol.model.Row;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -17,14 +19,27 @@ import org.jspecify.annotations.Nullable;
  *
  * @param value null for a tombstone, which a finished backup does not contain
  */
-public record Item(Key key, Version version, byte @Nullable [] value) {
+public record Item(Key key, Version version, byte @Nullable [] value, long expiry) implements Versioned {
     /** By key, and the newest version of a key first. */
     static final Comparator<Item> ORDER =
             Comparator.comparing(Item::key).thenComparing(Item::version, Comparator.reverseOrder());
 
+    /** Creates an item that never expires. */
+    public Item(Key key, Version version, byte @Nullable [] value) {
+        this(key, version, value, NO_EXPIRY);
+    }
+
+    public static Item of(Row row) {
+        return new Item(row.key(), row.version(), row.value(), row.expiry());
+    }
+
+    public Item withVersion(Version newVersion) {
+        return new Item(key, newVersion, value, expiry);
+    }
+
     /** Returns the put of this item, which is no tombstone, at {@code newVersion}. */
     public VersionedValue toValue(Version newVersion) {
-        return new VersionedValue(key, newVersion, Objects.requireNonNull(value));
+        return new VersionedValue(key, newVersion, Objects.requireNonNull(value), expiry);
     }
 
     /** Returns the approximate size in memory. */
@@ -45,11 +60,14 @@ public record Item(Key key, Version version, byte @Nullable [] value) {
 
     private static void writeItem(ByteBuf output, Item item) {
         Fields.writeKey(output, item.key);
+        Fields.writeExpiry(output, item.expiry);
         Fields.writeVersion(output, item.version);
         Fields.writeNullableBytes(output, item.value);
     }
 
     private static Item readItem(ByteBuf input) {
-        return new Item(Fields.readKey(input), Fields.readVersion(input), Fields.readNullableBytes(input));
+        Key key = Fields.readKey(input);
+        long expiry = Fields.readExpiry(input);
+        return new Item(key, Fields.readVersion(input), Fields.readNullableBytes(input), expiry);
     }
 }

@@ -1,6 +1,7 @@
 package io.causalkv.server.admin;
 
 import io.causalkv.core.Version;
+import io.causalkv.core.wire.Fields;
 import io.netty.buffer.ByteBuf;
 
 /** As a {@link DumpEntry}, but with a hash that tells the key from the others of its {@link DigestRange}. */
@@ -17,15 +18,11 @@ public record ChangeEntry(long keyHash, Version version, boolean tombstone, int 
     }
 
     static void writeEntry(ByteBuf output, ChangeEntry entry) {
-        output.writeLong(entry.keyHash).writeLong(entry.version.timestamp()).writeLong(entry.version.id());
+        Fields.writeVersion(output.writeLong(entry.keyHash), entry.version);
         output.writeBoolean(entry.tombstone).writeInt(entry.valueChecksum);
     }
 
     static ChangeEntry readEntry(ByteBuf input) {
-        return new ChangeEntry(
-                input.readLong(),
-                new Version(input.readLong(), input.readLong()),
-                input.readBoolean(),
-                input.readInt());
+        return new ChangeEntry(input.readLong(), Fields.readVersion(input), input.readBoolean(), input.readInt());
     }
 }

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * replaces the old one in its digest without a read of the store. Not thread-safe.
  */
 final class ChangeTable {
-    /** The key's hash, the version's timestamp and id, and the value's checksum with the tombstone flag. */
-    private static final int WORDS_PER_ENTRY = 4;
+    /** The key's hash, the version's timestamp and id, the value's checksum with the tombstone flag, and the revision. */
+    private static final int WORDS_PER_ENTRY = 5;
 
     private static final int RANGE_OVERHEAD_BYTES = 128;
 
@@ -30,8 +30,10 @@ final class ChangeTable {
             int offset = index * WORDS_PER_ENTRY;
             long value = words[offset + 3];
             return new ChangeEntry(
-                    words[offset], new Version(words[offset + 1], words[offset + 2]), (value & 1) != 0, (int)
-                            (value >> 1));
+                    words[offset],
+                    new Version(words[offset + 1], words[offset + 2], words[offset + 4]),
+                    (value & 1) != 0,
+                    (int) (value >> 1));
         }
 
         void mergeEntry(ChangeEntry entry) {
@@ -55,6 +57,7 @@ final class ChangeTable {
             words[offset + 1] = entry.version().timestamp();
             words[offset + 2] = entry.version().id();
             words[offset + 3] = (long) entry.valueChecksum() << 1 | (entry.tombstone() ? 1 : 0);
+            words[offset + 4] = entry.version().revision();
         }
 
         private int findCeilingIndex(long keyHash) {

@@ -34,6 +34,7 @@ public record DumpEntry(Key key, Version version, boolean tombstone, boolean set
         long hash = mixHash(firstField, secondField);
         hash = mixHash(hash, version.timestamp());
         hash = mixHash(hash, version.id());
+        hash = version.revision() == 0 ? hash : mixHash(hash, version.revision());
         return mixHash(hash, valueChecksum);
     }
 

@@ -1,0 +1,74 @@
+package io.causalkv.client.model;
+
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.InvalidInputException;
+import io.causalkv.core.Versioned;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** When a written value expires: never, after a time to live, or at a given cluster time. Immutable. */
+public final class Expiration {
+    public static final Expiration NEVER = new Expiration(Versioned.NO_EXPIRY, false);
+
+    /** About 290,000 years, so that the sum with the cluster time fits 63 bits of microseconds. */
+    public static final Duration MAX_TIME_TO_LIVE = Duration.ofDays(106_000_000);
+
+    private final long micros;
+    private final boolean relative;
+
+    private Expiration(long micros, boolean relative) {
+        this.micros = micros;
+        this.relative = relative;
+    }
+
+    /**
+     * Returns an expiration {@code timeToLive} after the write is sent. It does not depend on the client's wall clock.
+     *
+     * @throws InvalidInputException unless {@code timeToLive} is positive and at most {@link #MAX_TIME_TO_LIVE}
+     */
+    public static Expiration ofTimeToLive(Duration timeToLive) {
+        return new Expiration(toMicros("time to live", timeToLive), true);
+    }
+
+    /**
+     * Returns an expiration at {@code clusterTime}, such as the {@link ReadResult#getExpiryTime} of another value.
+     *
+     * @throws InvalidInputException unless {@code clusterTime} is after 1970, by at most {@link #MAX_TIME_TO_LIVE}
+     */
+    public static Expiration ofTime(Instant clusterTime) {
+        return new Expiration(toMicros("expiry time since 1970", Duration.between(Instant.EPOCH, clusterTime)), false);
+    }
+
+    /** Returns the {@link Versioned#expiry} of a write that is sent at the cluster time {@code nowMicros}. */
+    public long computeExpiry(long nowMicros) {
+        return relative ? nowMicros + micros : micros;
+    }
+
+    private static long toMicros(String name, Duration duration) {
+        if (duration.isNegative() || duration.isZero() || duration.compareTo(MAX_TIME_TO_LIVE) > 0) {
+            throw new InvalidInputException(
+                    ErrorCode.INVALID_REQUEST,
+                    "the " + name + " is " + duration + "; it must be positive, and at most "
+                            + MAX_TIME_TO_LIVE.toDays() + " days");
+        }
+        return TimeUnit.MICROSECONDS.convert(duration.plusNanos(999));
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Expiration expiration && micros == expiration.micros && relative == expiration.relative;
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(micros, relative);
+    }
+
+    @Override
+    public String toString() {
+        return equals(NEVER) ? "never" : (relative ? "after " : "at ") + micros + " microseconds";
+    }
+}
