@@ -23,6 +23,7 @@ public final class BatchReader implements AutoCloseable {
     }
 
     private final Supplier<List<LiveFileMetaData>> liveFiles;
+    private final ManifestReader manifest;
     private final long cacheBytes;
     private final int maxOpenTables;
     /** Fair, so that neither a refresh nor a purge waits behind more than one batch. */
@@ -36,9 +37,11 @@ public final class BatchReader implements AutoCloseable {
     private volatile boolean available = true;
 
     /** The reader takes its resources at the first read. The database must have nothing in its memtable. */
-    public BatchReader(Supplier<List<LiveFileMetaData>> liveFiles, long cacheBytes, int maxOpenTables) {
+    public BatchReader(
+            Supplier<List<LiveFileMetaData>> liveFiles, ManifestReader manifest, long cacheBytes, int maxOpenTables) {
         this.maxOpenTables = maxOpenTables;
-        this.tables = new TableSet(liveFiles.get());
+        this.tables = new TableSet(liveFiles.get(), manifest);
+        this.manifest = manifest;
         this.liveFiles = liveFiles;
         this.cacheBytes = Math.max(cacheBytes, AsyncReader.MAX_READ_BYTES);
     }
@@ -53,7 +56,7 @@ public final class BatchReader implements AutoCloseable {
      * write. Reads continue while it lists the files.
      */
     public synchronized void refreshTables() {
-        var current = new TableSet(liveFiles.get());
+        var current = new TableSet(liveFiles.get(), manifest);
         List<String> deletedPaths = tables.listPathsMissingFrom(current);
         lock.lock();
         try {

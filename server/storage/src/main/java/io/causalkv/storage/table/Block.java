@@ -121,6 +121,10 @@ final class Block {
         return key;
     }
 
+    byte[] copyBytes() {
+        return memory.toArray(JAVA_BYTE);
+    }
+
     long getOffset() {
         return offset;
     }

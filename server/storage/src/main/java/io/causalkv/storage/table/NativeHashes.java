@@ -23,10 +23,15 @@ final class NativeHashes {
             "_ZN7rocksdb22ComputeBuiltinChecksumENS_12ChecksumTypeEPKcm",
             FunctionDescriptor.of(JAVA_INT, JAVA_BYTE, ADDRESS, JAVA_LONG));
 
+    /** {@code rocksdb::Hash2x64(const char*, size_t, uint64_t seed, uint64_t* high, uint64_t* low)}. */
+    private static final @Nullable MethodHandle WIDE_HASH = findFunction(
+            "_ZN7rocksdb8Hash2x64EPKcmmPmS2_",
+            FunctionDescriptor.ofVoid(ADDRESS, JAVA_LONG, JAVA_LONG, ADDRESS, ADDRESS));
+
     private NativeHashes() {}
 
     static boolean areAvailable() {
-        return HASH != null && CHECKSUM != null;
+        return HASH != null && CHECKSUM != null && WIDE_HASH != null;
     }
 
     static long computeFilterHash(byte[] key) {
@@ -35,6 +40,23 @@ final class NativeHashes {
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call rocksdb::Hash64", e);
         }
+    }
+
+    /** Returns the half of the 128-bit hash of {@code databaseId} that a {@link TableId} includes. */
+    static long computeIdHash(byte[] databaseId, long seed) {
+        long[] high = new long[1];
+        try {
+            Objects.requireNonNull(WIDE_HASH)
+                    .invokeExact(
+                            MemorySegment.ofArray(databaseId),
+                            (long) databaseId.length,
+                            seed,
+                            MemorySegment.ofArray(high),
+                            MemorySegment.ofArray(new long[1]));
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call rocksdb::Hash2x64", e);
+        }
+        return high[0];
     }
 
     static int computeChecksum(MemorySegment bytes) {

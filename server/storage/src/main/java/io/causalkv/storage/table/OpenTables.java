@@ -23,10 +23,15 @@ final class OpenTables implements AutoCloseable {
     /** Returns null if RocksDB has to read the file, or compaction has deleted it. */
     @Nullable
     TableFile openTable(TableSet.Member member) {
+        TableId id = member.id();
+        if (id == null) {
+            return null;
+        }
         return tablesByPath
                 .computeIfAbsent(
                         member.path(),
-                        path -> Optional.ofNullable(TableFile.tryOpenTable(reader, Path.of(path), member.fileBytes())))
+                        path -> Optional.ofNullable(
+                                TableFile.tryOpenTable(reader, Path.of(path), id, member.fileBytes())))
                 .orElse(null);
     }
 

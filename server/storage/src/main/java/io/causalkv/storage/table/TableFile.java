@@ -34,13 +34,13 @@ record TableFile(
     /** Bounds the allocation for a handle from the footer, which has no checksum. */
     private static final int MAX_METADATA_BYTES = 16 << 20;
 
-    /** The table is damaged, unreadable or in another format. */
+    /** The table is damaged, unreadable, in another format, or not the one that the manifest lists. */
     private static final class UnsupportedTableException extends Exception {
         private static final long serialVersionUID = 1;
     }
 
     /** Reads the metadata of one file. */
-    private record Loader(AsyncReader reader, int descriptor, long fileBytes) {
+    private record Loader(AsyncReader reader, int descriptor, TableId expectedId, long fileBytes) {
         TableFile loadTable() throws UnsupportedTableException {
             MemorySegment footer = readRange(fileBytes - TableFormat.FOOTER_BYTES, TableFormat.FOOTER_BYTES);
             checkSupported(
@@ -53,6 +53,7 @@ record TableFile(
             Map<String, Block> properties = readBlock(
                             getEntry(metadata, "rocksdb.properties").readHandle())
                     .readNamedEntries();
+            checkSupported(expectedId.equals(TableId.computeId(properties)));
             for (String name : PROPERTIES_EQUAL_TO_ONE) {
                 checkSupported(getEntry(properties, name).readVarint() == 1);
             }
@@ -103,13 +104,13 @@ record TableFile(
     }
 
     /** Returns null if RocksDB has to read the file. {@code reader} must have no read in progress. */
-    static @Nullable TableFile tryOpenTable(AsyncReader reader, Path file, long fileBytes) {
+    static @Nullable TableFile tryOpenTable(AsyncReader reader, Path file, TableId expectedId, long fileBytes) {
         int descriptor = reader.openFile(file);
         if (descriptor == AsyncReader.NO_FILE) {
             return null;
         }
         try {
-            return new Loader(reader, descriptor, fileBytes).loadTable();
+            return new Loader(reader, descriptor, expectedId, fileBytes).loadTable();
         } catch (UnsupportedTableException | IndexOutOfBoundsException e) {
             reader.closeFile(descriptor);
             return null;

@@ -16,17 +16,27 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a valid table of the intact blocks of a damaged one. The blocks keep their positions and sequence numbers, and
  * the file its size, so the result replaces the original with no change to RocksDB's manifest.
+ *
+ * <p>A file with another {@link TableId} or key range than the manifest has is another table, and none of its blocks is
+ * used. A file whose id is unreadable may be one, so its blocks are kept, but its whole key range counts as lost.
  */
 public final class TableSalvage {
     private static final int COPY_BYTES = 1 << 20;
     private static final int SECTOR_BYTES = 4096;
 
-    /** What the manifest says of a table. The keys are inclusive. */
-    public record Description(long fileBytes, byte[] firstKey, byte[] lastKey, long minSequence, long maxSequence) {}
+    /** What the manifest says of a table. The keys are inclusive. {@code id} is null if the manifest is unreadable. */
+    public record Description(
+            @Nullable TableId id,
+            long fileBytes,
+            byte[] firstKey,
+            byte[] lastKey,
+            long minSequence,
+            long maxSequence) {}
 
     /** The keys from {@code firstKey} to {@code lastKey}, inclusive, of which the table may have lost entries. */
     public record LostKeys(byte[] firstKey, byte[] lastKey) {}
@@ -58,24 +68,73 @@ public final class TableSalvage {
                         target, StandardOpenOption.CREATE_NEW, StandardOpenOption.READ, StandardOpenOption.WRITE);
                 Arena arena = Arena.ofConfined()) {
             long copiedBytes = Files.exists(source) ? copyReadableSectors(source, channel, fileBytes) : 0;
-            salvage.rewriteTail(channel, channel.map(FileChannel.MapMode.READ_WRITE, 0, fileBytes, arena), copiedBytes);
+            MemorySegment copy = channel.map(FileChannel.MapMode.READ_WRITE, 0, fileBytes, arena);
+            var tail = new TableTail(copy);
+            // The tail of a table with another size is not at the end of the copy.
+            TableId sourceId =
+                    tail.getId() == null && source.toFile().length() != fileBytes ? readId(source) : tail.getId();
+            salvage.rewriteTail(channel, copy, copiedBytes, tail, sourceId);
             channel.force(true);
         }
         return salvage.lostKeys;
     }
 
-    /** Checks the one block of which RocksDB exempts a field, the sequence number of an ingested table, from the checksum. */
-    public static boolean hasIntactProperties(Path table) throws IOException {
+    /**
+     * Returns whether {@code table} has {@code expectedId}, or a format that only RocksDB reads. That checks the one block of
+     * which RocksDB exempts a field, the sequence number of an ingested table, from the checksum.
+     */
+    public static boolean hasExpectedProperties(Path table, @Nullable TableId expectedId) throws IOException {
         try (FileChannel channel = FileChannel.open(table);
                 Arena arena = Arena.ofConfined()) {
             MemorySegment file = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
-            return new TableFooter(file).hasLaterVersion() || new TableTail(file).hasProperties();
+            if (new TableFooter(file).hasLaterVersion()) {
+                return true;
+            }
+            TableId id = new TableTail(file).getId();
+            return id != null && (expectedId == null || id.equals(expectedId));
         }
     }
 
-    private void rewriteTail(FileChannel channel, MemorySegment file, long copiedBytes) throws IOException {
-        var tail = new TableTail(file);
+    private static @Nullable TableId readId(Path table) throws IOException {
+        if (table.toFile().length() < TableFormat.FOOTER_BYTES) {
+            return null;
+        }
+        try (FileChannel channel = FileChannel.open(table);
+                Arena arena = Arena.ofConfined()) {
+            return new TableTail(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena)).getId();
+        }
+    }
+
+    private void rewriteTail(
+            FileChannel channel, MemorySegment file, long copiedBytes, TableTail tail, @Nullable TableId sourceId)
+            throws IOException {
         collectBlocks(file.asSlice(0, copiedBytes), tail);
+        if (sourceId != null && sourceId.equals(description.id())) {
+            writeTail(channel, file, tail);
+            return;
+        }
+        lostKeys.add(new LostKeys(description.firstKey(), description.lastKey()));
+        if (description.id() == null || (sourceId == null && areBlocksInKeyRange())) {
+            writeTail(channel, file, tail);
+            // The blocks of the described table leave room for a tail.
+            if (description.id() == null || channel.size() == file.byteSize()) {
+                return;
+            }
+        }
+        saveRemains(file.asSlice(0, copiedBytes));
+        channel.truncate(file.byteSize());
+        // A later salvage would otherwise find the other table's blocks, under the expected id.
+        file.fill((byte) 0).force();
+        new TailWriter(List.of(), description.id()).writeTail(channel, file.byteSize(), new byte[0], 0, false);
+    }
+
+    private boolean areBlocksInKeyRange() {
+        return blocks.isEmpty()
+                || (Arrays.compareUnsigned(blocks.getFirst().getFirstUserKey(), description.firstKey()) >= 0
+                        && Arrays.compareUnsigned(blocks.getLast().getLastUserKey(), description.lastKey()) <= 0);
+    }
+
+    private void writeTail(FileChannel channel, MemorySegment file, TableTail tail) throws IOException {
         // A range deletion has a sequence number of its own, so a table of rows with only one number has none.
         boolean hasOneSequence = description.minSequence() == description.maxSequence() && !blocks.isEmpty();
         BlockSummary rangeDeletions = tail.readRangeDeletions();
@@ -88,7 +147,7 @@ public final class TableSalvage {
                                 rangeDeletions.handle().position(),
                                 rangeDeletions.handle().size())
                         .toArray(JAVA_BYTE);
-        new TailWriter(blocks)
+        new TailWriter(blocks, description.id())
                 .writeTail(
                         channel,
                         file.byteSize(),
@@ -134,11 +193,15 @@ public final class TableSalvage {
         lostKeys.add(new LostKeys(
                 tail.findSeparator(start, previousKey),
                 Collections.min(List.of(tail.findSeparator(end, nextKey), nextKey), Arrays::compareUnsigned)));
+        saveRemains(file.asSlice(start, Math.clamp(end - start, 0, file.byteSize() - start)));
+    }
+
+    private void saveRemains(MemorySegment bytes) throws IOException {
         Files.createDirectories(Objects.requireNonNull(remainsFile.getParent()));
         try (OutputStream remains = Files.newOutputStream(
                 remainsFile, StandardOpenOption.CREATE, StandardOpenOption.APPEND, StandardOpenOption.SYNC)) {
-            for (long position = start; position < end; position += COPY_BYTES) {
-                remains.write(file.asSlice(position, Math.min(COPY_BYTES, end - position))
+            for (long position = 0; position < bytes.byteSize(); position += COPY_BYTES) {
+                remains.write(bytes.asSlice(position, Math.min(COPY_BYTES, bytes.byteSize() - position))
                         .toArray(JAVA_BYTE));
             }
         }

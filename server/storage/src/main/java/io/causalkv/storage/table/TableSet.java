@@ -13,21 +13,27 @@ import org.rocksdb.LiveFileMetaData;
  * change the result of a read, so the set stays correct until the next write.
  */
 final class TableSet {
-    /** A file with the range of its keys, inclusive. */
-    record Member(String path, long fileBytes, byte[] firstKey, byte[] lastKey) {}
+    /** A file with the range of its keys, inclusive. {@code id} is null if the manifest has none for it. */
+    record Member(String path, @Nullable TableId id, long fileBytes, byte[] firstKey, byte[] lastKey) {}
 
     private final List<List<Member>> runs = new ArrayList<>();
     private final Set<String> paths = new HashSet<>();
 
     /** {@code files} are in RocksDB's order: by level, newest first in level 0, and by key in the others. */
-    TableSet(List<LiveFileMetaData> files) {
+    TableSet(List<LiveFileMetaData> files, ManifestReader manifest) {
+        manifest.readNewRecords();
         int level = 0;
         for (LiveFileMetaData file : files) {
             if (file.level() == 0 || file.level() != level) {
                 runs.add(new ArrayList<>());
                 level = file.level();
             }
-            var member = new Member(file.path() + file.fileName(), file.size(), file.smallestKey(), file.largestKey());
+            var member = new Member(
+                    file.path() + file.fileName(),
+                    manifest.findId(file),
+                    file.size(),
+                    file.smallestKey(),
+                    file.largestKey());
             runs.getLast().add(member);
             paths.add(member.path);
         }

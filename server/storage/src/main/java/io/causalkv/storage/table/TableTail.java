@@ -19,7 +19,7 @@ final class TableTail {
     private final MemorySegment file;
     private final NavigableSet<Long> blockPositions = new TreeSet<>();
     private final Map<Long, byte[]> indexKeysByEnd = new HashMap<>();
-    private final Map<String, Block> properties;
+    private final @Nullable TableId id;
     private final boolean indexHasUserKeys;
     private final @Nullable BlockHandle rangeDeletions;
     private long dataBytes = UNKNOWN;
@@ -41,7 +41,8 @@ final class TableTail {
         Block propertiesEntry = metaindex.get("rocksdb.properties");
         BlockHandle propertiesHandle =
                 propertiesEntry != null ? propertiesEntry.readHandle() : findHandleByEnd(metaindexHandle.position());
-        properties = readNamedEntries(propertiesHandle);
+        Map<String, Block> properties = readNamedEntries(propertiesHandle);
+        id = TableId.computeId(properties);
         indexHasUserKeys = readNumber(properties, "rocksdb.index.key.is.user.key", 0) == 1;
         dataBytes = readNumber(properties, "rocksdb.data.size", dataBytes);
         rangeDeletionCount = readNumber(properties, "rocksdb.num.range-deletions", rangeDeletionCount);
@@ -71,8 +72,10 @@ final class TableTail {
         return blockPositions.higher(position);
     }
 
-    boolean hasProperties() {
-        return !properties.isEmpty();
+    /** Returns null if the properties are damaged, or a release that wrote no id has salvaged the table. */
+    @Nullable
+    TableId getId() {
+        return id;
     }
 
     /**

@@ -11,9 +11,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes a new index, properties, metaindex and footer for the intact blocks of a table. It writes no filter. */
 final class TailWriter {
@@ -32,6 +34,7 @@ final class TailWriter {
     private final ByteBuf output = Unpooled.buffer();
     private final long startPosition;
     private final List<BlockSummary> blocks;
+    private final @Nullable TableId id;
     private final boolean indexHasUserKeys;
 
     /** The offsets of the entries of the block that is being written, which starts at {@link #blockOffset}. */
@@ -43,8 +46,10 @@ final class TailWriter {
     private int blockOffset;
     private int partitionCount;
 
-    TailWriter(List<BlockSummary> blocks) {
+    /** {@code id} is null for a table that no manifest lists. */
+    TailWriter(List<BlockSummary> blocks, @Nullable TableId id) {
         this.blocks = blocks;
+        this.id = id;
         startPosition = blocks.isEmpty() ? 0 : blocks.getLast().handle().getEnd();
         indexHasUserKeys = IntStream.range(1, blocks.size())
                 .noneMatch(index -> Arrays.equals(
@@ -98,7 +103,7 @@ final class TailWriter {
     }
 
     private SortedMap<String, ByteBuf> createProperties(int rangeDeletionCount, boolean ingested) {
-        var properties = new TreeMap<String, ByteBuf>();
+        var properties = new TreeMap<String, ByteBuf>(id == null ? Map.of() : id.createProperties());
         properties.put(
                 "rocksdb.block.based.table.index.type",
                 Unpooled.buffer().writeIntLE(blocks.isEmpty() ? 0 : TWO_LEVEL_INDEX));

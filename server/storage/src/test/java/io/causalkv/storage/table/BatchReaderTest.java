@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -185,6 +187,36 @@ final class BatchReaderTest {
     }
 
     @Test
+    void leavesAnOlderTableWithTheNameOfANewerOneToRocksDb() throws RocksDBException, IOException {
+        openDatabase(TableFormat.createTableConfig(), CompactionStyle.UNIVERSAL);
+        for (byte value = 1; value <= 2; value++) {
+            database.put(unlogged, keys.getFirst(), new byte[] {value});
+            flushTable();
+        }
+        List<Path> newestFirst = database.getLiveFilesMetaData().stream()
+                .map(table -> Path.of(table.path(), table.fileName()))
+                .toList();
+        assertThat(newestFirst.getLast()).hasSize(Files.size(newestFirst.getFirst()));
+        Files.copy(newestFirst.getLast(), newestFirst.getFirst(), StandardCopyOption.REPLACE_EXISTING);
+
+        var request = new TestRequest(keys.getFirst());
+        reader.readValues(List.of(request));
+        assertThat(request.completed).isFalse();
+    }
+
+    /** Each record of the manifest has two keys of 10 KB, so the records span its blocks of 32 KiB. */
+    @Test
+    void findsTheIdsInFragmentedManifestRecords() throws RocksDBException {
+        openDatabase(TableFormat.createTableConfig(), CompactionStyle.UNIVERSAL);
+        for (int index = 0; index < 8; index++) {
+            keys.set(index, createBytes(10_000));
+            database.put(unlogged, keys.get(index), createBytes(10));
+            flushTable();
+        }
+        assertThat(countCompletedReads()).isEqualTo(KEY_COUNT);
+    }
+
+    @Test
     void excludesAbsentKeysWithRocksDbsFilter() throws RocksDBException {
         openDatabase(TableFormat.createTableConfig(), CompactionStyle.UNIVERSAL);
         // A read of this table's only data block would be left to RocksDB.
@@ -207,7 +239,7 @@ final class BatchReaderTest {
                 .setTargetFileSizeBase(100 << 10)
                 .setMaxBytesForLevelBase(200 << 10);
         database = RocksDB.open(options, directory.toString());
-        reader = new BatchReader(database::getLiveFilesMetaData, 0, MAX_OPEN_TABLES);
+        reader = new BatchReader(database::getLiveFilesMetaData, new ManifestReader(directory), 0, MAX_OPEN_TABLES);
         while (keys.size() < KEY_COUNT) {
             byte[] key = createBytes(9 + random.nextInt(random.nextInt(20) == 0 ? 1000 : 40));
             keys.add(key);
