@@ -1,5 +1,7 @@
 package io.causalkv.simulator.oracle;
 
+import io.causalkv.protocol.model.Entry;
+import io.causalkv.protocol.model.HeldEntry;
 import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
@@ -91,7 +93,15 @@ public final class DestroyedCopies implements ClusterObserver {
                     .forEach(findFaults(changed.shardId()).listedOriginIds::set);
         }
         Long unmountMicros = unmountMicrosByNodeId.get(node.getId());
-        if (record instanceof PeerMessage.Append append && unmountMicros != null) {
+        if (record instanceof LogRecord.EntriesReceived received && unmountMicros != null) {
+  // A status acknowledges the undecided writes of a transfer.
+  for (HeldEntry held : received.entries()) {
+    if (!held.committed() && held.origin() != node.getId() && held.entry() instanceof Entry.Write write) {
+       findFaults(cluster.getShard(write.key()).id()).followedOriginIds.set(held.origin());
+    }
+  }
+ }
+ if (record instanceof PeerMessage.Append append && unmountMicros != null) {
             ShardFaults faults = findFaults(append.shardId());
             if (append.to().origin() != node.getId()) {
                 faults.followedOriginIds.set(append.to().origin());
