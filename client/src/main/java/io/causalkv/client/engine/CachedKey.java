@@ -84,7 +84,8 @@ final class CachedKey {
         }
         Context inherited = cached.context();
         Context united = context.uniteWith(inherited);
-        if (united.getDotCount() > Math.max(context.getDotCount(), stableSession ? 0 : MAX_DOT_COUNT)
+        if (needsCheckByNode(united)
+                || united.getDotCount() > Math.max(context.getDotCount(), stableSession ? 0 : MAX_DOT_COUNT)
                 || !new ReadValidity(inherited, cached.validUntil(), 0, cached.cappedValidity())
                         .holdsUnder(united, locator -> locator == key.getLocator())) {
             missCount++;
@@ -101,6 +102,16 @@ final class CachedKey {
                 cached.validUntil(),
                 inherited,
                 cached.cappedValidity());
+    }
+
+    /** Only a node can tell whether a shard dot, or a limit with another stamp than the reply's, covers a lost write. */
+    private static boolean needsCheckByNode(Context united) {
+        for (int index = 0; index < united.getDotCount(); index++) {
+            if (united.getDot(index).isShardDot()) {
+                return true;
+            }
+        }
+        return !united.getProvenance().operands().isEmpty();
     }
 
     /** Returns whether the key still has hits at half the rate that admits it. */

@@ -1,12 +1,12 @@
 package io.causalkv.simulator.oracle;
 
-import io.causalkv.protocol.model.Entry;
-import io.causalkv.protocol.model.HeldEntry;
 import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.model.Entry;
+import io.causalkv.protocol.model.HeldEntry;
 import io.causalkv.simulator.host.ClusterObserver;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
@@ -94,14 +94,16 @@ public final class DestroyedCopies implements ClusterObserver {
         }
         Long unmountMicros = unmountMicrosByNodeId.get(node.getId());
         if (record instanceof LogRecord.EntriesReceived received && unmountMicros != null) {
-  // A status acknowledges the undecided writes of a transfer.
-  for (HeldEntry held : received.entries()) {
-    if (!held.committed() && held.origin() != node.getId() && held.entry() instanceof Entry.Write write) {
-       findFaults(cluster.getShard(write.key()).id()).followedOriginIds.set(held.origin());
-    }
-  }
- }
- if (record instanceof PeerMessage.Append append && unmountMicros != null) {
+            // A status acknowledges the undecided writes of a transfer.
+            for (HeldEntry held : received.entries()) {
+                if (!held.committed() && held.origin() != node.getId() && held.entry() instanceof Entry.Write write) {
+                    findFaults(cluster.getShard(write.key()).id())
+                            .followedOriginIds
+                            .set(held.origin());
+                }
+            }
+        }
+        if (record instanceof PeerMessage.Append append && unmountMicros != null) {
             ShardFaults faults = findFaults(append.shardId());
             if (append.to().origin() != node.getId()) {
                 faults.followedOriginIds.set(append.to().origin());

@@ -1,0 +1,92 @@
+package io.causalkv.protocol.request;
+
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
+import io.causalkv.core.Version;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.context.Dot;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Shard;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.model.GapTable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses the sessions that depend on a {@link GapTable.OriginGaps#skippedRanges skipped range}. Only their tokens show that one holder of a
+ * write was an old image while the other lost its disk. Each reply returns that evidence to the session as a shard dot.
+ */
+final class LostWriteCheck {
+    private LostWriteCheck() {}
+
+    /** Returns the shard dot of each skipped range on which {@code context} depends. */
+    static List<Dot> listLostDots(Context context, GapTable gaps, ClusterMap map) {
+        List<GapTable.OriginRange> skipped = gaps.getSkippedRanges();
+        if (skipped.isEmpty()) {
+            return List.of();
+        }
+        boolean mayDependOnRange = !context.getProvenance().operands().isEmpty()
+                || (context.getDotCount() > 0
+                        && context.getDot(0).position()
+                                < skipped.getLast().range().end())
+                || gaps.getUnverifiedLimits().mayContainLimit(context);
+        return mayDependOnRange
+                ? skipped.stream()
+                        .filter(entry -> dependsOnRange(context, entry.origin(), entry.range(), map))
+                        .map(entry -> entry.range().toShardDot(entry.origin()))
+                        .toList()
+                : List.of();
+    }
+
+    /** Returns {@code reply}, or a refusal if a write for which one of {@code lostDots} stands may have replaced its result. */
+    static Reply checkReply(Request request, Reply reply, List<Dot> lostDots, ClusterMap map) {
+        if (lostDots.isEmpty() || reply instanceof Reply.Failure) {
+            return reply;
+        }
+        Key key = findReadKey(request);
+        Version version = reply instanceof Reply.Value value ? value.version() : null;
+        for (Dot dot : lostDots) {
+            if (key != null
+                    && isInShard(key.getLocator(), dot.getShardId(), map)
+                    && (version == null || version.timestamp() <= dot.position())) {
+                return Refusal.of(
+                                ErrorCode.DATA_LOST,
+                                "the session depends on writes of shard " + dot.getShardId()
+                                        + " that two replicas have lost, one to an old image. Write the key again, or start a new session")
+                        .toReply(request);
+            }
+        }
+        return reply;
+    }
+
+    private static @Nullable Key findReadKey(Request request) {
+        return switch (request) {
+            case Request.Get get -> get.key();
+            case Request.Scan scan -> scan.range().start();
+            default -> null;
+        };
+    }
+
+    private static boolean dependsOnRange(Context context, int origin, GapTable.Range range, ClusterMap map) {
+        for (int index = 0; index < context.getDotCount(); index++) {
+            Dot dot = context.getDot(index);
+            if (dot.origin() == origin
+                    && range.start() < dot.position()
+                    && dot.position() < range.end()
+                    && (dot.isShardDot()
+                            ? dot.equals(range.toShardDot(origin))
+                            : isInShard(dot.locator(), range.shardId(), map))) {
+                return true;
+            }
+        }
+        return range.isUnverified(context.getLimit(origin))
+                || context.getProvenance().operands().stream()
+                        .anyMatch(operand -> range.isUnverified(operand.limits().getLimit(origin)));
+    }
+
+    private static boolean isInShard(long locator, int shardId, ClusterMap map) {
+        Shard shard = map.findShard(locator);
+        return shard != null && map.isDescendant(shard.id(), shardId);
+    }
+}
