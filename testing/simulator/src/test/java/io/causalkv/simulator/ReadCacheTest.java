@@ -118,7 +118,7 @@ class ReadCacheTest {
         var hitEpochs = new ArrayList<Integer>();
 
         for (int epoch : List.of(0, 1)) {
-            var state = new SessionState(Context.of(epoch, timestamp), 0);
+            var state = new SessionState(cluster.stampContext(5, Context.of(epoch, timestamp)), 0);
             client.getEngine().getValue(state, MESSAGE, Callback.of(_ -> hitEpochs.add(epoch), _ -> {}));
         }
 
