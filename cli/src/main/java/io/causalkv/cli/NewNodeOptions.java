@@ -24,6 +24,10 @@ final class NewNodeOptions {
                     "The first of a new node's four ports, once for each node. A local cluster picks unused ones.")
     private List<String> addresses = new ArrayList<>();
 
+    boolean hasAddress(Site site) {
+        return addresses.stream().anyMatch(option -> option.startsWith(site.name() + "="));
+    }
+
     /** Runs {@code edits} with an allocator, and checks that they use every given address. */
     void allocateWith(@Nullable LocalCluster localCluster, Consumer<AddressAllocator> edits) {
         List<String> unused = new ArrayList<>(addresses);

@@ -1,5 +1,7 @@
 package io.causalkv.cli;
 
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.ReplacementPolicy;
 import io.causalkv.topology.change.ChangeSummary;
 import io.causalkv.topology.change.KeyspaceCost;
 import io.causalkv.topology.change.PolicyChange;
@@ -18,6 +20,18 @@ final class PlanText {
         return joinLines(changes.stream()
                 .map(change ->
                         (change.lowersProtection() ? "Lowers protection: " : "Policy: ") + change.description()));
+    }
+
+    /** Returns a phrase without a line break. */
+    static String formatReplacementTimeout(int timeoutSeconds) {
+        return timeoutSeconds == ReplacementPolicy.DISABLED ? "off" : "after " + timeoutSeconds + " s of silence";
+    }
+
+    static String formatReplacementChange(ClusterMap map, ClusterMap placement) {
+        int timeoutSeconds = placement.getProperties().replacementPolicy().timeoutSeconds();
+        return timeoutSeconds == map.getProperties().replacementPolicy().timeoutSeconds()
+                ? ""
+                : "Automatic replacement: " + formatReplacementTimeout(timeoutSeconds) + "\n";
     }
 
     static String formatSummary(ChangeSummary plan) {
@@ -67,7 +81,7 @@ final class PlanText {
         return names.isEmpty() ? "" : label + ": " + String.join(" ", names) + "\n";
     }
 
-    private static String joinLines(Stream<String> lines) {
+    static String joinLines(Stream<String> lines) {
         return lines.map(line -> line + "\n").collect(Collectors.joining());
     }
 }

@@ -2,17 +2,13 @@ package io.causalkv.cli;
 
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.cluster.RollingRestart;
-import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,7 +36,7 @@ final class RollingRestartCommand implements Callable<Integer> {
             names = "--step-timeout-s",
             paramLabel = "N",
             description =
-                    "How long to wait until a step is safe, and until its nodes serve again (default: ${DEFAULT-VALUE}).")
+                    "How long to wait until any remaining step is safe, and until its nodes serve again (default: ${DEFAULT-VALUE}).")
     private int stepTimeoutSeconds = 300;
 
     @Mixin
@@ -52,7 +48,7 @@ final class RollingRestartCommand implements Callable<Integer> {
         RollingRestart.Restarter restarter;
         if (restartCommand != null) {
             String command = restartCommand;
-            restarter = (map, nodes) -> runCommands(command, map, nodes);
+            restarter = (map, nodes) -> NodeShellCommands.runCommands(command, map, nodes);
         } else if (directory != null) {
             LocalCluster cluster = LocalCluster.open(directory);
             restarter = (_, nodes) ->
@@ -75,37 +71,8 @@ final class RollingRestartCommand implements Callable<Integer> {
                         Locale.ROOT,
                         "Restarted %d nodes.",
                         result.restartedNodes().size())
-                + (result.skippedNodes().isEmpty()
-                        ? ""
-                        : " Skipped, because they were not serving: " + String.join(", ", result.skippedNodes()));
-    }
-
-    private static void runCommands(String command, ClusterMap map, List<Node> nodes) throws IOException {
-        List<Process> processes = new ArrayList<>();
-        for (Node node : nodes) {
-            // The command's output goes to standard error, which keeps standard output for the result.
-            var builder = new ProcessBuilder("/bin/sh", "-c", "exec </dev/null >&2\n" + command).inheritIO();
-            builder.environment()
-                    .putAll(Map.of(
-                            "CAUSALKV_HOST", node.host(),
-                            "CAUSALKV_NODE", map.getSiteOf(node.id()).name() + "-" + node.index(),
-                            "CAUSALKV_NODE_ID", Integer.toString(node.id())));
-            processes.add(builder.start());
-        }
-        try {
-            for (int index = 0; index < processes.size(); index++) {
-                int exitStatus = processes.get(index).waitFor();
-                if (exitStatus != 0) {
-                    throw new IOException(String.format(
-                            Locale.ROOT,
-                            "the --exec command exited with status %d for host %s",
-                            exitStatus,
-                            nodes.get(index).host()));
-                }
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("interrupted while waiting for the --exec command");
-        }
+                + result.skipReasons().entrySet().stream()
+                        .map(entry -> "\nSkipped " + entry.getKey() + ": " + entry.getValue() + ".")
+                        .collect(Collectors.joining());
     }
 }

@@ -76,6 +76,9 @@ abstract class TopologyChangeCommand implements Callable<Integer> {
     /** Applies the command's arguments. {@code map} is the cluster's current map. */
     abstract void addEdits(ChangePlanner planner, ClusterMap map);
 
+    /** Called once the cluster has accepted the change, with the {@code nodes} that it adds. */
+    void startNewNodes(TopologySession session, List<Node> nodes) throws IOException {}
+
     @Override
     public final Integer call() throws IOException {
         try (var session = new TopologySession(connection, output)) {
@@ -98,6 +101,7 @@ abstract class TopologyChangeCommand implements Callable<Integer> {
             List<KeyspaceCost> costs = KeyspaceCost.estimateCosts(
                     map, target.placement(), session.getClient().fetchStoreBytes(reports.keySet()));
             String planText = PlanText.formatPolicyChanges(policyChanges)
+                    + PlanText.formatReplacementChange(map, target.placement())
                     + PlanText.formatSummary(plan)
                     + PlanText.formatCosts(costs)
                     + PlanText.formatLosses(losses);
@@ -113,6 +117,9 @@ abstract class TopologyChangeCommand implements Callable<Integer> {
                     rollout = GroupRollout.waitForRollout(session.getClient(), map);
                     output.printProgress(rollout.describeRollout());
                 }
+                List<Node> addedNodes = new ArrayList<>(target.placement().getNodes());
+                addedNodes.removeAll(status.target().placement().getNodes());
+                startNewNodes(session, addedNodes);
                 status = session.followChange(!noWait);
                 outcome = status.complete() ? Outcome.COMPLETE : outcome;
             }

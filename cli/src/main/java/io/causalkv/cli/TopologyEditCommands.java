@@ -3,13 +3,17 @@ package io.causalkv.cli;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Node;
+import io.causalkv.core.map.ReplacementPolicy;
 import io.causalkv.topology.AddressAllocator;
 import io.causalkv.topology.Topology;
 import io.causalkv.topology.TopologyReader;
 import io.causalkv.topology.change.ChangePlanner;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -27,8 +31,19 @@ final class TopologyEditCommands {
         @Mixin
         NewNodeOptions newNodes;
 
+        @Mixin
+        private NewNodeLauncher launcher;
+
+        @Override
+        final void startNewNodes(TopologySession session, List<Node> nodes) throws IOException {
+            if (launcher.isEnabled()) {
+                launcher.launchNodes(session.followChange(false).map(), nodes);
+            }
+        }
+
         @Override
         final void addEdits(ChangePlanner planner, ClusterMap map) {
+            launcher.checkOptions(getLocalCluster() != null);
             newNodes.allocateWith(getLocalCluster(), addresses -> addEdits(planner, map, addresses));
         }
 
@@ -48,6 +63,47 @@ final class TopologyEditCommands {
         }
     }
 
+    @Command(
+            name = "add-spare",
+            description = "Add a node without data to each given site. It replaces the next one that dies there.")
+    static final class AddSpare extends AddingCommand {
+        @Parameters(paramLabel = "SITE", arity = "1..*", description = "Repeat a site to add several spares to it.")
+        private List<String> sites;
+
+        @Override
+        void addEdits(ChangePlanner planner, ClusterMap map, AddressAllocator addresses) {
+            sites.forEach(site -> planner.addSpare(site, addresses));
+        }
+    }
+
+    @Command(
+            name = "set-auto-replace",
+            description = "Set the silence after which a node is replaced without an operator.")
+    static final class SetAutoReplace extends TopologyChangeCommand {
+        private static final Pattern TIMEOUT_SYNTAX = Pattern.compile("[0-9]{1,5}[smh]");
+        /** Exceeds the time that a process takes to restart. */
+        private static final Duration MIN_TIMEOUT = Duration.ofSeconds(5);
+
+        @Parameters(paramLabel = "TIMEOUT", description = "Such as 90s, 30m or 4h, or off. A new cluster has 30m.")
+        private String timeoutText;
+
+        @Override
+        void addEdits(ChangePlanner planner, ClusterMap map) {
+            planner.setReplacementTimeout(
+                    timeoutText.equals("off") ? ReplacementPolicy.DISABLED : parseTimeoutSeconds());
+        }
+
+        private int parseTimeoutSeconds() {
+            Duration timeout =
+                    TIMEOUT_SYNTAX.matcher(timeoutText).matches() ? Duration.parse("PT" + timeoutText) : Duration.ZERO;
+            if (timeout.compareTo(MIN_TIMEOUT) < 0) {
+                throw new IllegalArgumentException("'" + timeoutText + "' is neither off nor a timeout of at least "
+                        + MIN_TIMEOUT.toSeconds() + "s, such as 90s, 30m or 4h");
+            }
+            return Math.toIntExact(timeout.toSeconds());
+        }
+    }
+
     @Command(name = "grow", description = "Add nodes to every site that is not drained.")
     static final class Grow extends AddingCommand {
         @Option(names = "--nodes-per-site", required = true, paramLabel = "N", description = "The resulting number.")
@@ -59,14 +115,25 @@ final class TopologyEditCommands {
         }
     }
 
-    @Command(name = "replace-node", description = "Move all replicas of each node, live or dead, to a new one.")
+    @Command(
+            name = "replace-node",
+            description =
+                    "Move all replicas of each node, live or dead, to a new one, or without --address to a spare.")
     static final class ReplaceNode extends AddingCommand {
         @Parameters(paramLabel = "SITE/INDEX", arity = "1..*")
         private List<String> nodes;
 
         @Override
         void addEdits(ChangePlanner planner, ClusterMap map, AddressAllocator addresses) {
-            nodes.forEach(name -> planner.replaceNode(selectNode(map, name), addresses));
+            for (String name : nodes) {
+                int nodeId = selectNode(map, name);
+                List<Integer> spareIds = planner.listSpareIds(nodeId);
+                if (spareIds.isEmpty() || newNodes.hasAddress(map.getSiteOf(nodeId))) {
+                    planner.replaceNode(nodeId, addresses);
+                } else {
+                    planner.replaceWithSpare(nodeId, spareIds.getFirst());
+                }
+            }
         }
     }
 

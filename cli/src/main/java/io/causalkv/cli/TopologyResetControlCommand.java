@@ -1,6 +1,7 @@
 package io.causalkv.cli;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,7 +28,7 @@ final class TopologyResetControlCommand implements Callable<Integer> {
         }
         try (var session = new TopologySession(connection, output)) {
             output.printProgress("Checking that the voters cannot elect a leader");
-            TopologyStatusCommand.printStatus(session.getClient().resetControlPlane(), output);
+            TopologyStatusCommand.printStatus(session.getClient().resetControlPlane(), List.of(), output);
             return ExitStatus.SUCCESS;
         }
     }

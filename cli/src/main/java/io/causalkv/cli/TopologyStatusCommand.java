@@ -2,8 +2,11 @@ package io.causalkv.cli;
 
 import io.causalkv.control.ControlStatus;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.map.RegistrarTerm;
+import io.causalkv.core.map.ReplacementPolicy;
 import io.causalkv.topology.change.ChangeSummary;
+import io.causalkv.topology.change.SilentNode;
 import io.causalkv.topology.placement.PlacementReport;
 import java.io.IOException;
 import java.util.List;
@@ -24,7 +27,7 @@ final class TopologyStatusCommand implements Callable<Integer> {
     @Option(names = "--placement", description = "Show the current map as the command 'placement' does.")
     private boolean showPlacement;
 
-    private record NodeRow(int id, String name, String host, int port) {}
+    private record NodeRow(int id, String name, String host, int port, boolean spare) {}
 
     private record Report(
             int epoch,
@@ -35,7 +38,9 @@ final class TopologyStatusCommand implements Callable<Integer> {
             List<NodeRow> nodes,
             ChangeSummary remaining,
             List<String> waitingFor,
-            List<Integer> unconfirmedNodeIds) {}
+            List<Integer> unconfirmedNodeIds,
+            int replacementTimeoutSeconds,
+            List<SilentNode> silentNodes) {}
 
     @Override
     public Integer call() throws IOException {
@@ -45,14 +50,15 @@ final class TopologyStatusCommand implements Callable<Integer> {
                 PlacementReport report = PlacementReport.createReport(status.map());
                 output.printResult(report, () -> PlacementCommand.formatReport(report));
             } else {
-                printStatus(status, output);
+                printStatus(status, session.getClient().fetchSilentNodes(), output);
             }
             return ExitStatus.SUCCESS;
         }
     }
 
-    static void printStatus(ControlStatus status, OutputOptions output) {
+    static void printStatus(ControlStatus status, List<SilentNode> silentNodes, OutputOptions output) {
         ClusterMap map = status.map();
+        ReplacementPolicy policy = map.getProperties().replacementPolicy();
         var report = new Report(
                 map.getEpoch(),
                 map.getProperties().featureLevel(),
@@ -61,19 +67,29 @@ final class TopologyStatusCommand implements Callable<Integer> {
                 TopologySession.listNodeNames(map, status.voterIds()),
                 map.getNodes().stream()
                         .map(node -> new NodeRow(
-                                node.id(), PlacementReport.formatNode(map, node.id()), node.host(), node.port()))
+                                node.id(),
+                                PlacementReport.formatNode(map, node.id()),
+                                node.host(),
+                                node.port(),
+                                policy.spareNodeIds().contains(node.id())))
                         .toList(),
                 ChangeSummary.summarizeChange(map, status.target()),
                 status.waitReasons().stream()
                         .map(reason -> reason.describeReason(map))
                         .toList(),
-                RegistrarTerm.listUnconfirmedNodeIds(map));
+                RegistrarTerm.listUnconfirmedNodeIds(map),
+                FeatureLevels.hasLevel5(map) ? policy.timeoutSeconds() : ReplacementPolicy.DISABLED,
+                silentNodes.stream()
+                        .filter(silent -> map.findNode(silent.nodeId()) != null)
+                        .toList());
         output.printResult(report, () -> formatReport(report));
     }
 
     private static String formatReport(Report report) {
         var table = new TextTable("NODE", "ID", "HOST", "PORT");
-        report.nodes().forEach(node -> table.addRow(node.name(), node.id(), node.host(), node.port()));
+        report.nodes()
+                .forEach(node -> table.addRow(
+                        node.name() + (node.spare() ? " (spare)" : ""), node.id(), node.host(), node.port()));
         String voters = report.voters().isEmpty()
                 ? "none until the first change"
                 : String.join(" ", report.voters()) + " (the first leads)";
@@ -87,11 +103,13 @@ final class TopologyStatusCommand implements Callable<Integer> {
                         String.join("\n", report.waitingFor()));
         return String.format(
                 Locale.ROOT,
-                "%s\nEpoch: %d\nFeature level: %d\nVoters: %s\n%s",
+                "%s\nEpoch: %d\nFeature level: %d\nVoters: %s\nAutomatic replacement: %s\n%s%s",
                 table,
                 report.epoch(),
                 report.featureLevel(),
                 voters,
+                PlanText.formatReplacementTimeout(report.replacementTimeoutSeconds()),
+                PlanText.joinLines(SilentNode.describeNodes(report.silentNodes()).stream()),
                 change + TopologyConfirmStoppedCommand.describeUnconfirmedNodes(report.unconfirmedNodeIds()));
     }
 }

@@ -1,6 +1,7 @@
 package io.causalkv.cli;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -16,7 +17,7 @@ final class TopologyWaitCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (var session = new TopologySession(connection, output)) {
-            TopologyStatusCommand.printStatus(session.followChange(true), output);
+            TopologyStatusCommand.printStatus(session.followChange(true), List.of(), output);
             return ExitStatus.SUCCESS;
         }
     }

@@ -21,10 +21,11 @@ public record ClusterProperties(
         List<Integer> nextIndexes,
         List<ControlReset> resets,
         List<RegistrarTerm> registrarTerms,
-        NodeSet deadNodeIds) {
+        NodeSet deadNodeIds,
+        ReplacementPolicy replacementPolicy) {
     /** The properties of a map of format version 1. Level 2 is the first that a map can state, so it is implied. */
     public static final ClusterProperties DEFAULT =
-            new ClusterProperties(2, 0, List.of(), List.of(), List.of(), NodeSet.EMPTY);
+            new ClusterProperties(2, 0, List.of(), List.of(), List.of(), NodeSet.EMPTY, ReplacementPolicy.DEFAULT);
 
     /** The properties of a new cluster, which has the highest supported feature level. */
     public static final ClusterProperties INITIAL = DEFAULT.withFeatureLevel(FeatureLevels.SUPPORTED.max());
@@ -60,22 +61,32 @@ public record ClusterProperties(
     }
 
     public ClusterProperties withFeatureLevel(int newFeatureLevel) {
-        return new ClusterProperties(newFeatureLevel, nextNodeId, nextIndexes, resets, registrarTerms, deadNodeIds);
+        return new ClusterProperties(
+                newFeatureLevel, nextNodeId, nextIndexes, resets, registrarTerms, deadNodeIds, replacementPolicy);
     }
 
     public ClusterProperties withNextIds(int newNextNodeId, List<Integer> newNextIndexes) {
-        return new ClusterProperties(featureLevel, newNextNodeId, newNextIndexes, resets, registrarTerms, deadNodeIds);
+        return new ClusterProperties(
+                featureLevel, newNextNodeId, newNextIndexes, resets, registrarTerms, deadNodeIds, replacementPolicy);
     }
 
     public ClusterProperties withResets(List<ControlReset> newResets) {
-        return new ClusterProperties(featureLevel, nextNodeId, nextIndexes, newResets, registrarTerms, deadNodeIds);
+        return new ClusterProperties(
+                featureLevel, nextNodeId, nextIndexes, newResets, registrarTerms, deadNodeIds, replacementPolicy);
     }
 
     public ClusterProperties withRegistrarTerms(List<RegistrarTerm> newTerms) {
-        return new ClusterProperties(featureLevel, nextNodeId, nextIndexes, resets, newTerms, deadNodeIds);
+        return new ClusterProperties(
+                featureLevel, nextNodeId, nextIndexes, resets, newTerms, deadNodeIds, replacementPolicy);
+    }
+
+    public ClusterProperties withReplacementPolicy(ReplacementPolicy newPolicy) {
+        return new ClusterProperties(
+                featureLevel, nextNodeId, nextIndexes, resets, registrarTerms, deadNodeIds, newPolicy);
     }
 
     public ClusterProperties withDeadNodeIds(NodeSet newDeadNodeIds) {
-        return new ClusterProperties(featureLevel, nextNodeId, nextIndexes, resets, registrarTerms, newDeadNodeIds);
+        return new ClusterProperties(
+                featureLevel, nextNodeId, nextIndexes, resets, registrarTerms, newDeadNodeIds, replacementPolicy);
     }
 }

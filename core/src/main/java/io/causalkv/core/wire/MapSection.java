@@ -13,6 +13,7 @@ import io.causalkv.core.map.ClusterProperties.ControlReset;
 import io.causalkv.core.map.HomePolicy;
 import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.RegistrarTerm;
+import io.causalkv.core.map.ReplacementPolicy;
 import io.causalkv.core.map.Site;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
@@ -183,6 +184,23 @@ enum MapSection {
                 terms.add(base.withUninformedIds(ContextCodec.readNodeSet(input)));
             }
             return map.withProperties(map.getProperties().withRegistrarTerms(terms));
+        }
+    },
+
+    REPLACEMENT_POLICY(115) {
+        @Override
+        void writeFields(ByteBuf output, ClusterMap map) {
+            ReplacementPolicy policy = map.getProperties().replacementPolicy();
+            if (!policy.equals(ReplacementPolicy.DEFAULT)) {
+                writeVarLong(output, policy.timeoutSeconds());
+                ContextCodec.writeNodeSet(output, policy.spareNodeIds());
+            }
+        }
+
+        @Override
+        ClusterMap readFields(ByteBuf input, ClusterMap map) {
+            var policy = new ReplacementPolicy(readVarInt(input), ContextCodec.readNodeSet(input));
+            return map.withProperties(map.getProperties().withReplacementPolicy(policy));
         }
     };
 

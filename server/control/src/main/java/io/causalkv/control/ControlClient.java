@@ -9,10 +9,12 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
+import io.causalkv.server.NodeContext;
 import io.causalkv.server.admin.Json;
-import io.causalkv.server.admin.NodeStatus;
 import io.causalkv.topology.change.ChangePlanner;
 import io.causalkv.topology.change.NodeProgress;
+import io.causalkv.topology.change.SilenceTracker;
+import io.causalkv.topology.change.SilentNode;
 import io.causalkv.topology.change.Target;
 import java.io.IOException;
 import java.time.Duration;
@@ -25,6 +27,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +38,6 @@ public final class ControlClient implements AutoCloseable {
     private static final Duration RETRY_DELAY = Duration.ofMillis(250);
     private static final Duration DEATH_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration DEATH_POLL_INTERVAL = Duration.ofMillis(500);
-    private static final String STORE_BYTES_METRIC = "storage_store_disk_bytes";
 
     private final NodePoller poller;
     private final Duration leaderTimeout;
@@ -66,6 +68,13 @@ public final class ControlClient implements AutoCloseable {
         this.map = map;
         this.leaderTimeout = leaderTimeout;
         poller = new NodePoller(node -> connector.apply(Endpoint.ofNode(map.getClusterId(), node)));
+    }
+
+    /** Creates a client that runs within {@code node}. */
+    ControlClient(NodeContext node, Duration leaderTimeout) {
+        this.leaderTimeout = leaderTimeout;
+        map = node.getMap();
+        poller = new NodePoller(node);
     }
 
     /** Returns a node's map. Fails if the user lacks the right to administer, which polls would take for an outage. */
@@ -110,7 +119,7 @@ public final class ControlClient implements AutoCloseable {
         long startNanos = System.nanoTime();
         while (!nodeIds.isEmpty()) {
             Map<Integer, NodeReport> reports = pollAllNodes();
-            silence.recordPoll(nodeIds, reports, System.nanoTime());
+            silence.recordPoll(NodeReport.findSilentNodes(map, reports), NodeSet.EMPTY, System.nanoTime());
             // The peers of a node that has just died report it as heard for a few more seconds.
             boolean hasWaited = System.nanoTime() - startNanos > DEATH_TIMEOUT.toNanos();
             if (nodeIds.stream()
@@ -136,12 +145,24 @@ public final class ControlClient implements AutoCloseable {
 
     /** Returns the disk space of the store of each of {@code nodeIds} that answers, by node id. */
     public Map<Integer, Long> fetchStoreBytes(Set<Integer> nodeIds) {
-        return poller.pollNodes(
-                map.getNodes().stream()
+        return poller
+                .fetchDiskUsage(map.getNodes().stream()
                         .filter(node -> nodeIds.contains(node.id()))
-                        .toList(),
-                NodeStatus.COMMAND,
-                json -> Json.decode(json, NodeStatus.class).metrics().getOrDefault(STORE_BYTES_METRIC, 0L));
+                        .toList())
+                .entrySet()
+                .stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> entry.getValue().storeBytes()));
+    }
+
+    /** Returns the silent nodes that any voter observes. It needs no leader. */
+    public List<SilentNode> fetchSilentNodes() {
+        return SilentNode.mergeObservations(
+                poller
+                        .pollNodes(map.getNodes(), SilentNode.COMMAND, json -> Json.decode(json, SilentNode[].class))
+                        .values()
+                        .stream()
+                        .flatMap(Stream::of));
     }
 
     /** Returns once {@code target} is committed. From then on the change does not depend on this client. */

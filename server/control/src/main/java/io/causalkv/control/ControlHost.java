@@ -4,10 +4,12 @@ import io.causalkv.control.ControlCommands.Start;
 import io.causalkv.control.NodeReport.RaftRole;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
+import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.server.NodeContext;
 import io.causalkv.storage.io.Disk;
+import io.causalkv.topology.change.ChangePlanner;
 import io.causalkv.topology.change.Target;
 import java.io.Closeable;
 import java.io.IOException;
@@ -26,7 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The control plane within one node. Until the node becomes a voter it has no thread and loads no Ratis class; from
+ * The Raft member within one node. Until the node becomes a voter it has no thread and loads no Ratis class; from
  * then on, one thread runs the {@link Coordinator} whenever the node leads. Thread-safe.
  */
 final class ControlHost implements Closeable {
@@ -85,6 +87,20 @@ final class ControlHost implements Closeable {
                         node.fetchHeardNodes(),
                         (diagnostics, heardNodes) -> NodeReport.createReport(
                                 generation, role, settings.maxFeatureLevel(), heardNodes, diagnostics));
+    }
+
+    /** Returns the state of a voter, the implied state of a founder before the first change, and otherwise null. */
+    @Nullable
+    ControlState findState() {
+        RaftMember member = raft;
+        ControlState state = member != null && member.isRunning() ? member.getState() : null;
+        ClusterMap map = node.getMap();
+        if (state != null || map.getEpoch() > 0) {
+            return state;
+        }
+        boolean isFounder = Voters.selectVoters(map, List.of(), _ -> true).stream()
+                .anyMatch(founder -> founder.id() == node.getConfig().nodeId());
+        return isFounder ? new ControlState(0, map, ChangePlanner.recoverTarget(map)) : null;
     }
 
     /** Only the leader counts missing voters: those that do not answer it, and those that the group lacks. */

@@ -2,6 +2,8 @@ package io.causalkv.control;
 
 import io.causalkv.server.NodeContext;
 import io.causalkv.server.NodeService;
+import io.causalkv.server.admin.Json;
+import io.causalkv.topology.change.SilentNode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +37,17 @@ public final class ControlService implements NodeService {
                         () -> ControlCodec.STATUS.encode(host.getCoordinator().getStatus()),
                         Thread::startVirtualThread));
         node.registerMetrics(host::exportMetrics);
+        var monitor = new DeadNodeMonitor(node, host::findState);
+        node.registerAdminCommand(
+                SilentNode.COMMAND,
+                _ -> CompletableFuture.supplyAsync(
+                        () -> Json.encode(monitor.listSilentNodes()), Thread::startVirtualThread));
+        node.registerMetrics(monitor::exportMetrics);
         host.resumeVoting();
-        return host;
+        monitor.startMonitoring();
+        return () -> {
+            monitor.close();
+            host.close();
+        };
     }
 }

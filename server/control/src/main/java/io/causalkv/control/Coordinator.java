@@ -4,8 +4,10 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
+import io.causalkv.core.map.ReplacementPolicy;
 import io.causalkv.server.NodeContext;
 import io.causalkv.topology.change.ChangePlanner;
 import io.causalkv.topology.change.ChangeStepper;
@@ -34,7 +36,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Coordinator implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
-    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration MIN_ROUND_INTERVAL = Duration.ofMillis(200);
     /** Bounds the share of the leader's CPU that polling takes in a large cluster. */
     private static final Duration ROUND_INTERVAL_PER_NODE = Duration.ofMillis(2);
@@ -58,7 +59,7 @@ final class Coordinator implements AutoCloseable {
         this.raft = raft;
         this.generation = generation;
         term = raft.getTerm();
-        poller = new NodePoller(peer -> node.connectToNode(peer, REQUEST_TIMEOUT));
+        poller = new NodePoller(node);
         voters = new VoterManager(raft, poller, generation, settings.deadVoterTimeout());
     }
 
@@ -95,7 +96,8 @@ final class Coordinator implements AutoCloseable {
         }
         runStep(state, reports);
         voters.updateVoters(state.target().placement(), reports);
-        if (getStatus().complete()) {
+        // A new map may have ended a term, whose members the next round records as informed.
+        if (getStatus().complete() && state.revision() == getState().revision()) {
             poller.close();
             return IDLE_ROUND_INTERVAL;
         }
@@ -130,6 +132,17 @@ final class Coordinator implements AutoCloseable {
                             "change %d was not planned from change %d, the cluster's latest; plan it again",
                             target.version(),
                             state.target().version()));
+        }
+        // A placement has the highest feature level of the release that planned it.
+        if (!FeatureLevels.hasLevel5(target.placement())
+                && !state.target()
+                        .placement()
+                        .getProperties()
+                        .replacementPolicy()
+                        .equals(ReplacementPolicy.DEFAULT)) {
+            throw new InvalidInputException(
+                    ErrorCode.INVALID_REQUEST,
+                    "an older release planned this change, and would discard the cluster's spares and replacement timeout; use the command line of the nodes' release");
         }
         ControlState next = state.withTarget(target);
         Map<Integer, NodeReport> reports =

@@ -1,8 +1,16 @@
 package io.causalkv.control;
 
+import io.causalkv.client.model.CausalKvException;
+import io.causalkv.client.model.Failure;
 import io.causalkv.client.transport.NodeConnection;
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
+import io.causalkv.server.NodeContext;
+import io.causalkv.server.admin.Json;
+import io.causalkv.server.admin.NodeStatus;
+import io.causalkv.topology.change.DiskUsage;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,16 +20,37 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 
 /** Sends commands to nodes over connections that it opens on demand and keeps. Not thread-safe. */
 final class NodePoller implements AutoCloseable {
     private static final long POLL_TIMEOUT_MILLIS = 3000;
 
+    private static final Duration NODE_REQUEST_TIMEOUT = Duration.ofSeconds(15);
+
     private final Function<Node, NodeConnection> connector;
+    private final IntPredicate isPartitioned;
     private final Map<Integer, NodeConnection> connections = new HashMap<>();
 
     NodePoller(Function<Node, NodeConnection> connector) {
         this.connector = connector;
+        isPartitioned = _ -> false;
+    }
+
+    /** Creates a poller with the rights of {@code node}, to which its emulated partitions apply. */
+    NodePoller(NodeContext node) {
+        connector = peer -> node.connectToNode(peer, NODE_REQUEST_TIMEOUT);
+        isPartitioned = new EmulatedLinks(node)::isPartitioned;
+    }
+
+    /** Returns the disk usage of those of {@code nodes} that answer, by node id. */
+    Map<Integer, DiskUsage> fetchDiskUsage(Collection<Node> nodes) {
+        return pollNodes(nodes, NodeStatus.COMMAND, json -> {
+            Map<String, Long> metrics = Json.decode(json, NodeStatus.class).metrics();
+            return new DiskUsage(
+                    metrics.getOrDefault("storage_store_disk_bytes", 0L),
+                    metrics.getOrDefault("storage_free_disk_bytes", 0L));
+        });
     }
 
     /** Asks all {@code nodes} at once, and returns the reports of those that answer, by node id. */
@@ -58,6 +87,10 @@ final class NodePoller implements AutoCloseable {
     }
 
     CompletableFuture<byte[]> runCommand(Node node, String command, byte[] payload) {
+        if (isPartitioned.test(node.id())) {
+            return CompletableFuture.failedFuture(new CausalKvException(
+                    new Failure(ErrorCode.UNREACHABLE, "node " + node.id() + " is behind an emulated partition")));
+        }
         return getConnection(node).runAdminCommand(command, payload);
     }
 

@@ -73,7 +73,8 @@ final class RaftMember implements Closeable {
         groupId = RaftGroupId.valueOf(new UUID(generation, map.getClusterId()));
         tlsMaterial = node.getSecurity().getTlsMaterial();
         Parameters parameters = RaftSettings.createParameters(tlsMaterial);
-        GrpcConfigKeys.Server.setServicesCustomizer(parameters, new RaftPort(toPeerId(self)));
+        GrpcConfigKeys.Server.setServicesCustomizer(
+                parameters, new RaftPort(toPeerId(self), new EmulatedLinks(node)::isPartitioned));
         server = RaftServer.newBuilder()
                 .setServerId(toPeerId(self))
                 .setGroup(RaftGroup.valueOf(groupId, toPeers(founders)))

@@ -3,6 +3,7 @@ package io.causalkv.control;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.function.IntPredicate;
 import org.apache.ratis.grpc.server.GrpcServices;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyServerBuilder;
@@ -15,13 +16,13 @@ import org.apache.ratis.thirdparty.io.netty.channel.epoll.EpollServerSocketChann
 import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioServerSocketChannel;
 
 /** Adds a limit on connections and a {@link RaftReceiverCheck} to the gRPC server of the member {@code selfId}. */
-record RaftPort(RaftPeerId selfId) implements GrpcServices.Customizer {
+record RaftPort(RaftPeerId selfId, IntPredicate isPartitioned) implements GrpcServices.Customizer {
     /** Each of the other voters opens two connections. */
     static final int MAX_CONNECTION_COUNT = 32;
 
     @Override
     public NettyServerBuilder customize(NettyServerBuilder builder, EnumSet<GrpcServices.Type> types) {
-        return builder.channelFactory(RaftPort::createChannel).intercept(new RaftReceiverCheck(selfId));
+        return builder.channelFactory(RaftPort::createChannel).intercept(new RaftReceiverCheck(selfId, isPartitioned));
     }
 
     /** Uses the transport that Ratis selects for its event loops. */

@@ -3,6 +3,7 @@ package io.causalkv.monitoring;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.causalkv.monitoring.NodeSummary.CatchUp;
 import io.causalkv.monitoring.NodeSummary.Load;
+import io.causalkv.topology.change.SilentNode;
 import io.causalkv.topology.placement.Availability;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param load its lag is the highest among serving nodes
  * @param problemNodes the first of the {@code problemNodeCount} nodes that are not serving or are catching up
  * @param problemShards the first of the {@code problemShardCount} shards that are not readable, the lost ones first
+ * @param silentNodes the nodes that have been silent for longest, with what their replacement waits for
  */
 public record ClusterStatus(
         String clusterId,
@@ -36,7 +38,8 @@ public record ClusterStatus(
         int problemNodeCount,
         List<ProblemNode> problemNodes,
         int problemShardCount,
-        List<ProblemShard> problemShards) {
+        List<ProblemShard> problemShards,
+        List<SilentNode> silentNodes) {
     public static final String COMMAND = "cluster-status";
 
     /** Whether all, some or none of a set of nodes are serving. The cluster is DOWN if some key is not readable. */

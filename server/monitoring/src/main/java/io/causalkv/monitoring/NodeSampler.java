@@ -5,7 +5,9 @@ import io.causalkv.monitoring.NodeSummary.Load;
 import io.causalkv.protocol.NodeDiagnostics;
 import io.causalkv.protocol.ShardCondition;
 import io.causalkv.server.NodeContext;
+import io.causalkv.server.admin.Json;
 import io.causalkv.server.admin.NodeStatus;
+import io.causalkv.topology.change.SilentNode;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -51,16 +53,23 @@ final class NodeSampler {
     }
 
     private CompletableFuture<Sample> takeSample() {
-        return node.fetchStatus().thenComposeAsync(this::createSample, executor);
+        return node.runAdminCommand(SilentNode.COMMAND, new byte[0])
+                .thenApplyAsync(json -> List.of(Json.decode(json, SilentNode[].class)), executor)
+                .exceptionally(_ -> List.of()) // The node runs no control plane.
+                .thenCompose(silentNodes ->
+                        node.fetchStatus().thenComposeAsync(status -> createSample(status, silentNodes), executor));
     }
 
-    private CompletableFuture<Sample> createSample(NodeStatus status) {
+    private CompletableFuture<Sample> createSample(NodeStatus status, List<SilentNode> silentNodes) {
         long requestCount = sumMetrics(status, "get_requests_total")
                 + sumMetrics(status, "scan_requests_total")
                 + sumMetrics(status, "write_requests_total");
         long refusalCount = sumMetrics(status, "refusals_total");
         Control control = status.metrics().containsKey("control_leader")
-                ? new Control(sumMetrics(status, "control_leader") > 0, sumMetrics(status, "control_missing_voters"))
+                ? new Control(
+                        sumMetrics(status, "control_leader") > 0,
+                        sumMetrics(status, "control_missing_voters"),
+                        silentNodes)
                 : null;
         return node.queryProtocol(protocol -> new Sample(
                 status.uptimeMillis(),

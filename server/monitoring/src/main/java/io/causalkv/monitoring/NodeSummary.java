@@ -1,10 +1,11 @@
 package io.causalkv.monitoring;
 
 import io.causalkv.protocol.ShardCondition;
+import io.causalkv.topology.change.SilentNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What one node contributes to the {@link ClusterStatus}. Its size does not depend on that of the cluster. */
+/** What one node contributes to the {@link ClusterStatus}. Its maximum size does not depend on that of the cluster. */
 public record NodeSummary(
         int nodeId,
         NodeState state,
@@ -12,8 +13,15 @@ public record NodeSummary(
         @Nullable CatchUp catchUp,
         List<ShardCondition> shards,
         @Nullable Control control) {
-    /** The node's view of the control plane; null if it runs none. Only the leader counts missing voters. */
-    public record Control(boolean leader, long missingVoterCount) {}
+    /**
+     * The node's view of the control plane; null if it runs none. Only the leader counts missing voters.
+     *
+     * @param silentNodes null from a release without automatic replacement
+     */
+    public record Control(
+            boolean leader,
+            long missingVoterCount,
+            @Nullable List<SilentNode> silentNodes) {}
 
     /** The progress of a node with replicas that are behind. Rows count while their transfer is running. */
     public record CatchUp(int currentShardCount, int shardCount, long copiedRowCount) {}

@@ -14,6 +14,7 @@ import io.causalkv.monitoring.NodeSummary.Control;
 import io.causalkv.monitoring.NodeSummary.Load;
 import io.causalkv.protocol.NodeDiagnostics;
 import io.causalkv.protocol.ShardCondition;
+import io.causalkv.topology.change.SilentNode;
 import io.causalkv.topology.placement.Availability;
 import io.causalkv.topology.placement.PlacementReport;
 import java.util.Comparator;
@@ -82,7 +83,17 @@ final class StatusBuilder {
                 problemNodes.size(),
                 problemNodes.stream().limit(MAX_PROBLEM_NODES).toList(),
                 problemShards.size(),
-                problemShards.stream().limit(MAX_PROBLEM_SHARDS).toList());
+                problemShards.stream().limit(MAX_PROBLEM_SHARDS).toList(),
+                listSilentNodes());
+    }
+
+    /** Omits the nodes that have returned or left the map since a voter's last poll. */
+    private List<SilentNode> listSilentNodes() {
+        return SilentNode.mergeObservations(summaries.values().stream()
+                .map(NodeSummary::control)
+                .filter(Objects::nonNull)
+                .flatMap(control -> Stream.ofNullable(control.silentNodes()).flatMap(List::stream))
+                .filter(silent -> map.findNode(silent.nodeId()) != null && !isServing(silent.nodeId())));
     }
 
     private String createHeadline(Availability availability) {
@@ -129,6 +140,8 @@ final class StatusBuilder {
                     .map(shard -> Integer.toString(shard.id()))
                     .collect(Collectors.joining(", ", " Lost shards: ", ".")));
         }
+        SilentNode.describeNodes(listSilentNodes())
+                .forEach(sentence -> text.append(' ').append(sentence));
         text.append(describeControlProblem()).append(describeUnconfirmedNodes());
         if (!observer.available()) {
             text.append(" This node is not serving, so it may see less than others do.");

@@ -99,10 +99,10 @@ class StatusBuilderTest {
     void reportsMissingVotersAndAMissingLeaderAfterTheFirstChange() {
         ClusterMap changedMap = MAP.createSuccessor(MAP.getShards());
 
-        assertThat(computeHealth(MAP, new Control(false, 0))).isEqualTo(Health.UP);
-        assertThat(computeHealth(changedMap, new Control(true, 0))).isEqualTo(Health.UP);
-        assertThat(computeHealth(changedMap, new Control(true, 1))).isEqualTo(Health.DEGRADED);
-        assertThat(computeHealth(changedMap, new Control(false, 0))).isEqualTo(Health.DEGRADED);
+        assertThat(computeHealth(MAP, new Control(false, 0, List.of()))).isEqualTo(Health.UP);
+        assertThat(computeHealth(changedMap, new Control(true, 0, List.of()))).isEqualTo(Health.UP);
+        assertThat(computeHealth(changedMap, new Control(true, 1, List.of()))).isEqualTo(Health.DEGRADED);
+        assertThat(computeHealth(changedMap, new Control(false, 0, List.of()))).isEqualTo(Health.DEGRADED);
     }
 
     @Test
@@ -119,7 +119,8 @@ class StatusBuilderTest {
 
         assertThat(status.health()).isEqualTo(Health.DEGRADED);
         assertThat(status.explanation()).contains("'topology confirm-stopped' names the removed nodes [99]");
-        assertThat(computeHealth(RegistrarTerm.recordStops(map, NodeSet.of(removedId)), new Control(true, 0)))
+        assertThat(computeHealth(
+                        RegistrarTerm.recordStops(map, NodeSet.of(removedId)), new Control(true, 0, List.of())))
                 .isEqualTo(Health.UP);
     }
 
@@ -131,7 +132,7 @@ class StatusBuilderTest {
                         summary.load(),
                         null,
                         summary.shards(),
-                        summary.nodeId() == 0 ? controlOfNode0 : new Control(false, 0)))
+                        summary.nodeId() == 0 ? controlOfNode0 : new Control(false, 0, List.of())))
                 .toList();
         return new StatusBuilder(map, createObserver(true, map.getNodes()), summaries)
                 .createStatus()

@@ -80,4 +80,7 @@ public interface NodeContext {
     void registerMetrics(Consumer<Map<String, Long>> exporter);
 
     void registerAdminCommand(String name, AdminCommand command);
+
+    /** Runs a command that any service of this node has registered. The result fails if there is none of that name. */
+    CompletableFuture<byte[]> runAdminCommand(String name, byte[] payload);
 }

@@ -9,17 +9,21 @@ import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.admin.AdminException;
 import io.causalkv.server.admin.Json;
 import io.causalkv.server.admin.NodeStatus;
-import io.causalkv.topology.placement.PlacementReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -30,18 +34,32 @@ public final class RollingRestart {
     /** Covers the delay until all sites have lifted a restarted node's cap, and until clients have reconnected. */
     private static final Duration STABLE_TIME = Duration.ofSeconds(3);
 
-    private final ClusterMap map;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
     private final Function<Node, NodeConnection> connector;
     private final Restarter restarter;
     private final Duration stepTimeout;
+    private ClusterMap map;
 
     /** Stops nodes gracefully and starts them again. It need not wait until they are ready. */
     public interface Restarter {
         void restartNodes(ClusterMap map, List<Node> nodes) throws IOException;
     }
 
-    /** Nodes by name. A node is skipped if it was not serving at its turn. */
-    public record Result(List<String> restartedNodes, List<String> skippedNodes) {}
+    /** Nodes by name. {@code skipReasons} has an entry for each of {@code skippedNodes}. */
+    public record Result(List<String> restartedNodes, List<String> skippedNodes, Map<String, String> skipReasons) {}
+
+    /**
+     * The next step.
+     *
+     * @param nodes empty if no step is safe
+     * @param reasonsByName why each remaining node cannot be restarted; empty if a step is safe or a restarted node has failed
+     * @param waitReason null if a step is safe, or if no remaining node is serving
+     */
+    private record Selection(
+            List<Node> nodes,
+            Map<String, String> reasonsByName,
+            @Nullable String waitReason) {}
 
     public RollingRestart(
             ClusterMap map, Function<Node, NodeConnection> connector, Restarter restarter, Duration stepTimeout) {
@@ -52,50 +70,101 @@ public final class RollingRestart {
     }
 
     /**
-     * Restarts one node at a time or, if {@code bySite}, one site at a time.
+     * Restarts one node at a time or, if {@code bySite}, one site at a time. Unsafe steps are postponed, and skipped once
+     * none of them has become safe within the step timeout.
      *
-     * @throws IOException if a step does not become safe, or its nodes do not serve again, within the step timeout
+     * @throws IOException if a restarted node does not serve within the step timeout
      */
     public Result restartAll(boolean bySite, Consumer<String> progress) throws IOException {
-        var result = new Result(new ArrayList<>(), new ArrayList<>());
-        Map<Integer, List<Node>> steps = map.getNodes().stream()
-                .collect(Collectors.groupingBy(bySite ? Node::siteId : Node::id, TreeMap::new, Collectors.toList()));
-        for (List<Node> step : steps.values()) {
-            Set<Integer> servingIds = findServingNodes(step);
-            Map<Boolean, List<Node>> byServing =
-                    step.stream().collect(Collectors.partitioningBy(node -> servingIds.contains(node.id())));
-            List<Node> nodes = byServing.getOrDefault(true, List.of());
-            result.skippedNodes().addAll(getNames(byServing.getOrDefault(false, List.of())));
-            if (!nodes.isEmpty()) {
-                waitUntilSafe(nodes, progress);
-                progress.accept(String.format(
-                        Locale.ROOT,
-                        "Restarting %s (%d of %d nodes done)",
-                        formatNames(nodes),
-                        result.restartedNodes().size(),
-                        map.getNodes().size()));
-                restartAndWait(nodes);
-                result.restartedNodes().addAll(getNames(nodes));
+        Map<Integer, List<Node>> nodesByStep = map.getNodes().stream()
+                .collect(Collectors.groupingBy(
+                        bySite ? Node::siteId : Node::id, TreeMap::new, Collectors.toCollection(ArrayList::new)));
+        Collection<List<Node>> steps = nodesByStep.values();
+        List<Node> restartedNodes = new ArrayList<>();
+        while (true) {
+            Selection selection = waitForSafeStep(steps, restartedNodes, progress);
+            if (selection.nodes.isEmpty()) {
+                return new Result(
+                        getNames(restartedNodes),
+                        List.copyOf(selection.reasonsByName.keySet()),
+                        selection.reasonsByName);
+            }
+            progress.accept(String.format(
+                    Locale.ROOT,
+                    "Restarting %s (%d of %d nodes done)",
+                    formatNames(selection.nodes),
+                    restartedNodes.size(),
+                    map.getNodes().size()));
+            restartAndWait(selection.nodes);
+            restartedNodes.addAll(selection.nodes);
+            steps.forEach(step -> step.removeAll(selection.nodes));
+        }
+    }
+
+    private Selection waitForSafeStep(
+            Collection<List<Node>> steps, List<Node> restartedNodes, Consumer<String> progress) throws IOException {
+        long deadlineNanos = System.nanoTime() + stepTimeout.toNanos();
+        Selection selection = selectStep(steps, restartedNodes);
+        if (selection.waitReason != null) {
+            progress.accept("Waiting: " + selection.waitReason);
+        }
+        while (selection.waitReason != null && System.nanoTime() - deadlineNanos < 0) {
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            selection = selectStep(steps, restartedNodes);
+        }
+        if (selection.waitReason != null && selection.reasonsByName.isEmpty()) {
+            throw createTimeout(selection.waitReason);
+        }
+        return selection;
+    }
+
+    private Selection selectStep(Collection<List<Node>> steps, List<Node> restartedNodes) throws IOException {
+        Map<Integer, NodeStatus> statuses = fetchServingStatuses(map.getNodes());
+        if (adoptNewerMap(statuses.values())) {
+            statuses = fetchServingStatuses(map.getNodes());
+        }
+        for (Node node : restartedNodes) {
+            // A release that fails some time after its start must not reach further nodes.
+            if (map.findNode(node.id()) != null && !statuses.containsKey(node.id())) {
+                return new Selection(List.of(), Map.of(), getName(node) + " is not serving");
             }
         }
-        return result;
+        var check = new StopCheck(map, statuses);
+        Map<String, String> reasonsByName = new LinkedHashMap<>();
+        String waitReason = null;
+        for (List<Node> step : steps) {
+            step.removeIf(node -> map.findNode(node.id()) == null);
+            step.forEach(node -> reasonsByName.put(getName(node), "it is not serving"));
+            List<Node> nodes = step.stream()
+                    .filter(node -> check.statuses().containsKey(node.id()))
+                    .toList();
+            if (!nodes.isEmpty()) {
+                String problem = check.findProblem(
+                        NodeSet.of(nodes.stream().mapToInt(Node::id).toArray()));
+                if (problem == null) {
+                    return new Selection(nodes, Map.of(), null);
+                }
+                String reason =
+                        "stopping %s would make keys unavailable, because %s".formatted(formatNames(nodes), problem);
+                nodes.forEach(node -> reasonsByName.put(getName(node), reason));
+                waitReason = Objects.requireNonNullElse(waitReason, reason);
+            }
+        }
+        return new Selection(List.of(), reasonsByName, waitReason);
     }
 
-    private void waitUntilSafe(List<Node> nodes, Consumer<String> progress) throws IOException {
-        String problem = findProblem(nodes);
-        if (problem == null) {
-            return;
+    /** Follows a topology change, such as the automatic replacement of a dead node. Returns whether the map has changed. */
+    private boolean adoptNewerMap(Collection<NodeStatus> statuses) throws IOException {
+        NodeStatus newest = statuses.stream()
+                .max(Comparator.comparingInt(NodeStatus::epoch))
+                .orElse(null);
+        if (newest == null || newest.epoch() <= map.getEpoch()) {
+            return false;
         }
-        problem = "stopping %s would make keys unavailable, because %s".formatted(formatNames(nodes), problem);
-        progress.accept("Waiting: " + problem);
-        if (!Polling.waitUntil(() -> findProblem(nodes) == null, stepTimeout)) {
-            throw new IOException(problem);
+        try (NodeConnection connection = connector.apply(map.getNode(newest.nodeId()))) {
+            map = AdminClient.awaitResult(connection.fetchMap());
         }
-    }
-
-    private @Nullable String findProblem(List<Node> nodes) throws IOException {
-        return new StopCheck(map, fetchServingStatuses(map.getNodes()))
-                .findProblem(NodeSet.of(nodes.stream().mapToInt(Node::id).toArray()));
+        return true;
     }
 
     private void restartAndWait(List<Node> nodes) throws IOException {
@@ -146,12 +215,7 @@ public final class RollingRestart {
 
     /** A ping would not do: it reports a node as available once any one of its replicas serves reads. */
     private Map<Integer, NodeStatus> fetchServingStatuses(List<Node> nodes) throws IOException {
-        List<NodeStatus> statuses = fetchStatuses(nodes);
-        if (statuses.stream().anyMatch(status -> status.epoch() > map.getEpoch())) {
-            throw new IOException(
-                    "the cluster map has changed; restart the nodes when the topology change is complete");
-        }
-        return statuses.stream()
+        return fetchStatuses(nodes).stream()
                 .filter(NodeStatus::available)
                 .collect(Collectors.toMap(NodeStatus::nodeId, status -> status, (first, _) -> first));
     }
@@ -166,8 +230,11 @@ public final class RollingRestart {
     }
 
     private List<String> getNames(List<Node> nodes) {
-        return nodes.stream()
-                .map(node -> PlacementReport.formatNode(map, node.id()))
-                .toList();
+        return nodes.stream().map(this::getName).toList();
+    }
+
+    /** Also names a node that has left the map. */
+    private String getName(Node node) {
+        return map.getSites().get(node.siteId()).name() + "/" + node.index();
     }
 }

@@ -37,7 +37,7 @@ import org.junit.jupiter.api.Test;
 
 /** Uses stub nodes whose pings always report availability, as those of a node do once one of its replicas is current. */
 class RollingRestartReadinessTest {
-    private static final int STUB_COUNT = 3;
+    private static final int STUB_COUNT = 9;
     private static final int CLUSTER_ID = 1;
 
     private final List<ServerSocket> listeners = new ArrayList<>();
@@ -62,10 +62,10 @@ class RollingRestartReadinessTest {
     }
 
     @Test
-    void stopsNoNodeWhileReplicasOfAPeerLag() {
+    void stopsNoNodeWhileReplicasOfAPeerLag() throws IOException {
         laggingIds.add(2);
 
-        assertThatIOException().isThrownBy(this::restartAll).withMessageContaining("would make keys unavailable");
+        assertThat(restartAll().skipReasons().get("a/0")).contains("would make keys unavailable");
         assertThat(restartedIds).isEmpty();
     }
 
@@ -75,11 +75,26 @@ class RollingRestartReadinessTest {
         assertThat(restartedIds).containsExactly(0);
     }
 
+    @Test
+    void skipsADeadNodeAndItsPeersAndRestartsAllOthers() throws IOException {
+        listeners.get(3).close();
+
+        RollingRestart.Result result = restartAll(3, true);
+
+        assertThat(restartedIds).containsExactly(1, 2, 4, 5, 7, 8);
+        assertThat(result.skippedNodes()).containsExactly("a/0", "b/0", "c/0");
+        assertThat(result.skipReasons()).containsEntry("b/0", "it is not serving");
+    }
+
     /** Runs a rolling restart in which no restarted node catches up. */
-    private void restartAll() throws IOException {
+    private RollingRestart.Result restartAll() throws IOException {
+        return restartAll(1, false);
+    }
+
+    private RollingRestart.Result restartAll(int nodesPerSite, boolean catchesUp) throws IOException {
         ClusterMap map = Placement.createMap(
                 TopologyReader.parseText("t", "sites: {a: , b: , c: }"),
-                1,
+                nodesPerSite,
                 CLUSTER_ID,
                 (nodeId, _, _) -> new NodeAddress(
                         InetAddress.getLoopbackAddress().getHostAddress(),
@@ -92,10 +107,12 @@ class RollingRestartReadinessTest {
                 node -> ClientCredentials.NONE.openConnection(Address.of(node), Duration.ofMinutes(1)),
                 (_, nodes) -> nodes.forEach(node -> {
                     restartedIds.add(node.id());
-                    laggingIds.add(node.id());
+                    if (!catchesUp) {
+                        laggingIds.add(node.id());
+                    }
                 }),
                 Duration.ZERO);
-        restart.restartAll(false, _ -> {});
+        return restart.restartAll(false, _ -> {});
     }
 
     private void serveConnections(ServerSocket listener, int nodeId) {

@@ -1,7 +1,6 @@
 package io.causalkv.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.Session;
@@ -67,9 +66,10 @@ class RollingRestartTest {
         cluster.injectFaults(List.of(Fault.of(FaultAction.KILL, "site:c")));
         List<Integer> earlierPids = listPids();
 
-        assertThatIOException()
-                .isThrownBy(() -> createRestart(Duration.ZERO).restartAll(false, _ -> {}))
-                .withMessageContaining("would make keys unavailable");
+        RollingRestart.Result result = createRestart(Duration.ZERO).restartAll(false, _ -> {});
+
+        assertThat(result.skippedNodes()).containsExactly("a/0", "b/0", "c/0");
+        assertThat(result.skipReasons().values()).anyMatch(reason -> reason.contains("would make keys unavailable"));
 
         assertThat(listPids()).isEqualTo(earlierPids);
     }

@@ -50,6 +50,15 @@ public final class AdminRegistry {
         userCommands.put(name, command);
     }
 
+    /** Runs a command for the node itself, with no check of access rights. Call it on the loop. */
+    public CompletableFuture<byte[]> runLocalCommand(String name, byte[] payload) {
+        AdminCommand command = commands.get(name);
+        if (command == null) {
+            throw new IllegalArgumentException("admin command name=%s is not registered".formatted(name));
+        }
+        return command.execute(payload);
+    }
+
     /** Runs a command. Call it on the loop, where {@code onReply} runs too, possibly within the call. */
     public void handleRequest(Request.Admin request, Principal principal, Consumer<Reply> onReply) {
         BiFunction<Principal, byte[], byte[]> userCommand = userCommands.get(request.command());

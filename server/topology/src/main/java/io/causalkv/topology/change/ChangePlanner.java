@@ -3,8 +3,10 @@ package io.causalkv.topology.change;
 import io.causalkv.core.Limits;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Node;
+import io.causalkv.core.map.ReplacementPolicy;
 import io.causalkv.core.map.Site;
 import io.causalkv.topology.AddressAllocator;
 import io.causalkv.topology.Topology;
@@ -33,6 +35,8 @@ public final class ChangePlanner {
     private final List<Integer> nextIndexes;
     private final Map<Integer, Integer> successorsByNodeId = new HashMap<>();
     private final BitSet deadNodeIds = new BitSet();
+    private final BitSet spareNodeIds;
+    private int replacementTimeoutSeconds;
     private Topology topology;
     private int maxCopiesPerNode = Target.DEFAULT_MAX_COPIES_PER_NODE;
     private boolean rebalanceSites;
@@ -46,6 +50,9 @@ public final class ChangePlanner {
         topology = Topology.fromMap(previous.placement());
         nodeIds = new NodeIdAllocator(previous);
         nextIndexes = new ArrayList<>(previous.nextIndexes());
+        ReplacementPolicy policy = previous.placement().getProperties().replacementPolicy();
+        spareNodeIds = policy.spareNodeIds().toBitSet();
+        replacementTimeoutSeconds = policy.timeoutSeconds();
         previous.deadNodes().stream()
                 .filter(nodeId -> current.findNode(nodeId) != null)
                 .forEach(deadNodeIds::set);
@@ -94,6 +101,33 @@ public final class ChangePlanner {
         return this;
     }
 
+    /** Adds a node that gets no replica until it replaces another node of its site. */
+    public ChangePlanner addSpare(String siteName, AddressAllocator addresses) {
+        Site site = topology.getSite(siteName);
+        if (countNodes(site) == 0) {
+            throw new TopologyException(
+                    "site " + siteName + " is drained, so it has no node that a spare could replace");
+        }
+        spareNodeIds.set(createNode(site, addresses).id());
+        return this;
+    }
+
+    /** Returns the spares at the site of the current node {@code nodeId}, or none if that node is a spare itself. */
+    public List<Integer> listSpareIds(int nodeId) {
+        return nodes.stream()
+                .filter(node -> !spareNodeIds.get(nodeId)
+                        && node.siteId() == current.getNode(nodeId).siteId())
+                .map(Node::id)
+                .filter(spareNodeIds::get)
+                .toList();
+    }
+
+    /** See {@link ReplacementPolicy#timeoutSeconds()}. */
+    public ChangePlanner setReplacementTimeout(int timeoutSeconds) {
+        replacementTimeoutSeconds = timeoutSeconds;
+        return this;
+    }
+
     /** Adds nodes to every site that has some, up to {@code nodesPerSite}. */
     public ChangePlanner growSites(int nodesPerSite, AddressAllocator addresses) {
         for (Site site : topology.sites()) {
@@ -114,15 +148,30 @@ public final class ChangePlanner {
 
     /** Removes a node, and adds one with a new id and index that takes exactly its replicas. */
     public ChangePlanner replaceNode(int nodeId, AddressAllocator addresses) {
+        Node successor =
+                createNode(topology.sites().get(getRemainingNode(nodeId).siteId()), addresses);
+        spareNodeIds.set(successor.id(), spareNodeIds.get(nodeId));
+        successorsByNodeId.put(nodeId, successor.id());
+        return removeNode(nodeId);
+    }
+
+    /** Removes a node, and gives exactly its replicas to {@code spareId}, which is one of {@link #listSpareIds}. */
+    public ChangePlanner replaceWithSpare(int nodeId, int spareId) {
+        if (!listSpareIds(getRemainingNode(nodeId).id()).contains(spareId)) {
+            throw new TopologyException("the node with id " + spareId + " is no spare for the node with id " + nodeId);
+        }
+        spareNodeIds.clear(spareId);
+        successorsByNodeId.put(nodeId, spareId);
+        return removeNode(nodeId);
+    }
+
+    private Node getRemainingNode(int nodeId) {
         Node node = previous.placement().findNode(nodeId);
         if (node == null || !nodes.contains(node)) {
             throw new TopologyException(
                     String.format(Locale.ROOT, "the node with id %d is unknown or already being removed", nodeId));
         }
-        successorsByNodeId.put(
-                nodeId,
-                createNode(topology.sites().get(node.siteId()), addresses).id());
-        return removeNode(nodeId);
+        return node;
     }
 
     /** Declares that a node which is being removed, by this change or an earlier one, will never return. */
@@ -199,8 +248,20 @@ public final class ChangePlanner {
     }
 
     public Target createTarget() {
-        ClusterMap placement =
-                Placement.updateMap(previous.placement(), topology, nodes, successorsByNodeId, rebalanceSites);
+        ReplacementPolicy policy = createReplacementPolicy();
+        List<Node> placedNodes =
+                nodes.stream().filter(node -> !spareNodeIds.get(node.id())).toList();
+        ClusterMap placed =
+                Placement.updateMap(previous.placement(), topology, placedNodes, successorsByNodeId, rebalanceSites);
+        ClusterMap placement = new ClusterMap(
+                        placed.getClusterId(),
+                        placed.getEpoch(),
+                        placed.getSites(),
+                        nodes,
+                        placed.getKeyspaces(),
+                        placed.getShards(),
+                        placed.getRings())
+                .withProperties(placed.getProperties().withReplacementPolicy(policy));
         return new Target(
                 previous.version() + 1,
                 placement,
@@ -210,6 +271,20 @@ public final class ChangePlanner {
                 NodeSet.copyOf(deadNodeIds),
                 forced,
                 maxCopiesPerNode);
+    }
+
+    private ReplacementPolicy createReplacementPolicy() {
+        var policy = new ReplacementPolicy(
+                replacementTimeoutSeconds,
+                NodeSet.of(nodes.stream()
+                        .mapToInt(Node::id)
+                        .filter(spareNodeIds::get)
+                        .toArray()));
+        if (!policy.equals(ReplacementPolicy.DEFAULT) && !FeatureLevels.hasLevel5(current)) {
+            throw new TopologyException(
+                    "spares and automatic replacement need feature level 5; run 'topology upgrade' first");
+        }
+        return policy;
     }
 
     private Node createNode(Site site, AddressAllocator addresses) {
@@ -250,7 +325,10 @@ public final class ChangePlanner {
                 .flatMap(List::stream);
     }
 
+    /** Does not count spares. */
     private long countNodes(Site site) {
-        return nodes.stream().filter(node -> node.siteId() == site.id()).count();
+        return nodes.stream()
+                .filter(node -> node.siteId() == site.id() && !spareNodeIds.get(node.id()))
+                .count();
     }
 }

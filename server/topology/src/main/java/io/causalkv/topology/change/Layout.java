@@ -3,6 +3,7 @@ package io.causalkv.topology.change;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
+import io.causalkv.core.map.ReplacementPolicy;
 import io.causalkv.core.map.Shard;
 import io.causalkv.core.map.Site;
 import java.util.ArrayList;
@@ -11,7 +12,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** The parts of a change that move no data and wait for no node: sites, groups, nodes, keyspaces and splits. */
+/** The parts of a change that move no data and wait for no node: sites, groups, nodes, keyspaces, the replacement policy and splits. */
 final class Layout {
     private Layout() {}
 
@@ -28,13 +29,16 @@ final class Layout {
         // Failure groups state which sites fail together now. Under the old groups, nodes would go on acknowledging
         // writes with both copies in one new group for as long as the replicas take to move.
         List<Site> sites = target.getSites();
+        ReplacementPolicy policy = target.getProperties().replacementPolicy();
         if (shards.size() == current.getShards().size()
+                && policy.equals(current.getProperties().replacementPolicy())
                 && nodes.equals(current.getNodes())
                 && sites.equals(current.getSites())
                 && target.getKeyspaces().equals(current.getKeyspaces())) {
             return current;
         }
-        return current.createSuccessor(sites, nodes, target.getKeyspaces(), shards, target.getRings());
+        return current.createSuccessor(sites, nodes, target.getKeyspaces(), shards, target.getRings())
+                .withProperties(current.getProperties().withReplacementPolicy(policy));
     }
 
     /** Returns whether exactly the target's members are in {@code shard}, and all are active. */
