@@ -4,6 +4,7 @@ import io.causalkv.client.engine.SessionState;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.context.Context;
+import io.causalkv.protocol.site.SiteSession;
 import io.causalkv.protocol.site.SiteSession.Access;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -39,8 +40,16 @@ final class ConnectionSession {
     /** At or above the versions of the connection's failed writes in the site's session. */
     private long siteVersionFloor;
 
+    /** See {@link SiteSession#findPast}. One report serves all commands that have been read. */
+    private long inputReportNumber;
+
     ConnectionSession(RespServer server) {
         this.server = server;
+    }
+
+    /** Call after each read from the socket. */
+    void recordInput() {
+        inputReportNumber = server.getSiteSession().getNextReportNumber();
     }
 
     int getMemoryBytes() {
@@ -101,27 +110,38 @@ final class ConnectionSession {
             onExecuted.run();
             onReply.accept(reply);
         };
-        if (mode == Mode.PRIVATE) {
-            body.accept(state, replyAtOnce);
-            return;
-        } else if (mode == Mode.IMPORT_FAILED) {
-            replyAtOnce.accept(RespErrors.createError(
-                    ErrorCode.TOKEN_INVALID,
-                    "not run, because the last SESSION IMPORT failed; import a valid token or send SESSION RESET"));
-            return;
+        switch (mode) {
+            case PRIVATE -> body.accept(state, replyAtOnce);
+            case IMPORT_FAILED ->
+                replyAtOnce.accept(RespErrors.createError(
+                        ErrorCode.TOKEN_INVALID,
+                        "not run, because the last SESSION IMPORT failed; import a valid token or send SESSION RESET"));
+            case SITE -> runInSiteSession(inputReportNumber, writes, access, body, onExecuted, onReply);
         }
-        Context sitePast = server.getSiteSession().findPast(access);
+    }
+
+    private void runInSiteSession(
+            long minReportNumber,
+            boolean writes,
+            Access access,
+            BiConsumer<SessionState, Consumer<RespValue>> body,
+            Runnable onExecuted,
+            Consumer<RespValue> onReply) {
+        SiteSession site = server.getSiteSession();
+        Context sitePast = site.findPast(access, minReportNumber);
         if (sitePast == null) {
-            server.getSiteSession().awaitLease(access, refusal -> {
+            site.awaitPast(access, minReportNumber, refusal -> {
                 if (refusal == null) {
-                    server.submitTask(() -> runCommand(writes, access, body, onExecuted, onReply));
+                    server.submitTask(
+                            () -> runInSiteSession(minReportNumber, writes, access, body, onExecuted, onReply));
                 } else {
-                    replyAtOnce.accept(RespErrors.createError(refusal.code(), refusal.message()));
+                    onExecuted.run();
+                    onReply.accept(RespErrors.createError(refusal.code(), refusal.message()));
                 }
             });
             return;
         }
-        Context knownPast = access == Access.READ ? server.getSiteSession().findPastWithoutBound() : null;
+        Context knownPast = access == Access.READ ? site.findPastWithoutBound(minReportNumber) : null;
         Context retainedPast = knownPast == null ? null : knownPast.uniteWith(unsharedPast);
         var commandState = SessionState.createStable(sitePast.uniteWith(unsharedPast), siteVersionFloor);
         state = commandState;

@@ -11,29 +11,32 @@ import org.jspecify.annotations.Nullable;
 /** A message between the lease holders and the registrars of one site's session. Any may be lost or overtaken. */
 public sealed interface SiteSessionMessage {
     /**
-     * From a holder: requests or renews a lease, adds {@code past} to the session, and acknowledges a round.
+     * From a holder at feature level 4: requests or renews a lease, adds {@code past} to the session, and acknowledges a round.
      *
-     * @param leaseId a random number, which is new whenever the holder has forgotten its grants
+     * @param holderId a random number, which is new whenever the holder has forgotten its grants
      * @param sentAtMicros the holder's monotonic time
      * @param sequence increases with each change of {@code past}
      * @param acknowledgedRound that of the addressee's newest grant, which {@code past} covers
      */
-    record Report(long leaseId, long sentAtMicros, long sequence, long acknowledgedRound, Context past)
+    record Report(long holderId, long sentAtMicros, long sequence, long acknowledgedRound, Context past)
             implements SiteSessionMessage {}
 
+    /** From a holder at feature level 5: adds {@code past} to the session, and requests a grant at once. No round waits for the sender. */
+    record NumberedReport(long holderId, long number, long sequence, Context past) implements SiteSessionMessage {}
+
     /**
-     * From a registrar: grants a lease, and announces a round.
+     * From a registrar: answers a report, or announces a round or a confirmation.
      *
      * @param incarnation a random number; within one incarnation, the past of a round covers those of earlier rounds
-     * @param leaseStartMicros the {@code sentAtMicros} of the report from which the lease runs
+     * @param reportTag the {@code number} of the newest report, or the {@code sentAtMicros} from which the lease runs
      * @param confirmedSequence the newest report whose past is durable at the sender and known to all of its holders
      * @param past covers everything that the sender has confirmed, or will confirm in {@code round}, apart from {@code lostPastBound}
      * @param lostPastBound null, unless the sender has not recovered the past from before its start. It then covers all that
-     *     this past can have had, and the lease is for reads alone. It needs feature level 3
+     *     this past can have had, and the grant is for reads alone.
      */
     record Grant(
-            long leaseId,
-            long leaseStartMicros,
+            long holderId,
+            long reportTag,
             long confirmedSequence,
             long incarnation,
             long round,
@@ -41,11 +44,11 @@ public sealed interface SiteSessionMessage {
             @Nullable Context lostPastBound)
             implements SiteSessionMessage {}
 
-    /** From a registrar that expects to grant the lease soon, after its recovery. */
+    /** From a registrar that expects to answer soon, after its recovery. */
     record Recovering() implements SiteSessionMessage {}
 
-    /** From a holder: it no longer uses any grant of {@code leaseId}. */
-    record Release(long leaseId) implements SiteSessionMessage {}
+    /** From a holder: it no longer uses any grant of {@code holderId}. */
+    record Release(long holderId) implements SiteSessionMessage {}
 
     /** From a recovering registrar: asks for what the addressee knows of the session. */
     record PastRequest(long requestId) implements SiteSessionMessage {}
@@ -63,16 +66,23 @@ public sealed interface SiteSessionMessage {
             case Report report ->
                 writeContext(
                         output.writeByte(1)
-                                .writeLong(report.leaseId)
+                                .writeLong(report.holderId)
                                 .writeLong(report.sentAtMicros)
                                 .writeLong(report.sequence)
                                 .writeLong(report.acknowledgedRound),
                         report.past);
+            case NumberedReport report ->
+                writeContext(
+                        output.writeByte(105)
+                                .writeLong(report.holderId)
+                                .writeLong(report.number)
+                                .writeLong(report.sequence),
+                        report.past);
             case Grant grant -> {
                 writeContext(
                         output.writeByte(grant.lostPastBound == null ? 2 : 7)
-                                .writeLong(grant.leaseId)
-                                .writeLong(grant.leaseStartMicros)
+                                .writeLong(grant.holderId)
+                                .writeLong(grant.reportTag)
                                 .writeLong(grant.confirmedSequence)
                                 .writeLong(grant.incarnation)
                                 .writeLong(grant.round),
@@ -81,7 +91,7 @@ public sealed interface SiteSessionMessage {
                     writeContext(output, grant.lostPastBound);
                 }
             }
-            case Release release -> output.writeByte(3).writeLong(release.leaseId);
+            case Release release -> output.writeByte(3).writeLong(release.holderId);
             case Recovering _ -> output.writeByte(6);
             case PastRequest request -> output.writeByte(4).writeLong(request.requestId);
             case PastReply reply ->
@@ -111,6 +121,7 @@ public sealed interface SiteSessionMessage {
             case 3 -> new Release(input.readLong());
             case 4 -> new PastRequest(input.readLong());
             case 5 -> new PastReply(input.readLong(), input.readBoolean(), input.readInt(), readContext(input));
+            case 105 -> new NumberedReport(input.readLong(), input.readLong(), input.readLong(), readContext(input));
             case 6 -> new Recovering();
             default -> throw Fields.createMalformed("unknown site session message type " + type);
         };

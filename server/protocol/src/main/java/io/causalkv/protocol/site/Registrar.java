@@ -7,20 +7,18 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Records the session of one site, and grants leases on it.
+ * Records the session of one site, and answers the reports of its holders with the past.
  *
- * <p>Additions to the past are confirmed in <em>rounds</em>, one at a time. A round logs the past and sends it to all
- * holders. It ends when the record is durable, and each holder has acknowledged it or has outlived the lease that it had
- * at the start of the round. Any later lease arrives together with the past of the round.
+ * <p>Additions to the past are confirmed in <em>rounds</em>, one at a time. A round ends when its record is durable. At feature
+ * level 4 it also sends the past to all holders, and waits until each has acknowledged it or has outlived its holder.
  */
 final class Registrar {
-    private static final class Lease {
+    private static final class Holder {
         private final long id;
-        private final int holderId;
-        /** On the holder's clock. */
-        private long startMicros;
-
-        private long endMicros;
+        private final int nodeId;
+        private long reportTag;
+        private boolean hasLease;
+        private long leaseEndMicros;
         private long reportedAtMicros;
         private long nextResendMicros;
         private long acknowledgedRound;
@@ -37,8 +35,8 @@ final class Registrar {
         private long confirmedSequence;
         private boolean grantOutdated;
 
-        Lease(long id, int holderId) {
-            this.holderId = holderId;
+        Holder(long id, int nodeId) {
+            this.nodeId = nodeId;
             this.id = id;
         }
     }
@@ -51,7 +49,7 @@ final class Registrar {
 
     private enum Phase {
         RECOVERING,
-        /** The recovery lacks only the past. Rounds run, and their leases are for reads alone. */
+        /** The recovery lacks only the past. Rounds run, and their grants are for reads alone. */
         READ_ONLY,
         RECOVERED,
         STOPPED
@@ -61,7 +59,7 @@ final class Registrar {
     private final LocalNode node;
     private final Registrars registrars;
     private final long incarnation;
-    private final Map<Long, Lease> leasesById = new TreeMap<>();
+    private final Map<Long, Holder> holdersById = new TreeMap<>();
     private final RegistrarRecovery recovery;
     private Phase phase = Phase.RECOVERING;
     private Context past;
@@ -99,41 +97,59 @@ final class Registrar {
         return phase == Phase.RECOVERING || phase == Phase.READ_ONLY;
     }
 
-    void handleReport(int holderId, SiteSessionMessage.Report report) {
-        long nowMicros = node.getMonotonicMicros();
-        if (isRecovering() && (!leasesById.containsKey(report.leaseId()) || recovery.isWithinNormalDuration())) {
-            environment.sendMessage(holderId, registrars, new SiteSessionMessage.Recovering());
+    void handleNumberedReport(int senderId, SiteSessionMessage.NumberedReport report) {
+        Holder holder = getHolder(senderId, report.holderId());
+        if (report.number() > holder.reportTag) {
+            holder.reportTag = report.number();
+            holder.grantOutdated = true;
+            addReportedPast(holder, report.sequence(), report.past());
         }
-        Lease lease = leasesById.computeIfAbsent(report.leaseId(), id -> new Lease(id, holderId));
-        if (report.sequence() < lease.reportedSequence) {
-            return;
-        }
-        past = environment.applyChange(past, lease.reportedPast, report.past());
-        lease.reportedPast = report.past();
-        lease.reportedAtMicros = nowMicros;
-        lease.reportedSequence = report.sequence();
-        lease.missedRound &= report.acknowledgedRound() == lease.acknowledgedRound;
-        lease.acknowledgedRound = report.acknowledgedRound();
-        if (lease.acknowledgedRound == round) {
-            lease.awaitedUntilMicros = 0;
-        }
-        if (!lease.missedRound) {
-            lease.startMicros = report.sentAtMicros();
-            lease.endMicros = nowMicros + environment.getGrantedLeaseMicros();
-        }
-        if (isVoting() && past.equals(roundPast)) {
-            lease.roundSequence = report.sequence();
-            if (roundState == RoundState.FINISHED) {
-                confirmRoundSequence(lease);
-            }
-        }
-        lease.grantOutdated |= nowMicros >= lease.nextResendMicros;
-        advanceRounds();
-        sendOutdatedGrant(lease);
     }
 
-    void handleRelease(long leaseId) {
-        leasesById.remove(leaseId);
+    void handleReport(int senderId, SiteSessionMessage.Report report) {
+        long nowMicros = node.getMonotonicMicros();
+        Holder holder = getHolder(senderId, report.holderId());
+        if (report.sequence() < holder.reportedSequence) {
+            return;
+        }
+        holder.hasLease = true;
+        holder.missedRound &= report.acknowledgedRound() == holder.acknowledgedRound;
+        holder.acknowledgedRound = report.acknowledgedRound();
+        if (holder.acknowledgedRound == round) {
+            holder.awaitedUntilMicros = 0;
+        }
+        if (!holder.missedRound) {
+            holder.reportTag = report.sentAtMicros();
+            holder.leaseEndMicros = nowMicros + environment.getGrantedLeaseMicros();
+        }
+        holder.grantOutdated |= nowMicros >= holder.nextResendMicros;
+        addReportedPast(holder, report.sequence(), report.past());
+    }
+
+    private Holder getHolder(int senderId, long holderId) {
+        if (isRecovering() && (!holdersById.containsKey(holderId) || recovery.isWithinNormalDuration())) {
+            environment.sendMessage(senderId, registrars, new SiteSessionMessage.Recovering());
+        }
+        return holdersById.computeIfAbsent(holderId, id -> new Holder(id, senderId));
+    }
+
+    private void addReportedPast(Holder holder, long sequence, Context reportedPast) {
+        past = environment.applyChange(past, holder.reportedPast, reportedPast);
+        holder.reportedPast = reportedPast;
+        holder.reportedAtMicros = node.getMonotonicMicros();
+        holder.reportedSequence = sequence;
+        if (isVoting() && past.equals(roundPast)) {
+            holder.roundSequence = sequence;
+            if (roundState == RoundState.FINISHED) {
+                confirmRoundSequence(holder);
+            }
+        }
+        advanceRounds();
+        sendOutdatedGrant(holder);
+    }
+
+    void handleRelease(long holderId) {
+        holdersById.remove(holderId);
         advanceRounds();
     }
 
@@ -147,21 +163,21 @@ final class Registrar {
 
     /** Ends the registrar's part, at the end of its term. It confirms and logs nothing more. */
     void stopRegistrar() {
-        leasesById.clear();
+        holdersById.clear();
         phase = Phase.STOPPED;
     }
 
     void handleTick() {
         tickRoundCount = 0;
-        if (isRecovering() || !leasesById.isEmpty()) {
+        if (isRecovering() || !holdersById.isEmpty()) {
             long expiredBeforeMicros = node.getMonotonicMicros() - environment.getGrantedLeaseMicros();
-            leasesById.values().removeIf(lease -> lease.reportedAtMicros < expiredBeforeMicros);
+            holdersById.values().removeIf(holder -> holder.reportedAtMicros < expiredBeforeMicros);
             advanceRounds();
         }
     }
 
     private void advanceRecovery() {
-        recovery.sendDueRequests(!leasesById.isEmpty());
+        recovery.sendDueRequests(!holdersById.isEmpty());
         boolean isComplete = recovery.advanceRecovery();
         // A past with a higher epoch shows that this node has forgotten a map, which may have ended the term.
         if (past.getEpoch() > node.getMap().getEpoch()) {
@@ -170,7 +186,7 @@ final class Registrar {
         if (isComplete) {
             phase = Phase.RECOVERED;
             past = environment.unitePasts(past, environment.frontier().getLimits());
-        } else if (!leasesById.isEmpty() && recovery.canGrantReadLeases()) {
+        } else if (!holdersById.isEmpty() && recovery.canGrantReadLeases()) {
             phase = Phase.READ_ONLY;
         }
     }
@@ -193,13 +209,13 @@ final class Registrar {
             startRound();
         }
         if (finishes || starts) {
-            leasesById.values().forEach(this::sendOutdatedGrant);
+            holdersById.values().forEach(this::sendOutdatedGrant);
         }
     }
 
     private boolean isAwaitingHolder() {
         long nowMicros = node.getMonotonicMicros();
-        return leasesById.values().stream().anyMatch(lease -> nowMicros < lease.awaitedUntilMicros);
+        return holdersById.values().stream().anyMatch(holder -> nowMicros < holder.awaitedUntilMicros);
     }
 
     private void startRound() {
@@ -208,10 +224,10 @@ final class Registrar {
         roundPast = past;
         isRoundRecovered = phase == Phase.RECOVERED;
         roundState = RoundState.LOGGING;
-        for (Lease lease : leasesById.values()) {
-            lease.awaitedUntilMicros = lease.endMicros;
-            lease.roundSequence = lease.reportedSequence;
-            lease.grantOutdated = true;
+        for (Holder holder : holdersById.values()) {
+            holder.awaitedUntilMicros = holder.leaseEndMicros;
+            holder.roundSequence = holder.reportedSequence;
+            holder.grantOutdated |= holder.hasLease;
         }
         if (isRoundRecovered) {
             environment.records().savePast(registrars, roundPast, this::handleRoundSaved);
@@ -229,32 +245,32 @@ final class Registrar {
 
     private void finishRound() {
         roundState = RoundState.FINISHED;
-        for (Lease lease : leasesById.values()) {
-            lease.missedRound |= lease.awaitedUntilMicros != 0;
-            confirmRoundSequence(lease);
+        for (Holder holder : holdersById.values()) {
+            holder.missedRound |= holder.awaitedUntilMicros != 0;
+            confirmRoundSequence(holder);
         }
     }
 
-    private static void confirmRoundSequence(Lease lease) {
-        lease.grantOutdated |= lease.confirmedSequence != lease.roundSequence;
-        lease.confirmedSequence = lease.roundSequence;
+    private static void confirmRoundSequence(Holder holder) {
+        holder.grantOutdated |= holder.confirmedSequence != holder.roundSequence;
+        holder.confirmedSequence = holder.roundSequence;
     }
 
-    private void sendOutdatedGrant(Lease lease) {
-        if (!lease.grantOutdated || !isVoting()) {
+    private void sendOutdatedGrant(Holder holder) {
+        if (!holder.grantOutdated || !isVoting()) {
             return;
         }
         Context lostPastBound = isRoundRecovered ? null : recovery.findLostPastBound();
         if (isRoundRecovered || lostPastBound != null) {
-            lease.grantOutdated = false;
-            lease.nextResendMicros = node.getMonotonicMicros() + environment.getResendIntervalMicros();
+            holder.grantOutdated = false;
+            holder.nextResendMicros = node.getMonotonicMicros() + environment.getResendIntervalMicros();
             environment.sendMessage(
-                    lease.holderId,
+                    holder.nodeId,
                     registrars,
                     new SiteSessionMessage.Grant(
-                            lease.id,
-                            lease.startMicros,
-                            lease.confirmedSequence,
+                            holder.id,
+                            holder.reportTag,
+                            holder.confirmedSequence,
                             incarnation,
                             round,
                             roundPast,

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The commands of this node that wait for a lease, or for their results to become part of the site's past.
+ * The commands of this node that wait for the site's past, or for their results to become part of it.
  *
  * <p>Every request of the site carries the explicit dots of that past, so there must be few. A result whose dots exceed
  * this node's share of {@link #MAX_PENDING_DOTS} waits until the frontier covers them. Only a dot that no reachable
@@ -27,13 +27,13 @@ import org.jspecify.annotations.Nullable;
 final class SiteCommands {
     private static final int MAX_PENDING_DOTS = 32;
 
-    /** For how many lease durations after the last command the node renews its leases. */
+    /** For how many lease durations after the last command the node goes on reporting. */
     private static final int IDLE_LEASE_COUNT = 5;
 
     /** How many lease durations a command waits. A failure delays both leases and the frontier by less. */
     private static final int WAIT_LEASE_COUNT = 5;
 
-    private record LeaseWaiter(Access access, long startMicros, Listener listener) {}
+    private record PastWaiter(Access access, long minReportNumber, long startMicros, Listener listener) {}
 
     private record Result(Context context, long versionFloor, long deadlineMicros, Listener listener) {}
 
@@ -41,15 +41,15 @@ final class SiteCommands {
 
     private final SiteEnvironment environment;
     private final LocalNode node;
-    private final Queue<LeaseWaiter> readWaiters = new ArrayDeque<>();
-    private final Queue<LeaseWaiter> writeWaiters = new ArrayDeque<>();
+    private final Queue<PastWaiter> readWaiters = new ArrayDeque<>();
+    private final Queue<PastWaiter> writeWaiters = new ArrayDeque<>();
     private final Queue<Result> uncoveredResults = new ArrayDeque<>();
     private final Queue<Proposal> proposals = new ArrayDeque<>();
     /** The dots that this node has added to the past and that the frontier has yet to cover. */
     private final List<Dot> pendingDots = new ArrayList<>();
 
     private Registrars registrars;
-    private @Nullable LeaseHolder holder;
+    private @Nullable PastHolder holder;
     /** Every command that starts from now on has this in its past. */
     private Context confirmedPast = Context.EMPTY;
 
@@ -71,9 +71,9 @@ final class SiteCommands {
     }
 
     @Nullable
-    Context findPast(Access access) {
+    Context findPast(Access access, long minReportNumber) {
         usedAtMicros = node.getMonotonicMicros();
-        return holder == null ? null : holder.findPast(access);
+        return holder == null ? null : holder.findPast(access, minReportNumber);
     }
 
     private boolean isShared(Context context, long versionFloor) {
@@ -81,10 +81,14 @@ final class SiteCommands {
                 && confirmedPast.uniteWith(context).equals(confirmedPast);
     }
 
-    void awaitLease(Access access, Listener listener) {
-        useHolder();
+    void requestPast(long minReportNumber) {
+        useHolder().requestPast(minReportNumber);
+    }
+
+    void awaitPast(Access access, long minReportNumber, Listener listener) {
+        requestPast(minReportNumber);
         (access == Access.READ ? readWaiters : writeWaiters)
-                .add(new LeaseWaiter(access, node.getMonotonicMicros(), listener));
+                .add(new PastWaiter(access, minReportNumber, node.getMonotonicMicros(), listener));
         finishCommands();
     }
 
@@ -102,7 +106,7 @@ final class SiteCommands {
 
     void handleGrant(int registrarId, SiteSessionMessage.Grant grant) {
         if (holder == null) {
-            environment.sendMessage(registrarId, registrars, new SiteSessionMessage.Release(grant.leaseId()));
+            environment.sendMessage(registrarId, registrars, new SiteSessionMessage.Release(grant.holderId()));
         } else {
             holder.handleGrant(registrarId, grant);
             finishCommands();
@@ -115,14 +119,16 @@ final class SiteCommands {
         }
     }
 
-    /** In a new term, discards the leases and proposes again what the former registrars have not confirmed. */
+    /** In a new term or at a new feature level, replaces the holder and proposes again what the former registrars have not confirmed. */
     void setRegistrars(Registrars newRegistrars) {
         boolean sameTerm = newRegistrars.isSameTerm(registrars);
         registrars = newRegistrars;
-        if (sameTerm) {
+        if (holder != null && holder.isObsolete()) {
+            holder.releaseHolder();
+        } else if (sameTerm) {
             return;
         }
-        holder = holder == null ? null : new LeaseHolder(environment, registrars, holder.getPast());
+        holder = holder == null ? null : new PastHolder(environment, registrars, holder.getPast());
         while (!proposals.isEmpty()) {
             uncoveredResults.add(proposals.remove().result);
         }
@@ -137,14 +143,14 @@ final class SiteCommands {
     }
 
     void handleTick() {
-        LeaseHolder current = holder;
+        PastHolder current = holder;
         if (current == null) {
             return;
         }
         if (!(readWaiters.isEmpty() && writeWaiters.isEmpty() && uncoveredResults.isEmpty() && proposals.isEmpty())) {
             usedAtMicros = node.getMonotonicMicros();
         } else if (node.getMonotonicMicros() - usedAtMicros > IDLE_LEASE_COUNT * environment.getLeaseMicros()) {
-            current.releaseLeases();
+            current.releaseHolder();
             holder = null;
             return;
         }
@@ -174,7 +180,7 @@ final class SiteCommands {
     }
 
     private void proposeOrQueue(Result result) {
-        LeaseHolder current = useHolder();
+        PastHolder current = useHolder();
         Context frontier = environment.frontier().getLimits();
         List<Dot> addedDots = result.context.getDots().stream()
                 .filter(dot -> environment.frontier().isPending(dot)
@@ -200,7 +206,7 @@ final class SiteCommands {
     }
 
     private void finishCommands() {
-        LeaseHolder current = holder;
+        PastHolder current = holder;
         if (current == null) {
             return;
         }
@@ -219,20 +225,20 @@ final class SiteCommands {
         }
     }
 
-    private void finishWaiters(Queue<LeaseWaiter> waiters, LeaseHolder current) {
+    private void finishWaiters(Queue<PastWaiter> waiters, PastHolder current) {
         while (!waiters.isEmpty()) {
-            boolean leased = current.hasLease(waiters.element().access);
-            if (!leased && node.getMonotonicMicros() < computeDeadline(waiters.element(), current)) {
+            boolean hasPast = current.hasPast(waiters.element().access, waiters.element().minReportNumber);
+            if (!hasPast && node.getMonotonicMicros() < computeDeadline(waiters.element(), current)) {
                 break;
             }
-            waiters.remove().listener.handleOutcome(leased ? null : refuseWithoutMajority());
+            waiters.remove().listener.handleOutcome(hasPast ? null : refuseWithoutMajority());
         }
     }
 
-    /** Once a lease has been missing for the whole wait, a command fails after one more attempt to get it. */
-    private long computeDeadline(LeaseWaiter waiter, LeaseHolder current) {
+    /** Once a majority has been missing for the whole wait, a command fails after one more attempt to get it. */
+    private long computeDeadline(PastWaiter waiter, PastHolder current) {
         return Math.max(
-                Math.min(current.getLeaseMissingSinceMicros(waiter.access), waiter.startMicros) + getWaitMicros(),
+                Math.min(current.getMajorityMissingSinceMicros(waiter.access), waiter.startMicros) + getWaitMicros(),
                 waiter.startMicros + environment.getResendIntervalMicros());
     }
 
@@ -257,10 +263,10 @@ final class SiteCommands {
                 false);
     }
 
-    private LeaseHolder useHolder() {
+    private PastHolder useHolder() {
         usedAtMicros = node.getMonotonicMicros();
         if (holder == null) {
-            holder = new LeaseHolder(environment, registrars, confirmedPast);
+            holder = new PastHolder(environment, registrars, confirmedPast);
         }
         return holder;
     }

@@ -7,11 +7,13 @@ import io.causalkv.protocol.message.SiteSessionMessage;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.MapExchange;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
  * What the holder and the registrars of one node share.
  *
+ * @param nextReportNumber shared by the node's successive holders, because a command can outlive one
  * @param localMessages the messages from this node to itself, which are queued so that handlers never nest
  * @param localDelivery delivers {@code localMessages}
  */
@@ -20,6 +22,7 @@ record SiteEnvironment(
         SiteFrontier frontier,
         MapExchange maps,
         PastRecords records,
+        AtomicLong nextReportNumber,
         Queue<PeerMessage.SiteSession> localMessages,
         Runnable localDelivery) {
     /** Returns for how long after it sent a report a holder may use the lease. */

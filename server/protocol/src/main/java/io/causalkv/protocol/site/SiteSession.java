@@ -20,6 +20,7 @@ import io.causalkv.protocol.state.DotCoverage;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +74,7 @@ public final class SiteSession {
                 new SiteFrontier(node, tracker, compactor, coverage),
                 maps,
                 records,
+                new AtomicLong(1),
                 new ArrayDeque<>(),
                 this::deliverLocalMessages);
     }
@@ -89,18 +91,32 @@ public final class SiteSession {
         records.setMirror(mirror);
     }
 
+    /** Returns the {@code minReportNumber} for the commands that have arrived so far. */
+    public long getNextReportNumber() {
+        return environment.nextReportNumber().get();
+    }
+
     /**
-     * Returns a context that covers every command that the site has answered, or null if the node has no lease for {@code access}. The
-     * host's monotonic time must have been read after the command arrived.
+     * Returns a context that covers all that the site had answered when a command arrived, or null until a majority of the
+     * registrars has supplied one for {@code access}.
+     *
+     * @param minReportNumber a result of {@link #getNextReportNumber}. It and the host's monotonic time must be from after the arrival
      */
-    public @Nullable Context findPast(Access access) {
-        Context past = commands == null ? null : commands.findPast(access);
+    public @Nullable Context findPast(Access access, long minReportNumber) {
+        SiteCommands current = commands;
+        if (current == null) {
+            return null;
+        }
+        // The only registrar of a site answers within this call.
+        current.requestPast(minReportNumber);
+        deliverLocalMessages();
+        Context past = current.findPast(access, minReportNumber);
         return past == null ? null : stampPast(past);
     }
 
-    /** Returns the known past without the bound that {@link #findPast} adds for reads, or null under a lease for writes. */
-    public @Nullable Context findPastWithoutBound() {
-        if (commands == null || commands.findPast(Access.WRITE) != null) {
+    /** Returns the known past without the bound that {@link #findPast} adds for reads, or null if it adds none. */
+    public @Nullable Context findPastWithoutBound(long minReportNumber) {
+        if (commands == null || commands.findPast(Access.WRITE, minReportNumber) != null) {
             return null;
         }
         Context past = environment.frontier().addGapDots(commands.getKnownPast());
@@ -114,11 +130,11 @@ public final class SiteSession {
     }
 
     /** Reports when {@link #findPast} should be tried again. */
-    public void awaitLease(Access access, Listener listener) {
+    public void awaitPast(Access access, long minReportNumber, Listener listener) {
         if (commands == null) {
             listener.handleOutcome(refuseOutsideMap());
         } else {
-            commands.awaitLease(access, listener);
+            commands.awaitPast(access, minReportNumber, listener);
             deliverLocalMessages();
         }
     }
@@ -214,7 +230,8 @@ public final class SiteSession {
         }
         switch (message.body()) {
             case SiteSessionMessage.Report report -> getRegistrar(term).handleReport(senderId, report);
-            case SiteSessionMessage.Release release -> getRegistrar(term).handleRelease(release.leaseId());
+            case SiteSessionMessage.NumberedReport report -> getRegistrar(term).handleNumberedReport(senderId, report);
+            case SiteSessionMessage.Release release -> getRegistrar(term).handleRelease(release.holderId());
             case SiteSessionMessage.PastReply reply -> getRegistrar(term).handlePastReply(senderId, reply);
             case SiteSessionMessage.PastRequest request -> handlePastRequest(senderId, term, request);
             case SiteSessionMessage.Recovering _ -> {

@@ -55,7 +55,7 @@ public final class CheckedSiteSession {
      * Sends a command to {@code node}, which executes it with the engine of {@code client}.
      *
      * @param timeoutMicros how long the sender waits for the node, before and after the operation
-     * @param operationSupplier is called once, when the node has a lease for reads
+     * @param operationSupplier is called once, when the node has a past for reads
      * @param onAnswer gets null if the operation's outcome was passed on, whether that is a success or not
      */
     public void runCommand(
@@ -68,7 +68,7 @@ public final class CheckedSiteSession {
     }
 
     private enum Phase {
-        LEASING,
+        STARTING,
         EXECUTING,
         SHARING,
         ENDED
@@ -85,7 +85,8 @@ public final class CheckedSiteSession {
         private final String name;
         private final @Nullable ProtocolNode process;
         private @Nullable Operation operation;
-        private Phase phase = Phase.LEASING;
+        private long minReportNumber;
+        private Phase phase = Phase.STARTING;
 
         Command(
                 SimulatedNode node,
@@ -123,20 +124,24 @@ public final class CheckedSiteSession {
         }
 
         void sendCommand() {
-            awaitNode(Phase.LEASING, this::startOperation);
+            awaitNode(Phase.STARTING, session -> {
+                minReportNumber = session.getNextReportNumber();
+                startOperation(session);
+            });
         }
 
         private void startOperation(SiteSession session) {
             if (phase == Phase.ENDED) {
                 return;
             }
-            if (operation == null && session.findPast(Access.READ) != null) {
+            if (operation == null && session.findPast(Access.READ, minReportNumber) != null) {
                 operation = operationSupplier.get();
             }
-            Context context = session.findPast(getAccess());
+            Context context = session.findPast(getAccess(), minReportNumber);
             if (operation == null || context == null) {
-                session.awaitLease(
+                session.awaitPast(
                         getAccess(),
+                        minReportNumber,
                         refusal -> environment.events().scheduleAfter(0, () -> {
                             if (refusal == null) {
                                 runAtNode(this::startOperation);

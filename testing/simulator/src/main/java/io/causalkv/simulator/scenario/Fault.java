@@ -36,6 +36,8 @@ public record Fault(Action action, Scope target, long startMicros, long duration
         /** Drains the node and then ends the process. */
         SHUTDOWN,
         PAUSE,
+        /** As {@link #PAUSE}, but the machine's clocks stop too. Its wall clock is corrected a second after the end. */
+        SUSPEND,
         /** Restarts the node with an empty disk. */
         WIPE,
         /** Copies the disk for a later {@link #OLD_DISK}, and has no other effect. */

@@ -175,6 +175,7 @@ public final class FaultInjector implements FaultHistory {
                 node.pauseNode();
                 environment.events().scheduleAt(endMicros, node::resumeNode);
             }
+            case SUSPEND -> suspendUntil(node, endMicros);
             case WIPE, OLD_DISK -> {
                 killUntil(node, endMicros);
                 if (canLoseDisk(node)) {
@@ -205,6 +206,21 @@ public final class FaultInjector implements FaultHistory {
             case DISK_STALL -> node.getDiskTiming().stallUntil(endMicros);
             case DISK_FULL -> node.getDiskTiming().fillUntil(endMicros);
         }
+    }
+
+    private void suspendUntil(SimulatedNode node, long endMicros) {
+        long durationMicros = endMicros - environment.getNowMicros();
+        node.pauseNode();
+        node.getClock().setMonotonicRate(0);
+        environment.events().scheduleAt(endMicros, () -> {
+            node.getClock().setMonotonicRate(1);
+            node.getClock().stepWallClock(-durationMicros);
+            node.resumeNode();
+        });
+        environment
+                .events()
+                .scheduleAt(
+                        endMicros + 1000 * MILLISECOND, () -> node.getClock().stepWallClock(durationMicros));
     }
 
     private void killUntil(SimulatedNode node, long endMicros) {

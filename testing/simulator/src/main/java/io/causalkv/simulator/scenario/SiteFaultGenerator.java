@@ -44,7 +44,24 @@ final class SiteFaultGenerator {
         if (random.drawChance(0.8)) {
             addRestarts(startMicros);
         }
+        if (random.nextBoolean()) {
+            addSuspensions(firstStartMicros);
+        }
         return faults;
+    }
+
+    /** The suspensions do not overlap. Most outlast a lease, which the suspended clocks do not show. */
+    private void addSuspensions(long firstStartMicros) {
+        long endMicros = firstStartMicros;
+        for (int remainingCount = random.nextInt(1, 4); remainingCount > 0; remainingCount--) {
+            var suspension = new Fault(
+                    NodeAction.SUSPEND,
+                    Scope.ofNodes(random.drawSample(registrarIds, random.nextInt(1, (registrarIds.size() + 3) / 2))),
+                    endMicros + random.drawBetween(MILLISECOND, 2 * SECOND),
+                    random.drawBetween(500 * MILLISECOND, 4 * SECOND));
+            faults.add(suspension);
+            endMicros = suspension.getEndMicros();
+        }
     }
 
     /** The site's initial nodes reach their clients and each other, but no other node, and so miss later maps. */
