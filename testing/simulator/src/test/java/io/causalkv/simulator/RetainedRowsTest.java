@@ -140,9 +140,11 @@ class RetainedRowsTest {
     }
 
     private void assertMayLackRows(boolean expected) {
-        assertThat(node.getProtocol().mayLackRetainedRows()).as("at first").isEqualTo(expected);
+        assertThat(node.getProtocol().getInspector().mayLackRetainedRows())
+                .as("at first")
+                .isEqualTo(expected);
         restartNode();
-        assertThat(node.getProtocol().mayLackRetainedRows())
+        assertThat(node.getProtocol().getInspector().mayLackRetainedRows())
                 .as("after a restart")
                 .isEqualTo(expected);
         // Each map is one log record, so these cause a checkpoint.
@@ -151,7 +153,7 @@ class RetainedRowsTest {
             installMap(current.createSuccessor(current.getShards()));
         }
         restartNode();
-        assertThat(node.getProtocol().mayLackRetainedRows())
+        assertThat(node.getProtocol().getInspector().mayLackRetainedRows())
                 .as("after a checkpoint")
                 .isEqualTo(expected);
     }

@@ -41,7 +41,7 @@ public record LossCommand(ProtocolNode protocol, Executor blockingExecutor) impl
     /** Returns the {@link LossExtent} of each of the node's replicas. */
     public byte[] encodeExtents() {
         ByteBuf output = Unpooled.buffer();
-        Fields.writeList(output, protocol.listLossExtents(), LossExtent::writeExtent);
+        Fields.writeList(output, protocol.getInspector().listLossExtents(), LossExtent::writeExtent);
         return ByteBufUtil.getBytes(output);
     }
 

@@ -92,7 +92,7 @@ public record LossChecker(SimulatedCluster cluster, WriteLedger ledger, Destroye
                 .toList();
         return replicas.stream().anyMatch(replica -> replica.findRow(key) != null)
                 && replicas.stream()
-                        .flatMap(replica -> replica.getProtocol().listLossExtents().stream())
+                        .flatMap(replica -> replica.getProtocol().getInspector().listLossExtents().stream())
                         .anyMatch(extent ->
                                 extent.shardId() == cluster.getShard(key).id()
                                         && extent.lostRanges().contains(key.getLocator()));

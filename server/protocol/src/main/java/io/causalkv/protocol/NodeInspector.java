@@ -1,0 +1,143 @@
+package io.causalkv.protocol;
+
+import io.causalkv.core.Key;
+import io.causalkv.core.context.Context;
+import io.causalkv.protocol.frontier.FrontierTracker;
+import io.causalkv.protocol.host.VersionStore;
+import io.causalkv.protocol.model.Entry;
+import io.causalkv.protocol.model.HeldEntry;
+import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.outage.HandoffRequester;
+import io.causalkv.protocol.state.Checkpointer;
+import io.causalkv.protocol.state.Replica;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Read-only queries about a node, for administration, monitoring and tests. Not thread-safe. */
+public final class NodeInspector {
+    private final LocalNode node;
+    private final FrontierTracker frontier;
+    private final HandoffRequester handoffRequester;
+    private final RecoveryCoordinator recovery;
+    private final RequestDispatcher requests;
+
+    NodeInspector(
+            LocalNode node,
+            FrontierTracker frontier,
+            HandoffRequester handoffRequester,
+            RecoveryCoordinator recovery,
+            RequestDispatcher requests) {
+        this.node = node;
+        this.frontier = frontier;
+        this.handoffRequester = handoffRequester;
+        this.recovery = recovery;
+        this.requests = requests;
+    }
+
+    public NodeDiagnostics getDiagnostics() {
+        return new NodeDiagnostics(
+                node.id(),
+                node.getMap().getEpoch(),
+                node.clock().getTimeMicros(),
+                recovery.getVerifier().isVerified(),
+                frontier.isConnected(),
+                frontier.isCurrent(),
+                frontier.isAggregator(),
+                node.state().getFrontier(),
+                frontier.getReportingNodes(),
+                node.router().getRelayIdsByPeerId(),
+                node.commits().getBatchAgeMicros(),
+                handoffRequester.getHandoffCount(),
+                requests.countWaitingRequests(),
+                node.state().getReplicas().stream().map(this::describeReplica).toList());
+    }
+
+    public List<ShardCondition> listShardConditions() {
+        return node.state().getReplicas().stream()
+                .map(replica -> {
+                    boolean lost = replica.getLoss().isOpen()
+                            || !recovery.getRepair()
+                                    .getLostRanges(replica.getShard().id())
+                                    .isEmpty();
+                    return new ShardCondition(
+                            replica.getShard().id(),
+                            !lost
+                                    && replica.hasAllRows()
+                                    && requests.getReadAdmission().canServeShard(replica),
+                            requests.getWriteService().canCoordinateWrites(replica),
+                            lost);
+                })
+                .toList();
+    }
+
+    public List<HeldEntry> listUnsettled() {
+        var entries = new ArrayList<HeldEntry>();
+        for (Replica replica : node.state().getReplicas()) {
+            entries.addAll(replica.listEntries(_ -> 0));
+            entries.addAll(replica.listRetainedWrites());
+        }
+        return entries;
+    }
+
+    public List<LossExtent> listLossExtents() {
+        return node.state().getReplicas().stream()
+                .map(replica -> new LossExtent(
+                        replica.getShard().id(),
+                        replica.getLoss().isOpen() ? replica.getLoss().getEndPosition() : 0,
+                        recovery.getRepair().getLostRanges(replica.getShard().id()),
+                        replica.getPurgeHorizon()))
+                .toList();
+    }
+
+    /** Returns the writes from a damaged log that belong to no replica, and so cannot settle. */
+    public List<HeldEntry> listUnassignedWrites() {
+        return node.state().listUnassignedWrites();
+    }
+
+    public KeyDiagnostics explainKey(Key key, Context context) {
+        Replica replica = node.state().findReplicaByLocator(key.getLocator());
+        List<HeldEntry> entries = replica == null
+                ? List.of()
+                : replica.listEntries(_ -> 0).stream()
+                        .filter(held -> held.entry() instanceof Entry.Write write
+                                ? write.key().equals(key)
+                                : held.entry().getLocator() == key.getLocator())
+                        .toList();
+        return new KeyDiagnostics(
+                replica == null ? null : replica.getStatus(),
+                entries,
+                requests.getGetService().explainRefusal(key, context));
+    }
+
+    /** Opens a cursor over the stored rows of a shard's keys, whether or not this node has a replica of it. */
+    public VersionStore.RowCursor openRowCursor(int shardId) {
+        return node.host().store().openSortedCursor(node.getMap().getLocators(id -> id == shardId));
+    }
+
+    /** Returns whether this node was removed as dead, and the rows that it kept may lack a write that it acknowledged. */
+    public boolean mayLackRetainedRows() {
+        return node.state().mayLackRetainedRows();
+    }
+
+    /** Returns the position up to which this dead node's rows of {@code shardId} include every write and delete, or 0. */
+    public long getRetainedPosition(int shardId) {
+        return node.state().getRetainedPosition(shardId);
+    }
+
+    private NodeDiagnostics.ReplicaDiagnostics describeReplica(Replica replica) {
+        int shardId = replica.getShard().id();
+        return new NodeDiagnostics.ReplicaDiagnostics(
+                replica.getStatus(),
+                replica.getSelf().role(),
+                replica.getTable().getWriteCount(),
+                replica.getTable().getByteCount(),
+                replica.getUnmetRequirements().size(),
+                replica.getPurgeHorizon(),
+                Checkpointer.awaitsCheckpoint(replica),
+                recovery.getCatchUp().getSourceId(shardId),
+                recovery.getCatchUp().getRowCount(shardId),
+                replica.getMissingParts(),
+                recovery.getRepair().getLostRanges(shardId).getRangeCount(),
+                !replica.isInitialized() || recovery.getRepair().isCopying(replica));
+    }
+}

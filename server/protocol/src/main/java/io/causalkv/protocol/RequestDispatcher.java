@@ -1,0 +1,150 @@
+package io.causalkv.protocol;
+
+import io.causalkv.core.context.Context;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.frontier.FrontierTracker;
+import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.node.MapExchange;
+import io.causalkv.protocol.outage.ContextCompactor;
+import io.causalkv.protocol.read.GetService;
+import io.causalkv.protocol.read.ReadAdmission;
+import io.causalkv.protocol.read.ScanService;
+import io.causalkv.protocol.recovery.DiskVerifier;
+import io.causalkv.protocol.replication.Streams;
+import io.causalkv.protocol.request.ContextStamper;
+import io.causalkv.protocol.request.ContextValidator;
+import io.causalkv.protocol.request.ParkedRequests;
+import io.causalkv.protocol.retention.PurgeHolds;
+import io.causalkv.protocol.state.Replica;
+import io.causalkv.protocol.write.PartitionTombstones;
+import io.causalkv.protocol.write.PendingImports;
+import io.causalkv.protocol.write.WriteService;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Validates the requests of clients, and passes each to its service. */
+final class RequestDispatcher {
+    private final LocalNode node;
+    private final MapExchange maps;
+    private final FrontierTracker frontier;
+    private final ContextCompactor compactor;
+    private final ContextStamper stamper;
+    private final ParkedRequests parked;
+    private final ReadAdmission readAdmission;
+    private final GetService gets;
+    private final ScanService scans;
+    private final PartitionTombstones partitionTombstones;
+    private final WriteService writes;
+    private final PendingImports pendingImports;
+    private boolean shuttingDown;
+
+    RequestDispatcher(
+            LocalNode node,
+            MapExchange maps,
+            FrontierTracker frontier,
+            Streams streams,
+            RecoveryCoordinator recovery,
+            ContextCompactor compactor,
+            PurgeHolds holds) {
+        this.node = node;
+        this.maps = maps;
+        this.frontier = frontier;
+        this.compactor = compactor;
+        DiskVerifier verifier = recovery.getVerifier();
+        stamper = new ContextStamper(node.state());
+        parked = new ParkedRequests(node);
+        readAdmission = new ReadAdmission(node, frontier, verifier, recovery.getLosses(), recovery.getRepair(), parked);
+        gets = new GetService(node, readAdmission, compactor);
+        scans = new ScanService(node, readAdmission, compactor);
+        partitionTombstones = new PartitionTombstones(node, holds, readAdmission, gets);
+        writes = new WriteService(node, frontier, verifier, streams, compactor, parked, holds, partitionTombstones);
+        pendingImports = new PendingImports(node, partitionTombstones::isQuorumUnreachable);
+    }
+
+    void handleRequest(Request request, Consumer<Reply> onReply) {
+        Reply refusal = ContextValidator.validateRequest(node, request);
+        if (refusal != null) {
+            onReply.accept(refusal);
+            return;
+        }
+        stamper.serveRequest(request, onReply, this::dispatchRequest);
+    }
+
+    private void dispatchRequest(Request request, Consumer<Reply> onReply) {
+        switch (request) {
+            case Request.Get get -> gets.handleGet(get, onReply);
+            case Request.Write write -> writes.handleWrite(write, onReply);
+            case Request.Scan scan -> scans.handleScan(scan, onReply);
+            case Request.Compact compact ->
+                onReply.accept(new Reply.Done(request.id(), compactor.compactContext(compact.context(), 0)));
+            case Request.Hello _, Request.Ping _ ->
+                onReply.accept(new Reply.NodeState(
+                        request.id(),
+                        node.id(),
+                        node.getMap().getClusterId(),
+                        node.getMap().getEpoch(),
+                        getTimeForClients(),
+                        !shuttingDown && frontier.isReporting(),
+                        frontier.getReportingNodes()));
+            case Request.FetchMap fetch -> onReply.accept(maps.createMapReply(fetch));
+            case Request.Admin _ -> throw new IllegalArgumentException("the host serves admin requests");
+        }
+    }
+
+    @Nullable
+    Context findCoveringFrontier(Context context, long minTimestamp) {
+        Context covering = compactor.findCoveringFrontier(context, minTimestamp);
+        return covering == null ? null : stamper.stampPast(covering, true);
+    }
+
+    PendingImports getPendingImports() {
+        return pendingImports;
+    }
+
+    boolean isQuorumUnreachable() {
+        return partitionTombstones.isQuorumUnreachable();
+    }
+
+    ReadAdmission getReadAdmission() {
+        return readAdmission;
+    }
+
+    GetService getGetService() {
+        return gets;
+    }
+
+    WriteService getWriteService() {
+        return writes;
+    }
+
+    void handleTick() {
+        scans.handleTick();
+        parked.retryRequests();
+    }
+
+    void handleBatchApplied() {
+        parked.retryRequests();
+    }
+
+    void removeIdleSnapshots() {
+        scans.removeIdleSnapshots();
+    }
+
+    void beginShutdown() {
+        shuttingDown = true;
+        writes.beginShutdown();
+    }
+
+    /** Returns the number of requests that are parked or wait for the disk. */
+    int countWaitingRequests() {
+        return parked.getCount() + readAdmission.getDiskReadCount();
+    }
+
+    /** Returns 0 while a new cluster has logged no position, because a restart could then go back behind its time. */
+    private long getTimeForClients() {
+        boolean isLogged = node.state().getFrontier().getTimestamp() > 0
+                || !node.state().getReplicas().stream().allMatch(Replica::isCollecting);
+        return isLogged ? node.clock().getTimeMicros() : 0;
+    }
+}
