@@ -37,6 +37,8 @@ public enum ErrorCode {
     KEY_TOO_LARGE(32, false),
     VALUE_TOO_LARGE(33, false),
     FRAME_TOO_LARGE(34, false),
+    /** An atomic batch has too many items or bytes. */
+    BATCH_TOO_LARGE(80, false),
     /** The request cannot be decoded, or an argument is invalid. */
     INVALID_REQUEST(35, false),
     /** The key names a home that is not a site of the cluster. */

@@ -1,6 +1,7 @@
 package io.causalkv.core;
 
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Size limits that clients and nodes both enforce. */
 public final class Limits {
@@ -12,6 +13,11 @@ public final class Limits {
     public static final int MAX_VALUE_BYTES = 4 << 20;
     public static final int MAX_FRAME_BYTES = 16 << 20;
     public static final int MAX_SCAN_ITEMS = 10_000;
+
+    /** The most items of an atomic batch. */
+    public static final int MAX_BATCH_ITEMS = 1024;
+    /** An atomic batch of several items, as counted by {@link #computeBatchItemBytes}. */
+    public static final int MAX_BATCH_BYTES = 4 << 20;
 
     /** A range that is read from one snapshot, as counted by {@link #computeItemBytes}. */
     public static final int MAX_RANGE_BYTES = 64 << 20;
@@ -35,6 +41,29 @@ public final class Limits {
     /** Returns the approximate memory of an item of a range. */
     public static int computeItemBytes(int sortKeyBytes, int valueBytes) {
         return ITEM_OVERHEAD_BYTES + sortKeyBytes + valueBytes;
+    }
+
+    /** Returns the size of the sort key and the value. */
+    public static int computeBatchItemBytes(Key key, byte @Nullable [] value) {
+        return key.getEncoded().length - key.getSortKeyOffset() + (value == null ? 0 : value.length);
+    }
+
+    public static boolean fitsBatch(int itemCount, long byteCount) {
+        return itemCount == 1 || (itemCount <= MAX_BATCH_ITEMS && byteCount <= MAX_BATCH_BYTES);
+    }
+
+    public static void checkBatchSize(int itemCount, long byteCount) {
+        if (!fitsBatch(itemCount, byteCount)) {
+            throw new InvalidInputException(
+                    ErrorCode.BATCH_TOO_LARGE,
+                    String.format(
+                            Locale.ROOT,
+                            "the atomic batch has %d items, with %d bytes of sort keys and values; the limits are %d and %d",
+                            itemCount,
+                            byteCount,
+                            MAX_BATCH_ITEMS,
+                            MAX_BATCH_BYTES));
+        }
     }
 
     public static void checkValueSize(int byteCount) {

@@ -1,12 +1,16 @@
 package io.causalkv.core.context;
 
 import io.causalkv.core.Key;
+import io.causalkv.core.Locator;
 
 /**
  * The identity of a committed write: its origin, its position in that origin's streams, and its key's locator.
  *
  * <p>A <em>shard dot</em> stands for all of the origin's writes to one shard up to the position. It replaces ordinary
  * dots when a context overflows with writes to a shard that has no reachable replica.
+ *
+ * <p>A <em>partition dot</em> has a sort key hash of 0 and no digest. It is the identity of an atomic batch, and may
+ * stand for any key of its partition.
  *
  * @param digest the {@link SortKeyDigest} of the key, which may be unknown
  */
@@ -19,8 +23,21 @@ public record Dot(int origin, long position, long locator, long digest) implemen
         return new Dot(origin, position, key.getLocator(), SortKeyDigest.computeDigest(key, position));
     }
 
+    public static Dot forBatch(int origin, long position, Key key) {
+        return new Dot(origin, position, Locator.toPartition(key.getLocator()));
+    }
+
     public static Dot forShard(int origin, long position, int shardId) {
         return new Dot(origin, position, ~(long) shardId);
+    }
+
+    public boolean isPartitionDot() {
+        return !hasDigest() && !isShardDot() && locator == Locator.toPartition(locator);
+    }
+
+    /** Returns whether the write can be to a key with {@code keyLocator}. Always false for a shard dot. */
+    public boolean matchesLocator(long keyLocator) {
+        return locator == keyLocator || (locator == Locator.toPartition(keyLocator) && !hasDigest());
     }
 
     public boolean isShardDot() {

@@ -73,7 +73,7 @@ public final class NodeInspector {
     public List<HeldEntry> listUnsettled() {
         var entries = new ArrayList<HeldEntry>();
         for (Replica replica : node.state().getReplicas()) {
-            entries.addAll(replica.listEntries(_ -> 0));
+            entries.addAll(HeldEntry.splitBatches(replica.listEntries(_ -> 0)));
             entries.addAll(replica.listRetainedWrites());
         }
         return entries;
@@ -98,7 +98,7 @@ public final class NodeInspector {
         Replica replica = node.state().findReplicaByLocator(key.getLocator());
         List<HeldEntry> entries = replica == null
                 ? List.of()
-                : replica.listEntries(_ -> 0).stream()
+                : HeldEntry.splitBatches(replica.listEntries(_ -> 0)).stream()
                         .filter(held -> held.entry() instanceof Entry.Write write
                                 ? write.key().equals(key)
                                 : held.entry().getLocator() == key.getLocator())

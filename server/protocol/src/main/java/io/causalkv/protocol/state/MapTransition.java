@@ -134,7 +134,9 @@ final class MapTransition {
 
     /** Returns the retained and the unsettled writes of {@code locators}. */
     static List<HeldEntry> listWrites(Replica replica, LocatorSet locators) {
-        return Stream.concat(replica.listRetainedWrites().stream(), replica.listEntries(_ -> 0).stream())
+        return Stream.concat(
+                        replica.listRetainedWrites().stream(),
+                        HeldEntry.splitBatches(replica.listEntries(_ -> 0)).stream())
                 .filter(held -> held.entry() instanceof Entry.Write write && locators.contains(write.getLocator()))
                 .toList();
     }

@@ -69,30 +69,42 @@ public final class UnsettledTable {
 
     void addUndecided(UnsettledWrite write) {
         addedBytes += write.getByteCount();
-        writeCount++;
+        writeCount += write.getItemCount();
         byteCount += write.getByteCount();
     }
 
     void commitWrite(UnsettledWrite write) {
         if (!write.isCommitted()) {
-            VersionList versions = versionsByLocator.computeIfAbsent(write.getLocator(), _ -> new VersionList());
-            versions.addWrite(write);
-            write.markCommitted(versions);
-            NavigableMap<Key, VersionList> versionsByKey = findIndex(write);
-            if (versionsByKey != null) {
-                addToIndex(versionsByKey, write);
+            for (int index = 0; index < write.getItemCount(); index++) {
+                addItem(write.getItem(index));
             }
         }
     }
 
     void removeWrite(UnsettledWrite write) {
-        writeCount--;
+        writeCount -= write.getItemCount();
         byteCount -= write.getByteCount();
         checkInvariant(
                 writeCount > 0 ? byteCount > 0 : writeCount == 0 && byteCount == 0,
                 "the unsettled table has writeCount=%d and byteCount=%d",
                 writeCount,
                 byteCount);
+        for (int index = 0; index < write.getItemCount(); index++) {
+            removeItem(write.getItem(index));
+        }
+    }
+
+    private void addItem(UnsettledWrite write) {
+        VersionList versions = versionsByLocator.computeIfAbsent(write.getLocator(), _ -> new VersionList());
+        versions.addWrite(write);
+        write.markCommitted(versions);
+        NavigableMap<Key, VersionList> versionsByKey = findIndex(write);
+        if (versionsByKey != null) {
+            addToIndex(versionsByKey, write);
+        }
+    }
+
+    private void removeItem(UnsettledWrite write) {
         VersionList versions = write.getVersions();
         if (versions != null) {
             versions.removeWrite(write);
