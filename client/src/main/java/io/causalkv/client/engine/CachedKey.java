@@ -101,7 +101,8 @@ final class CachedKey {
                 value == null ? null : value.clone(),
                 cached.validUntil(),
                 inherited,
-                cached.cappedValidity());
+                cached.cappedValidity(),
+                cached.expiry());
     }
 
     /** Only a node can tell whether a shard dot, or a limit with another stamp than the reply's, covers a lost write. */

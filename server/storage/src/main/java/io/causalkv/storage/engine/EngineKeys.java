@@ -69,6 +69,9 @@ final class EngineKeys {
         }
     }
 
+    /** See {@link ExpiryIndex}. */
+    static final byte EXPIRY_PREFIX = (byte) 0xFC;
+
     private static final byte CHANGE_BLOCK_PREFIX = (byte) 0xFD;
     private static final byte METADATA_PREFIX = (byte) 0xFF;
 
@@ -82,7 +85,7 @@ final class EngineKeys {
                 .array();
     }
 
-    /** Returns whether the value of {@code engineKey} is a row or the copy of a tombstone. */
+    /** Returns whether the value of {@code engineKey} is a row, the copy of a tombstone, or an entry of the expiry index. */
     static boolean holdsRow(byte[] engineKey) {
         return engineKey[0] != CHANGE_BLOCK_PREFIX && engineKey[0] != METADATA_PREFIX;
     }

@@ -1,5 +1,6 @@
 package io.causalkv.simulator.oracle;
 
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,12 @@ public final class CausalPast {
     private final @Nullable WriteRecord[] newestByKeyIndex;
     /** No read must return it, but the session's later writes must be newer, in case it appears. */
     private @Nullable WriteRecord newestIndeterminate;
+
+    /** The keys that a read has found without a value since their newest write. That write must not be shown again. */
+    private final BitSet absentKeyIndexes = new BitSet();
+
+    /** The latest expiry that a read has seen pass. No value with that expiry or an earlier one may be shown. */
+    private long maxPassedExpiry;
 
     CausalPast(int keyCount) {
         this(new WriteRecord[keyCount]);
@@ -20,6 +27,8 @@ public final class CausalPast {
     public CausalPast copyPast() {
         var copy = new CausalPast(newestByKeyIndex.clone());
         copy.newestIndeterminate = newestIndeterminate;
+        copy.absentKeyIndexes.or(absentKeyIndexes);
+        copy.maxPassedExpiry = maxPassedExpiry;
         return copy;
     }
 
@@ -28,6 +37,25 @@ public final class CausalPast {
             raiseKey(write);
         }
         addIndeterminate(other.newestIndeterminate);
+        other.absentKeyIndexes.stream()
+                .filter(keyIndex -> newestByKeyIndex[keyIndex] == other.newestByKeyIndex[keyIndex])
+                .forEach(absentKeyIndexes::set);
+        maxPassedExpiry = Math.max(maxPassedExpiry, other.maxPassedExpiry);
+    }
+
+    /** Records that a read found no value of the key, which proves that {@code passedExpiry} has passed. */
+    void addAbsence(int keyIndex, long passedExpiry) {
+        absentKeyIndexes.set(keyIndex);
+        maxPassedExpiry = Math.max(maxPassedExpiry, passedExpiry);
+    }
+
+    /** Returns whether this past has no value of the key. */
+    boolean isAbsent(int keyIndex) {
+        WriteRecord newest = newestByKeyIndex[keyIndex];
+        return newest == null
+                || newest.isDelete()
+                || newest.expiry <= maxPassedExpiry
+                || absentKeyIndexes.get(keyIndex);
     }
 
     void addIndeterminate(@Nullable WriteRecord write) {
@@ -83,6 +111,7 @@ public final class CausalPast {
     private void raiseKey(@Nullable WriteRecord write) {
         if (write != null && write.isNewerThan(newestByKeyIndex[write.keyIndex])) {
             newestByKeyIndex[write.keyIndex] = write;
+            absentKeyIndexes.clear(write.keyIndex);
         }
     }
 }

@@ -2,6 +2,7 @@ package io.causalkv.simulator.oracle;
 
 import io.causalkv.client.engine.Callback;
 import io.causalkv.client.engine.SessionState;
+import io.causalkv.client.model.Expiration;
 import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.Mutation;
 import io.causalkv.client.model.ReadResult;
@@ -11,6 +12,7 @@ import io.causalkv.client.token.TokenCodec;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Version;
+import io.causalkv.core.Versioned;
 import io.causalkv.simulator.host.SimulatedClient;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.oracle.ReadChecker.Observation;
@@ -62,7 +64,7 @@ public final class CheckedSession {
         this.listener = listener;
         this.client = client;
         environment = cluster.getEnvironment();
-        readChecker = new ReadChecker(ledger);
+        readChecker = new ReadChecker(ledger, cluster::hasReachedTime);
         tokenCodec = new TokenCodec(cluster.getMap().getClusterId(), List.of());
     }
 
@@ -122,12 +124,16 @@ public final class CheckedSession {
 
     /** Puts a unique value. */
     public WriteRecord putValue(Key key, int paddingBytes, Callback<Version> callback) {
-        return submitWrite(ledger.beginPut(past, key, paddingBytes), callback);
+        return putValue(key, paddingBytes, Expiration.NEVER, callback);
+    }
+
+    public WriteRecord putValue(Key key, int paddingBytes, Expiration expiration, Callback<Version> callback) {
+        return submitWrite(ledger.beginPut(past, key, paddingBytes), expiration, callback);
     }
 
     /** Requires {@link WriteLedger#canBeginDelete}. */
     public WriteRecord deleteValue(Key key, Callback<Version> callback) {
-        return submitWrite(ledger.beginDelete(past, key), callback);
+        return submitWrite(ledger.beginDelete(past, key), Expiration.NEVER, callback);
     }
 
     /** Puts a unique value under each of the distinct {@code keys}. The writes do not depend on each other. */
@@ -160,7 +166,7 @@ public final class CheckedSession {
         return ledger.getKeys().stream().filter(range::containsKey).sorted().toList();
     }
 
-    private WriteRecord submitWrite(WriteRecord write, Callback<Version> callback) {
+    private WriteRecord submitWrite(WriteRecord write, Expiration expiration, Callback<Version> callback) {
         byte[] value = write.getValue();
         long startMicros = beginOperation(value == null ? "delete" : "put", write);
         Callback<Version> checkingCallback = Callback.of(
@@ -173,11 +179,7 @@ public final class CheckedSession {
                     finishWrite(startMicros, write, failure);
                     callback.handleFailure(failure);
                 });
-        if (value == null) {
-            client.getEngine().deleteValue(state, write.getKey(), checkingCallback);
-        } else {
-            client.getEngine().putValue(state, write.getKey(), value, checkingCallback);
-        }
+        client.getEngine().applyMutation(state, new Mutation(write.getKey(), value, expiration), checkingCallback);
         return write;
     }
 
@@ -216,6 +218,15 @@ public final class CheckedSession {
                     if (client.getEngine().wasServedFromCache()) {
                         environment.counters().incrementSum("read.cached");
                     }
+                    environment
+                            .counters()
+                            .addToSum(
+                                    "read.expired_values",
+                                    observations.stream()
+                                            .filter(observation -> observation instanceof Observation.Found found
+                                                    && found.value() == null
+                                                    && found.expiry() != Versioned.NO_EXPIRY)
+                                            .count());
                     readChecker.checkSnapshot(readPast, observations);
                     past.uniteWith(readPast);
                     listener.handleTokenChanged(state);
@@ -244,7 +255,7 @@ public final class CheckedSession {
         }
         return version == null
                 ? new Observation.Absent(result.key())
-                : new Observation.Found(result.key(), version, result.value());
+                : new Observation.Found(result.key(), version, result.value(), result.expiry());
     }
 
     private static List<Observation> toObservations(List<Key> keys, List<ReadResult> results) {

@@ -8,6 +8,10 @@ public final class Violation extends RuntimeException {
     public enum Kind {
         /** A read returned less than the session's causal past, or its results were not one snapshot. */
         STALE_READ,
+        /** A value was absent before its expiry. */
+        EARLY_EXPIRY,
+        /** A healthy replica showed a value long after its expiry. */
+        LATE_EXPIRY,
         /** A read or a log holds a version or value that no client wrote, or a scan is out of order. */
         CORRUPT_DATA,
         /** A write's version is not above every version in its causal past. */

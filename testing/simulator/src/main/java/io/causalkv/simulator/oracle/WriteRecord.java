@@ -2,6 +2,7 @@ package io.causalkv.simulator.oracle;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
+import io.causalkv.core.Versioned;
 import io.causalkv.simulator.host.SimulatedNode;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -37,7 +38,7 @@ public final class WriteRecord {
     final List<EntryId> entryIds = new ArrayList<>();
     /** The entries for which an origin has sent an acknowledgment, whether or not the writer received it. */
     final List<EntryId> acknowledgedEntryIds = new ArrayList<>();
-    /** The nodes that have purged the tombstone. */
+    /** The nodes that have purged the tombstone or the expired row. */
     final BitSet purgingNodeIds = new BitSet();
 
     private final Key key;
@@ -46,6 +47,7 @@ public final class WriteRecord {
     @Nullable
     Version version;
 
+    long expiry = Versioned.NO_EXPIRY;
     Outcome outcome = Outcome.PENDING;
     boolean wasRead;
     /** Whether no disk held the write when an operator accepted the loss. */
@@ -81,6 +83,11 @@ public final class WriteRecord {
 
     boolean isDelete() {
         return value == null;
+    }
+
+    /** Returns the expiry, which exists once the first attempt has been sent. */
+    public long getExpiry() {
+        return expiry;
     }
 
     boolean wasAcknowledged() {

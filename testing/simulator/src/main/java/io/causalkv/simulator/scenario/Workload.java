@@ -3,6 +3,7 @@ package io.causalkv.simulator.scenario;
 import io.causalkv.client.engine.CacheMode;
 import io.causalkv.client.engine.Callback;
 import io.causalkv.client.engine.EngineConfig;
+import io.causalkv.client.model.Expiration;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.protocol.site.SiteSession.Access;
@@ -18,6 +19,7 @@ import io.causalkv.simulator.oracle.WriteLedger;
 import io.causalkv.simulator.runtime.Environment;
 import io.causalkv.simulator.runtime.EventQueue;
 import io.causalkv.simulator.runtime.SeededRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -39,6 +41,7 @@ public final class Workload {
     private static final int RECENT_WRITE_COUNT = 100;
     private static final double TOKEN_MERGE_FRACTION = 0.02;
     private static final double BATCH_FRACTION = 0.05;
+    private static final double EXPIRING_FRACTION = 0.5;
     private static final byte[] SORT_KEY_BOUND = {'c'};
 
     private record SiteUsers(int siteId, CheckedSiteSession session, SimulatedClient client) {}
@@ -60,6 +63,7 @@ public final class Workload {
     private int sessionCount;
     private int activeUserCount;
     private boolean stopping;
+    private boolean expiryEnabled;
 
     /** Starts one client at each site, and the users. */
     public Workload(
@@ -120,6 +124,14 @@ public final class Workload {
                         2500 * EventQueue.MILLISECOND,
                         true),
                 config.cacheMode());
+    }
+
+    /** Gives some of the later puts a time to live. */
+    public void enableExpiry() {
+        expiryEnabled = true;
+        if (judgedUsers != null) {
+            judgedUsers.enableExpiry();
+        }
     }
 
     /** Lets each user finish its operation and start no other. */
@@ -251,8 +263,14 @@ public final class Workload {
         } else if (random.drawChance(profile.deleteFraction()) && ledger.canBeginDelete(key)) {
             session.deleteValue(key, ignoreOutcome(onDone));
         } else {
-            session.putValue(key, random.drawOne(0, 0, 0, 200), ignoreOutcome(onDone));
+            session.putValue(key, random.drawOne(0, 0, 0, 200), drawExpiration(), ignoreOutcome(onDone));
         }
+    }
+
+    private Expiration drawExpiration() {
+        return expiryEnabled && random.drawChance(EXPIRING_FRACTION)
+                ? Expiration.ofTimeToLive(Duration.ofMillis(random.drawOne(1, 30, 100, 300, 1000, 5000)))
+                : Expiration.NEVER;
     }
 
     private void startRead(CheckedSession session, Runnable onDone) {
