@@ -2,6 +2,7 @@ package io.causalkv.cli;
 
 import static io.causalkv.cli.PositionText.formatPosition;
 
+import io.causalkv.client.engine.SessionState;
 import io.causalkv.client.token.TokenContents;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
@@ -31,6 +32,7 @@ final class TokenDecodeCommand implements Callable<Integer> {
             boolean signed,
             long timestamp,
             long versionFloor,
+            long startTime,
             List<CapReport> caps,
             List<DotReport> dots) {}
 
@@ -62,6 +64,7 @@ final class TokenDecodeCommand implements Callable<Integer> {
                 token.signed(),
                 context.getTimestamp(),
                 token.versionFloor(),
+                token.startMicros() == SessionState.NOT_STARTED ? 0 : token.startMicros(),
                 context.getCaps().stream()
                         .map(cap -> new CapReport(
                                 cap.position(), cap.origins().stream().boxed().toList()))
@@ -78,6 +81,9 @@ final class TokenDecodeCommand implements Callable<Integer> {
         table.addRow("timestamp", formatPosition(report.timestamp()));
         if (report.versionFloor() != 0) {
             table.addRow("version floor", formatPosition(report.versionFloor()));
+        }
+        if (report.startTime() != 0) {
+            table.addRow("session start", formatPosition(report.startTime()));
         }
         for (CapReport cap : report.caps()) {
             table.addRow("cap", "%s for nodes %s".formatted(formatPosition(cap.position()), cap.origins()));

@@ -72,7 +72,7 @@ final class BatchWrite implements PolledTask {
         this.mutations = List.copyOf(mutations);
         this.deadlineMicros = deadlineMicros;
         this.callback = callback;
-        initial = copySession(session);
+        initial = session.copyState();
         outcomes = new WriteOutcome[mutations.size()];
         initialCompaction = mutations.isEmpty() || initial.getContext().getDotCount() <= Limits.MAX_WRITE_DOTS
                 ? null
@@ -174,7 +174,7 @@ final class BatchWrite implements PolledTask {
         int byteCount = mutation.value() == null ? 0 : mutation.value().length;
         inFlightCount++;
         inFlightBytes += byteCount;
-        SessionState writer = copySession(initial);
+        SessionState writer = initial.copyState();
         writer.setVersionTimeMapper(session.getVersionTimeMapper());
         Consumer<WriteOutcome> recorder = outcome -> {
             if (outcomes[index] == null) {
@@ -203,6 +203,7 @@ final class BatchWrite implements PolledTask {
             repliedContext = writer.getContext();
         }
         Context context = writer.getContext();
+        collected.lowerStartTime(writer.getStartMicros());
         collected.raiseVersionFloor(writer.getVersionFloor());
         collected.applyReply(Context.EMPTY, context.removeDots());
         for (int index = 0; index < context.getDotCount(); index++) {
@@ -229,9 +230,5 @@ final class BatchWrite implements PolledTask {
 
     private int getDotCount() {
         return collected.getContext().getDotCount() + newDots.size();
-    }
-
-    private static SessionState copySession(SessionState source) {
-        return new SessionState(source.getContext(), source.getVersionFloor());
     }
 }

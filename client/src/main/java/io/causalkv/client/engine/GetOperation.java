@@ -25,7 +25,7 @@ final class GetOperation extends Operation {
         Reply.Value cached = dispatcher.cache.findReply(key, context, session.isStable());
         if (cached == null) {
             startOperation();
-        } else {
+        } else if (admitResult(cached, dispatcher.getTickMicros())) {
             dispatcher.recordCacheHit();
             reportResult(cached);
         }
@@ -39,6 +39,11 @@ final class GetOperation extends Operation {
     @Override
     Context getReadContext() {
         return context;
+    }
+
+    @Override
+    SessionState getSession() {
+        return session;
     }
 
     @Override

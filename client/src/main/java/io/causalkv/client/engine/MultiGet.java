@@ -231,7 +231,7 @@ final class MultiGet {
                 usedNode = true;
                 startedReads.add(this);
                 startOperation(nowMicros, MultiGet.this.deadlineMicros);
-            } else {
+            } else if (admitResult(cached, nowMicros)) {
                 addResult(cached);
             }
         }
@@ -248,6 +248,11 @@ final class MultiGet {
         @Override
         Context getReadContext() {
             return context;
+        }
+
+        @Override
+        SessionState getSession() {
+            return session;
         }
 
         @Override

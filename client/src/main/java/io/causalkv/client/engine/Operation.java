@@ -75,6 +75,7 @@ abstract class Operation {
     long queuedMicros;
 
     private int slot = INACTIVE;
+    private long startMicros;
     private @Nullable Attempt latestAttempt;
     private boolean refusedPermanently;
     private long backoffMicros = MIN_BACKOFF_MICROS;
@@ -105,6 +106,12 @@ abstract class Operation {
     /** Returns the context under which a read is sent. It is empty for any other operation. */
     Context getReadContext() {
         return Context.EMPTY;
+    }
+
+    /** Returns the session that receives the result, or null if the result adds to none. */
+    @Nullable
+    SessionState getSession() {
+        return null;
     }
 
     /** Returns the newest map epoch that the operation's session has seen. */
@@ -151,6 +158,7 @@ abstract class Operation {
         } else if (!quota.tryAcquire()) {
             reportFailure(OperationQuota.EXHAUSTED.code(), OperationQuota.EXHAUSTED.message());
         } else {
+            startMicros = nowMicros;
             deadlineMicros = deadline;
             slot = dispatcher.operations.addElement(this, deadline);
             dispatcher.pings.recordOperation();
@@ -211,13 +219,36 @@ abstract class Operation {
             preferredNodeId = attempt.link.node.id();
             servedLocally = attempt.link.node.siteId() == binding.getSite().id();
             try {
-                completeOperation(reply);
+                if (admitResult(reply, startMicros)) {
+                    completeOperation(reply);
+                }
             } catch (VirtualMachineError | LinkageError e) {
                 // The operation has no timer any more, so nothing else would end it.
                 reportFailure(ErrorCode.OVERLOADED, "the client could not process the reply: " + e);
                 throw e;
             }
         }
+    }
+
+    /**
+     * Starts a session that has no past at the monotonic time {@code requestMicros}. Returns false, after it has reported the
+     * failure, if the session may depend on a lost version that is newer than {@code reply}.
+     */
+    final boolean admitResult(Reply reply, long requestMicros) {
+        SessionState session = getSession();
+        if (session == null) {
+            return true;
+        }
+        if (session.getStartMicros() == SessionState.NOT_STARTED) {
+            session.lowerStartTime(dispatcher.view.getClusterTime(requestMicros));
+        } else if (reply.lossMicros() != 0 && session.getStartMicros() <= reply.lossMicros() && !session.isStable()) {
+            reportFailure(
+                    ErrorCode.DATA_LOST,
+                    "the session started before an operator accepted a loss that may include a write of key " + key
+                            + ". Start a new session, or write the key again");
+            return false;
+        }
+        return true;
     }
 
     final void handleAttemptFailure(

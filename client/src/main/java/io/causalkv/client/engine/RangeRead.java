@@ -127,6 +127,11 @@ final class RangeRead<T> {
         }
 
         @Override
+        SessionState getSession() {
+            return session;
+        }
+
+        @Override
         void completeOperation(Reply reply) {
             var received = (Reply.SnapshotPage) reply;
             KeyRange nextRange;

@@ -39,6 +39,11 @@ final class ScanOperation extends Operation {
     }
 
     @Override
+    SessionState getSession() {
+        return session;
+    }
+
+    @Override
     void completeOperation(Reply reply) {
         var page = (Reply.Page) reply;
         session.applyRead(context, page.context(), page.inherited());

@@ -14,13 +14,19 @@ import org.jspecify.annotations.Nullable;
  * engine. Thread-safe.
  */
 public final class SessionState {
+    /** The start time of a session that has no causal past of its own. */
+    public static final long NOT_STARTED = Long.MAX_VALUE;
+
     private static final AtomicReferenceFieldUpdater<SessionState, Context> CONTEXT =
             AtomicReferenceFieldUpdater.newUpdater(SessionState.class, Context.class, "context");
     private static final AtomicLongFieldUpdater<SessionState> VERSION_FLOOR =
             AtomicLongFieldUpdater.newUpdater(SessionState.class, "versionFloor");
+    private static final AtomicLongFieldUpdater<SessionState> START_MICROS =
+            AtomicLongFieldUpdater.newUpdater(SessionState.class, "startMicros");
 
     private volatile Context context;
     private volatile long versionFloor;
+    private volatile long startMicros;
 
     /** What the operations of a stable session have written or read; null for any other session. */
     private @Nullable Context inherited;
@@ -32,8 +38,13 @@ public final class SessionState {
     }
 
     public SessionState(Context context, long versionFloor) {
+        this(context, versionFloor, NOT_STARTED);
+    }
+
+    public SessionState(Context context, long versionFloor, long startMicros) {
         this.context = context;
         this.versionFloor = versionFloor;
+        this.startMicros = startMicros;
     }
 
     /**
@@ -92,9 +103,29 @@ public final class SessionState {
         return Math.max(context.getMaxPosition(), versionFloor);
     }
 
+    /**
+     * Returns the cluster time at which the first operation that gave the session a causal past began, 0 if that is unknown, or
+     * {@link #NOT_STARTED}. It is no part of the context, which the readers of the session's writes inherit.
+     */
+    public long getStartMicros() {
+        return startMicros;
+    }
+
+    public void lowerStartTime(long timeMicros) {
+        START_MICROS.accumulateAndGet(this, timeMicros, Math::min);
+    }
+
+    /** Returns an ordinary session with the context, the version floor and the start time of this one. */
+    public SessionState copyState() {
+        return new SessionState(context, versionFloor, startMicros);
+    }
+
     /** Adds the causal past of {@code other} to this session's. */
     public void mergeState(SessionState other) {
-        applyReply(Context.EMPTY, other.context);
+        // A start time is set before its context and read after it, so that no concurrent copy lacks it.
+        Context added = other.context;
+        lowerStartTime(other.startMicros);
+        applyReply(Context.EMPTY, added);
         raiseVersionFloor(other.versionFloor);
     }
 

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * limit would not make a replica refuse the session.
  */
 public final class TokenBudget {
-    /** 1,023 characters are 767 bytes, of which the header, the version floor and the signature take at most 27. */
-    private static final int MAX_CONTEXT_BYTES = 740;
+    /** 1,023 characters are 767 bytes, of which the header, the start time and the signature take at most 28. */
+    private static final int MAX_CONTEXT_BYTES = 739;
 
     private TokenBudget() {}
 
@@ -39,7 +39,7 @@ public final class TokenBudget {
 
     /** Returns a copy of {@code session}, which no concurrent operation enlarges, or null if it does not fit a token. */
     public static @Nullable SessionState findFittingSnapshot(SessionState session) {
-        var snapshot = new SessionState(session.getContext(), session.getVersionFloor());
+        var snapshot = session.copyState();
         return fitsToken(snapshot.getContext()) ? snapshot : null;
     }
 

@@ -79,7 +79,7 @@ final class TokenCompaction implements PolledTask {
         ClusterMap map = dispatcher.findMap();
         Context shrunk = map == null ? context : TokenBudget.shrinkContext(context, map);
         if (TokenBudget.fitsToken(shrunk)) {
-            callback.handleSuccess(new SessionState(shrunk, copy.getVersionFloor()));
+            callback.handleSuccess(new SessionState(shrunk, copy.getVersionFloor(), session.getStartMicros()));
         } else {
             callback.handleFailure(new Failure(
                     ErrorCode.TOO_MANY_DEPENDENCIES,

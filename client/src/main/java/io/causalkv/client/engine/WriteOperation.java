@@ -129,6 +129,11 @@ final class WriteOperation extends Operation {
     }
 
     @Override
+    SessionState getSession() {
+        return session;
+    }
+
+    @Override
     void completeOperation(Reply reply) {
         session.applyReply(context, ((Reply.Done) reply).context());
         callback.handleSuccess(Objects.requireNonNull(version));

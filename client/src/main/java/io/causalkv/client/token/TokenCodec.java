@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A token has a header byte (format version and flags), the cluster id (4 bytes), the context, the version floor if
  * it is above the context, and then either a CRC32C (4 bytes) or a key id (1) and a truncated HMAC-SHA256 (12). The
  * text form is base64url without padding.
+ *
+ * <p>Without a version floor, its field holds the session's start time in milliseconds, negated. Earlier releases read that as a
+ * floor below the context, which has no effect. A token with a causal past and no start time counts as older than every loss.
  */
 public final class TokenCodec {
     private static final int FORMAT_VERSION = 1;
@@ -79,13 +82,13 @@ public final class TokenCodec {
     public byte[] encodeBytes(SessionState session) {
         List<TokenKey> keys = currentKeys.get();
         Context context = session.getContext();
-        long floorOffset = session.getVersionFloor() - context.getMaxPosition();
+        long floorField = computeFloorField(context, session);
         ByteBuf output = Unpooled.buffer(64);
         output.writeByte(
-                FORMAT_VERSION << FLAG_BITS | (keys.isEmpty() ? 0 : SIGNED_FLAG) | (floorOffset > 0 ? FLOOR_FLAG : 0));
+                FORMAT_VERSION << FLAG_BITS | (keys.isEmpty() ? 0 : SIGNED_FLAG) | (floorField != 0 ? FLOOR_FLAG : 0));
         ContextCodec.writeContext(output.writeInt(clusterId), context);
-        if (floorOffset > 0) {
-            Fields.writeVarLong(output, floorOffset);
+        if (floorField != 0) {
+            Fields.writeVarLong(output, floorField);
         }
         if (keys.isEmpty()) {
             output.writeInt(computeChecksum(output.array(), output.writerIndex()));
@@ -95,6 +98,15 @@ public final class TokenCodec {
             output.writeBytes(key.computeSignature(output.array(), output.writerIndex()), 0, SIGNATURE_BYTES);
         }
         return ByteBufUtil.getBytes(output);
+    }
+
+    private static long computeFloorField(Context context, SessionState session) {
+        long floorOffset = session.getVersionFloor() - context.getMaxPosition();
+        long startMicros = session.getStartMicros();
+        if (floorOffset > 0) {
+            return floorOffset;
+        }
+        return context.getMaxPosition() == 0 || startMicros == SessionState.NOT_STARTED ? 0 : -(startMicros / 1000);
     }
 
     /**
@@ -137,7 +149,7 @@ public final class TokenCodec {
         if (contents.signed() && !isSignedWith(token, keys)) {
             return null;
         }
-        var session = new SessionState(contents.context(), contents.versionFloor());
+        var session = new SessionState(contents.context(), contents.versionFloor(), contents.startMicros());
         if (isAheadOfTime(session, clusterTimeMicros)) {
             long aheadMicros = session.getMaxTimestamp() - clusterTimeMicros;
             throw new InvalidInputException(
@@ -187,8 +199,13 @@ public final class TokenCodec {
         int header = input.readByte();
         int tokenClusterId = input.readInt();
         Context context = ContextCodec.readClientContext(input);
-        long versionFloor = (header & FLOOR_FLAG) == 0 ? 0 : context.getMaxPosition() + Fields.readVarLong(input);
-        return new TokenContents(tokenClusterId, context, versionFloor, (header & SIGNED_FLAG) != 0);
+        long floorField = (header & FLOOR_FLAG) == 0 ? 0 : Fields.readVarLong(input);
+        if (floorField < -ContextCodec.MAX_POSITION / 1000) {
+            throw Fields.createMalformed("floorField=" + floorField + " is no start time");
+        }
+        long versionFloor = floorField > 0 ? context.getMaxPosition() + floorField : 0;
+        long startMicros = context.getMaxPosition() == 0 ? SessionState.NOT_STARTED : Math.max(0, -floorField) * 1000;
+        return new TokenContents(tokenClusterId, context, versionFloor, startMicros, (header & SIGNED_FLAG) != 0);
     }
 
     /** Returns whether one of {@code keys} has signed {@code token}, for which {@link #tryDecodeBytes} returned null. */

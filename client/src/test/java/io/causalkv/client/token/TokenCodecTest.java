@@ -39,6 +39,24 @@ class TokenCodecTest {
     }
 
     @Test
+    void restoresTheStartTimeRoundedDown() {
+        SessionState decoded = encodeAndDecode(new SessionState(SESSION.getContext(), 0, NOW + 1999));
+
+        assertThat(decoded.getStartMicros()).isEqualTo(NOW + 1000);
+        assertThat(decoded.getVersionFloor()).isZero();
+        assertThat(encodeAndDecode(decoded).getStartMicros()).isEqualTo(NOW + 1000);
+    }
+
+    @Test
+    void countsAPastWithoutAStartTimeAsOlderThanEveryLoss() {
+        assertThat(encodeAndDecode(SESSION).getStartMicros()).isZero();
+        assertThat(encodeAndDecode(new SessionState(SESSION.getContext(), NOW + 5, NOW))
+                        .getStartMicros())
+                .isZero();
+        assertThat(encodeAndDecode(new SessionState()).getStartMicros()).isEqualTo(SessionState.NOT_STARTED);
+    }
+
+    @Test
     void acceptsAnOldKeyUntilItIsRemoved() {
         String token = SIGNED.encodeText(SESSION);
 
@@ -85,6 +103,10 @@ class TokenCodecTest {
     @Property
     void refusesArbitraryBytesWithAnInputError(@ForAll byte[] bytes) {
         assertThatThrownBy(() -> SIGNED.decodeBytes(bytes, NOW)).isInstanceOf(InvalidInputException.class);
+    }
+
+    private static SessionState encodeAndDecode(SessionState session) {
+        return SIGNED.decodeText(SIGNED.encodeText(session), NOW);
     }
 
     private static void assertRefused(TokenCodec codec, String token, ErrorCode expected) {

@@ -15,6 +15,19 @@ public sealed interface Reply {
     long id();
 
     /**
+     * Returns the time of an accepted loss that may have included a newer version of a read's result, or 0. A client must refuse
+     * the result to a session that started at or before that time.
+     */
+    default long lossMicros() {
+        return 0;
+    }
+
+    /** Returns this reply unchanged unless it is the result of a read. */
+    default Reply withLossMicros(long timeMicros) {
+        return this;
+    }
+
+    /**
      * What a client needs for routing and for assigning versions.
      *
      * @param timeMicros the cluster's time, or 0 if the node has not established it
@@ -65,8 +78,21 @@ public sealed interface Reply {
             long validUntil,
             @Nullable Context inherited,
             @Nullable CappedValidity cappedValidity,
-            long expiry)
+            long expiry,
+            long lossMicros)
             implements Reply {
+        public Value(
+                long id,
+                Context context,
+                @Nullable Version version,
+                byte @Nullable [] value,
+                long validUntil,
+                @Nullable Context inherited,
+                @Nullable CappedValidity cappedValidity,
+                long expiry) {
+            this(id, context, version, value, validUntil, inherited, cappedValidity, expiry, 0);
+        }
+
         public Value(
                 long id,
                 Context context,
@@ -83,7 +109,13 @@ public sealed interface Reply {
         }
 
         public Value withContexts(Context newContext, @Nullable Context newInherited) {
-            return new Value(id, newContext, version, value, validUntil, newInherited, cappedValidity, expiry);
+            return new Value(
+                    id, newContext, version, value, validUntil, newInherited, cappedValidity, expiry, lossMicros);
+        }
+
+        @Override
+        public Value withLossMicros(long timeMicros) {
+            return new Value(id, context, version, value, validUntil, inherited, cappedValidity, expiry, timeMicros);
         }
 
         public int getValueSize() {
@@ -102,9 +134,25 @@ public sealed interface Reply {
             Context context,
             List<Item> items,
             byte @Nullable [] nextSortKey,
-            @Nullable Context inherited) implements Reply {
+            @Nullable Context inherited,
+            long lossMicros)
+            implements Reply {
+        public Page(
+                long id,
+                Context context,
+                List<Item> items,
+                byte @Nullable [] nextSortKey,
+                @Nullable Context inherited) {
+            this(id, context, items, nextSortKey, inherited, 0);
+        }
+
         public Page(long id, Context context, List<Item> items, byte @Nullable [] nextSortKey) {
             this(id, context, items, nextSortKey, null);
+        }
+
+        @Override
+        public Page withLossMicros(long timeMicros) {
+            return new Page(id, context, items, nextSortKey, inherited, timeMicros);
         }
     }
 
@@ -113,6 +161,16 @@ public sealed interface Reply {
         @Override
         public long id() {
             return page.id();
+        }
+
+        @Override
+        public long lossMicros() {
+            return page.lossMicros();
+        }
+
+        @Override
+        public SnapshotPage withLossMicros(long timeMicros) {
+            return new SnapshotPage(snapshotId, page.withLossMicros(timeMicros));
         }
     }
 

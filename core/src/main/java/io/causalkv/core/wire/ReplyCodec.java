@@ -40,6 +40,9 @@ public final class ReplyCodec {
     private static final int MAP_CHUNKS = 8;
     private static final int SNAPSHOT_PAGE = 10;
 
+    /** The id is followed by {@link Reply#lossMicros} and the whole reply, so that other replies need no field for it. */
+    private static final int AFTER_LOSS = 105;
+
     private static final int INHERITED_FLAG = 1;
     private static final int CAPPED_VALIDITY_FLAG = 2;
 
@@ -54,6 +57,9 @@ public final class ReplyCodec {
 
     /** Writes only what a client of {@code wireVersion} decodes. */
     public static void writeReply(ByteBuf output, Reply reply, WireVersion wireVersion) {
+        if (reply.lossMicros() != 0 && wireVersion != WireVersion.V2) {
+            writeHeader(output, AFTER_LOSS, reply).writeLong(reply.lossMicros());
+        }
         if (reply instanceof Reply.Value value) {
             writeContext(writeHeader(output, VALUE, reply), value.context());
             Version version = value.version();
@@ -103,6 +109,14 @@ public final class ReplyCodec {
     /** Reads one reply; use with {@link Fields#decodeFully}. */
     public static Reply readReply(ByteBuf input) {
         int type = input.readUnsignedByte();
+        if (type != AFTER_LOSS) {
+            return readBody(input, type);
+        }
+        long lossMicros = input.skipBytes(Long.BYTES).readLong();
+        return readBody(input, input.readUnsignedByte()).withLossMicros(lossMicros);
+    }
+
+    private static Reply readBody(ByteBuf input, int type) {
         long id = input.readLong();
         return switch (type) {
             case VALUE -> readValue(input, id);

@@ -74,12 +74,12 @@ final class ConnectionSession {
     /** Leaves the site's session, and keeps what the connection has seen of it. */
     void makePrivate() {
         mode = Mode.PRIVATE;
-        state = new SessionState(state.getContext(), state.getVersionFloor());
+        state = copyState();
     }
 
     /** Throws if the session would outgrow the memory that the node has for sessions. */
     void importState(SessionState imported) {
-        var merged = new SessionState(state.getContext(), state.getVersionFloor());
+        var merged = copyState();
         merged.mergeState(imported);
         int addedBytes = merged.getContext().getByteCount() - UNCHARGED_BYTES - getChargedBytes();
         if (addedBytes > 0 && !server.canAddSessionBytes(addedBytes)) {
@@ -87,6 +87,11 @@ final class ConnectionSession {
         }
         mode = Mode.PRIVATE;
         state = merged;
+    }
+
+    private SessionState copyState() {
+        server.startSession(state);
+        return state.copyState();
     }
 
     void recordFailedImport() {

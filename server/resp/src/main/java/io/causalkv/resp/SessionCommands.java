@@ -14,6 +14,7 @@ final class SessionCommands {
     private SessionCommands() {}
 
     static void runExport(Execution execution, List<byte[]> arguments) {
+        execution.getServer().startSession(execution.getSession());
         execution
                 .getEngine()
                 .compactSession(
