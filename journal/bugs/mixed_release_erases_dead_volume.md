@@ -15,3 +15,4 @@
   writes. The rule now exempts only a replica without a copy.
 - **The older release** itself deletes its rows, as it always did, so a removed node must be upgraded before it starts again.
 - **Test:** `DeadNodeListTest`.
+- **Since feature level 5:** `DeadNodeList` and its test were deleted, because a node of feature level 2 can no longer join a cluster.

@@ -9,3 +9,4 @@
   has no `confirm-stopped`. A successor that runs the old release does not wait either. In these cases a node must be stopped before it is removed as dead, as the old release requires.
 - **Cost:** none measured.
 - **Tests:** `MapSectionTest`. `SiteSessionTest.isExpectedToFailToAwaitARemovedNodeIfALeaderOfFeatureLevel2HasDroppedItsTerm` shows what remains.
+- **Since feature level 5:** what remained cannot occur, because a node of feature level 2 can no longer join a cluster. Its test was deleted.
