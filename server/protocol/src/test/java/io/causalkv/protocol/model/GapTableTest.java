@@ -1,0 +1,51 @@
+package io.causalkv.protocol.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.core.context.Context;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class GapTableTest {
+    @Test
+    void closesTheRangesOfARemovedNodeAndKeepsItsSkippedOnes() {
+        GapTable.Range range = createRange(20);
+        GapTable table = GapTable.EMPTY.uniteWith(List.of(
+                new GapTable.OriginGaps(0, 0, List.of(range), List.of(range)),
+                new GapTable.OriginGaps(0, Watermarks.SEALED, List.of())));
+
+        assertThat(table.hasOpenRange()).isFalse();
+        assertThat(table.getSkippedRanges()).containsExactly(new GapTable.OriginRange(0, range));
+    }
+
+    @Test
+    void issuesNoLimitInsideASkippedRange() {
+        UnverifiedLimits limits =
+                GapTable.EMPTY.uniteWith(List.of(createSkipped(0, 20))).getUnverifiedLimits();
+
+        assertThat(limits.truncateFrontier(Context.of(0, 100), 15).getLimit(0)).isEqualTo(20);
+        assertThat(limits.lowerFrontier(Context.of(0, 15)).getLimit(0)).isEqualTo(10);
+        assertThat(limits.affectsShard(_ -> true)).isFalse();
+    }
+
+    @Test
+    void dropsTheOldestSkippedRangeAndDoesNotAddItAgain() {
+        List<GapTable.OriginGaps> additions = IntStream.rangeClosed(0, GapTable.MAX_SKIPPED_RANGE_COUNT)
+                .mapToObj(index -> createSkipped(index % 3, 20 + index))
+                .toList();
+        GapTable table = GapTable.EMPTY.uniteWith(additions);
+
+        assertThat(table.getSkippedRanges()).hasSize(GapTable.MAX_SKIPPED_RANGE_COUNT);
+        assertThat(table.getSkippedRanges().getFirst().range().end()).isEqualTo(21);
+        assertThat(additions).allMatch(table::includesGaps);
+    }
+
+    private static GapTable.OriginGaps createSkipped(int origin, long end) {
+        return new GapTable.OriginGaps(origin, 0, List.of(), List.of(createRange(end)));
+    }
+
+    private static GapTable.Range createRange(long end) {
+        return new GapTable.Range(0, end - 10, end - 10, end, false, 1);
+    }
+}
