@@ -155,7 +155,7 @@ final class MultiGet {
             Reply.Value reply = Objects.requireNonNull(replies[index]);
             long keyLocator = keys.get(index).getLocator();
             if (new ReadValidity(reply.context(), reply.validUntil(), originsKnownUntil[index], reply.cappedValidity())
-                    .holdsUnder(united, locator -> locator == keyLocator)) {
+                    .holdsForKey(united, keyLocator)) {
                 results.add(new ReadResult(keys.get(index), reply.version(), reply.value(), reply.expiry()));
             } else {
                 resultBytes -= reply.getValueSize();
@@ -266,7 +266,8 @@ final class MultiGet {
             return session.isStable() || reply.context().getDotCount() == 0
                     ? reply
                     : reply.withContexts(
-                            reply.context().removeDotsIf(dot -> !dot.isShardDot() && dot.locator() != key.getLocator()),
+                            reply.context()
+                                    .removeDotsIf(dot -> !dot.isShardDot() && !dot.matchesLocator(key.getLocator())),
                             null);
         }
 

@@ -5,21 +5,26 @@ import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.Mutation;
 import io.causalkv.client.model.VersionedValue;
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
+import io.causalkv.core.Limits;
 import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
+import io.causalkv.core.WriteItem;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Shard;
+import io.causalkv.core.wire.Fields;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts or deletes one key for a session. Once any attempt may have been stored, all later ones repeat its version, expiry and
+ * Writes one key, or an atomic batch, for a session. Once any attempt may have been stored, all later ones repeat its version, expiry and
  * context, so the write takes effect at most once in the order of versions.
  */
 final class WriteOperation extends Operation {
@@ -30,21 +35,51 @@ final class WriteOperation extends Operation {
     private static final int BYTES_PER_MICROSECOND = 10;
 
     private final SessionState session;
-    private final byte @Nullable [] value;
-    private final Expiration expiration;
+    private final List<Mutation> mutations;
+    private final int byteCount;
     private final Callback<Version> callback;
     private Context context = Context.EMPTY;
-    private @Nullable Version version;
-    private long expiry = Versioned.NO_EXPIRY;
+    /** Empty until the first attempt. */
+    private List<WriteItem> items = List.of();
+
     private boolean isImport;
     private boolean mayBeStored;
 
     WriteOperation(Dispatcher dispatcher, SessionState session, Mutation mutation, Callback<Version> callback) {
-        super(dispatcher, mutation.key());
+        this(dispatcher, session, List.of(mutation), callback);
+    }
+
+    private WriteOperation(
+            Dispatcher dispatcher, SessionState session, List<Mutation> mutations, Callback<Version> callback) {
+        super(dispatcher, mutations.get(0).key());
         this.session = session;
-        this.value = mutation.value();
-        this.expiration = mutation.expiration();
+        this.mutations = mutations;
         this.callback = callback;
+        byteCount = (int) Mutation.countBytes(mutations);
+    }
+
+    /** Returns an atomic batch, or throws {@link InvalidInputException} if {@code mutations} cannot form one. */
+    static WriteOperation createBatch(
+            Dispatcher dispatcher, SessionState session, List<Mutation> mutations, Callback<Version> callback) {
+        if (mutations.isEmpty()) {
+            throw Fields.createMalformed("an atomic batch needs at least 1 mutation");
+        }
+        Limits.checkBatchSize(mutations.size(), Mutation.countBytes(mutations));
+        Limits.checkValueSize(getValueSize(mutations.get(0)));
+        var sorted = new ArrayList<>(mutations);
+        sorted.sort(Comparator.comparing(Mutation::key));
+        for (int index = 1; index < sorted.size(); index++) {
+            Key previous = sorted.get(index - 1).key();
+            Key current = sorted.get(index).key();
+            if (!current.isInSamePartition(previous)) {
+                throw Fields.createMalformed("an atomic batch must stay in one partition, but has the keys %s and %s"
+                        .formatted(previous, current));
+            }
+            if (current.equals(previous)) {
+                throw Fields.createMalformed("the atomic batch has two writes to key " + current);
+            }
+        }
+        return new WriteOperation(dispatcher, session, sorted, callback);
     }
 
     /** Returns a put outside any session, whose attempts all have the version of {@code item}. */
@@ -52,8 +87,7 @@ final class WriteOperation extends Operation {
             Dispatcher dispatcher, VersionedValue item, Context dependencies, Callback<Version> callback) {
         var operation =
                 new WriteOperation(dispatcher, new SessionState(), new Mutation(item.key(), item.value()), callback);
-        operation.expiry = item.expiry();
-        operation.version = item.version();
+        operation.items = List.of(new WriteItem(item.key(), item.version(), item.value(), item.expiry()));
         operation.context = dependencies;
         operation.isImport = true;
         return operation;
@@ -67,7 +101,13 @@ final class WriteOperation extends Operation {
     @Override
     @Nullable
     String findLevel5Feature() {
-        return expiration.equals(Expiration.NEVER) && expiry == Versioned.NO_EXPIRY ? null : "expiry";
+        if (mutations.size() > 1) {
+            return "an atomic batch";
+        }
+        boolean isPermanent = isImport
+                ? items.get(0).expiry() == Versioned.NO_EXPIRY
+                : mutations.get(0).expiration().equals(Expiration.NEVER);
+        return isPermanent ? null : "expiry";
     }
 
     @Override
@@ -102,20 +142,39 @@ final class WriteOperation extends Operation {
             }
         }
         // If no follower is live, any of them may acknowledge: a node whose replicas all lag is not in the live set.
-        return Math.min(nearestMicros, farthestMicros) + LOG_MICROS + getValueSize() / BYTES_PER_MICROSECOND;
+        return Math.min(nearestMicros, farthestMicros) + LOG_MICROS + byteCount / BYTES_PER_MICROSECOND;
     }
 
     @Override
     Request createRequest(long id, boolean lastResort, long nowMicros) {
-        if (version == null || !(isImport || isIndeterminate())) {
+        if (items.isEmpty() || !(isImport || isIndeterminate())) {
             context = session.getContext();
             long timeMicros = session.computeVersionTime(dispatcher.view.getClusterTime(nowMicros), context);
-            version = new Version(timeMicros, dispatcher.host.getRandom().nextLong());
-            expiry = expiration.computeExpiry(dispatcher.view.getMaxClusterTime(nowMicros));
+            var version = new Version(timeMicros, dispatcher.host.getRandom().nextLong());
+            items = createItems(version, dispatcher.view.getMaxClusterTime(nowMicros));
         }
-        dispatcher.recordValueSize(key.getLocator(), getValueSize());
-        return new Request.Write(
-                id, key, value, version, context, !isImport && version.timestamp() <= context.getMaxPosition(), expiry);
+        for (int index = 0; index < mutations.size(); index++) {
+            Mutation mutation = mutations.get(index);
+            dispatcher.recordValueSize(mutation.key().getLocator(), getValueSize(mutation));
+        }
+        return new Request.Write(id, items, context, !isImport && getVersion().timestamp() <= context.getMaxPosition());
+    }
+
+    private List<WriteItem> createItems(Version version, long clusterTimeMicros) {
+        return mutations.size() == 1
+                ? List.of(createItem(mutations.get(0), version, clusterTimeMicros))
+                : mutations.stream()
+                        .map(mutation -> createItem(mutation, version, clusterTimeMicros))
+                        .toList();
+    }
+
+    private static WriteItem createItem(Mutation mutation, Version version, long clusterTimeMicros) {
+        return new WriteItem(
+                mutation.key(), version, mutation.value(), mutation.expiration().computeExpiry(clusterTimeMicros));
+    }
+
+    private Version getVersion() {
+        return items.get(0).version();
     }
 
     @Override
@@ -136,12 +195,12 @@ final class WriteOperation extends Operation {
     @Override
     void completeOperation(Reply reply) {
         session.applyReply(context, ((Reply.Done) reply).context());
-        callback.handleSuccess(Objects.requireNonNull(version));
+        callback.handleSuccess(getVersion());
     }
 
     @Override
     void reportFailure(ErrorCode code, String message) {
-        Version indeterminateVersion = isIndeterminate() ? version : null;
+        Version indeterminateVersion = isIndeterminate() && !items.isEmpty() ? getVersion() : null;
         if (indeterminateVersion != null) {
             session.raiseVersionFloor(indeterminateVersion.timestamp());
         }
@@ -152,7 +211,7 @@ final class WriteOperation extends Operation {
         return mayBeStored || hasAttemptInFlight();
     }
 
-    private int getValueSize() {
-        return value == null ? 0 : value.length;
+    private static int getValueSize(Mutation mutation) {
+        return mutation.value() == null ? 0 : mutation.value().length;
     }
 }

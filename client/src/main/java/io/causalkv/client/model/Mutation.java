@@ -1,6 +1,8 @@
 package io.causalkv.client.model;
 
 import io.causalkv.core.Key;
+import io.causalkv.core.Limits;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,5 +21,14 @@ public record Mutation(Key key, byte @Nullable [] value, Expiration expiration) 
     /** Creates a delete, or a put that never expires. */
     public Mutation(Key key, byte @Nullable [] value) {
         this(key, value, Expiration.NEVER);
+    }
+
+    /** Returns the size of the sort keys and values, which counts toward {@link Limits#MAX_BATCH_BYTES}. */
+    public static long countBytes(List<Mutation> mutations) {
+        long byteCount = 0;
+        for (Mutation mutation : mutations) {
+            byteCount += Limits.computeBatchItemBytes(mutation.key, mutation.value);
+        }
+        return byteCount;
     }
 }

@@ -141,7 +141,7 @@ final class RequestWriter {
 
     private static int getPayloadSize(Request request) {
         if (request instanceof Request.Write write) {
-            return write.value() == null ? 0 : write.value().length;
+            return write.countItemBytes();
         }
         return request instanceof Request.Admin admin ? admin.payload().length : 0;
     }

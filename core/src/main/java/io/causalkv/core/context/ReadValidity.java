@@ -1,6 +1,8 @@
 package io.causalkv.core.context;
 
+import io.causalkv.core.Locator;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +21,21 @@ public record ReadValidity(
         long originsKnownUntil,
         @Nullable CappedValidity capped) {
 
-    /** Returns whether the result is correct under {@code united}, given the test for the locators that were read. */
     public boolean holdsUnder(Context united, LongPredicate wasRead) {
+        return holdsForDots(united, dot -> wasRead.test(dot.locator()));
+    }
+
+    /** Returns whether the result of a get of {@code keyLocator} is correct under {@code united}. */
+    public boolean holdsForKey(Context united, long keyLocator) {
+        return holdsForDots(united, dot -> dot.matchesLocator(keyLocator));
+    }
+
+    /** Returns whether the result of a scan of {@code partition} is correct under {@code united}. */
+    public boolean holdsForPartition(Context united, long partition) {
+        return holdsForDots(united, dot -> Locator.toPartition(dot.locator()) == partition);
+    }
+
+    private boolean holdsForDots(Context united, Predicate<Dot> wasRead) {
         // Under a newer map the same limits can cover an origin that the replica did not know, and so did not check.
         boolean hasNewerMap = united.getEpoch() > verified.getEpoch();
         long maxPosition = hasNewerMap ? Math.min(validUntil, originsKnownUntil) : validUntil;
@@ -30,7 +45,7 @@ public record ReadValidity(
         for (int index = 0; index < united.getDotCount(); index++) {
             Dot dot = united.getDot(index);
             if (dot.position() > maxPosition
-                    && (dot.isShardDot() || wasRead.test(dot.locator()))
+                    && (dot.isShardDot() || wasRead.test(dot))
                     && !verified.listsWrite(dot)
                     && (capped == null || hasNewerMap || !capped.coversDot(dot))) {
                 return false;

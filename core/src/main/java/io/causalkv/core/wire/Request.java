@@ -4,6 +4,7 @@ import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
+import io.causalkv.core.WriteItem;
 import io.causalkv.core.context.Context;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -104,28 +105,69 @@ public sealed interface Request {
     }
 
     /**
-     * A put, or a delete if {@code value} is null. Answered by {@link Reply.Done}. Every failure other than {@link
+     * A put, a delete, or an atomic batch of them. Answered by {@link Reply.Done}. Every failure other than {@link
      * io.causalkv.core.ErrorCode#WRITE_ABORTED} means that this attempt stored nothing.
      *
-     * @param backdated whether {@code version} may be at or below a position of {@code context}. The sender has then
-     *     verified that it exceeds every version of {@code key} in the session's causal past
+     * @param items of one partition, in ascending key order, and with one version
+     * @param backdated whether the version may be at or below a position of {@code context}. The sender has then
+     *     verified that it exceeds every version of the keys in the session's causal past
      */
-    record Write(
-            long id, Key key, byte @Nullable [] value, Version version, Context context, boolean backdated, long expiry)
-            implements WithContext, Versioned {
-
+    record Write(long id, List<WriteItem> items, Context context, boolean backdated) implements WithContext {
         public Write(long id, Key key, byte @Nullable [] value, Version version, Context context) {
             this(id, key, value, version, context, false);
         }
 
         /** Creates a write that never expires. */
         public Write(long id, Key key, byte @Nullable [] value, Version version, Context context, boolean backdated) {
-            this(id, key, value, version, context, backdated, NO_EXPIRY);
+            this(id, key, value, version, context, backdated, Versioned.NO_EXPIRY);
+        }
+
+        public Write(
+                long id,
+                Key key,
+                byte @Nullable [] value,
+                Version version,
+                Context context,
+                boolean backdated,
+                long expiry) {
+            this(id, List.of(new WriteItem(key, version, value, expiry)), context, backdated);
+        }
+
+        public boolean isBatch() {
+            return items.size() > 1;
+        }
+
+        /** Returns the first key, which determines the shard and the access rights of all. */
+        public Key key() {
+            return items.get(0).key();
+        }
+
+        public Version version() {
+            return items.get(0).version();
+        }
+
+        /** Fails for a batch. */
+        public byte @Nullable [] value() {
+            return WriteItem.getOnlyItem(items).value();
+        }
+
+        /** Fails for a batch. */
+        public long expiry() {
+            return WriteItem.getOnlyItem(items).expiry();
+        }
+
+        /** Returns the size of the sort keys and values. */
+        public int countItemBytes() {
+            int byteCount = 0;
+            for (int index = 0; index < items.size(); index++) {
+                byteCount += items.get(index).getByteCount();
+            }
+            return byteCount;
         }
 
         @Override
         public Request withContext(Context changed) {
-            return new Write(id, key, value, version, changed, backdated, expiry);
+            return new Write(id, items, changed, backdated);
         }
     }
 

@@ -44,6 +44,7 @@ public final class RequestCodec {
     private static final int COMPACT = 7;
     private static final int ADMIN = 8;
     private static final int FETCH_MAP_CHUNKS = 9;
+    private static final int WRITE_BATCH = 80;
     private static final int LAST_RESORT_FLAG = 1;
     private static final int STABLE_FLAG = 2;
     private static final List<Request.ReadMode> READ_MODES = List.of(Request.ReadMode.values());
@@ -56,10 +57,14 @@ public final class RequestCodec {
             writeContext(output, get.context());
             output.writeByte(get.mode().ordinal()).writeByte(toReadFlags(get.lastResort(), get.stable()));
         } else if (request instanceof Request.Write write) {
-            writeKey(writeHeader(output, WRITE, request), write.key());
-            writeNullableBytes(output, write.value());
-            Fields.writeExpiry(output, write.expiry());
-            writeVersion(output, write.version());
+            if (write.isBatch()) {
+                WriteItemCodec.writeBatch(writeHeader(output, WRITE_BATCH, request), write.items());
+            } else {
+                writeKey(writeHeader(output, WRITE, request), write.key());
+                writeNullableBytes(output, write.value());
+                Fields.writeExpiry(output, write.expiry());
+                writeVersion(output, write.version());
+            }
             writeContext(output, write.context());
             if (write.backdated()) {
                 output.writeBoolean(true);
@@ -124,7 +129,7 @@ public final class RequestCodec {
 
     /** Returns whether {@code type}, the first byte of a request, is that of a get, scan, write or compaction. */
     public static boolean isDataRequest(int type) {
-        return type == GET || type == SCAN || type == WRITE || type == COMPACT;
+        return type == GET || type == SCAN || type == WRITE || type == WRITE_BATCH || type == COMPACT;
     }
 
     private static Request.Hello readHello(ByteBuf input, long id) {

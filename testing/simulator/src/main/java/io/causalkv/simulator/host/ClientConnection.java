@@ -6,6 +6,7 @@ import io.causalkv.core.map.Site;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.simulator.runtime.Environment;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,7 @@ final class ClientConnection implements Connection {
             replies = new Stream(node.getEndpoint(), Endpoint.forClients(site.id()));
             requests.sendAction(this::acceptConnection);
         } else if (original instanceof Request.Write write) {
-            cluster.notifyObservers(observer -> observer.handleWriteSent(write));
+            cluster.notifyObservers(observer -> splitItems(write).forEach(observer::handleWriteSent));
         }
         Request filtered = cluster.getFilter()
                 .filterRequest(
@@ -57,6 +58,12 @@ final class ClientConnection implements Connection {
     @Override
     public void close() {
         replies.broken = true;
+    }
+
+    private static List<Request.Write> splitItems(Request.Write write) {
+        return write.items().stream()
+                .map(item -> new Request.Write(write.id(), List.of(item), write.context(), write.backdated()))
+                .toList();
     }
 
     private static Request toLastResort(Request request) {
@@ -90,7 +97,8 @@ final class ClientConnection implements Connection {
     private void sendReply(Request request, Reply original) {
         environment.traceMessage(() -> node + " -> client@" + site.name() + " " + original);
         if (request instanceof Request.Write write && original instanceof Reply.Done) {
-            cluster.notifyObservers(observer -> observer.handleWriteAcknowledged(node, write));
+            cluster.notifyObservers(
+                    observer -> splitItems(write).forEach(item -> observer.handleWriteAcknowledged(node, item)));
         } else if (original instanceof Reply.Failure failure) {
             environment.counters().incrementSum("reply", failure.code());
         }

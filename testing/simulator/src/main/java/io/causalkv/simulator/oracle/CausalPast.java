@@ -83,7 +83,7 @@ public final class CausalPast {
 
     void addWrite(WriteRecord write) {
         uniteWith(write.dependencies);
-        raiseKey(write);
+        write.batch.forEach(this::raiseKey);
     }
 
     /** Adds what holds whichever of {@code candidates} the session has read: for each key, the oldest requirement. */
@@ -96,8 +96,7 @@ public final class CausalPast {
     private static @Nullable WriteRecord findCommonRequirement(List<WriteRecord> candidates, int keyIndex) {
         WriteRecord oldest = null;
         for (WriteRecord candidate : candidates) {
-            WriteRecord required =
-                    candidate.keyIndex == keyIndex ? candidate : candidate.dependencies.findNewest(keyIndex);
+            WriteRecord required = candidate.findRequired(keyIndex);
             if (required == null) {
                 return null;
             }

@@ -97,7 +97,7 @@ public final class DestroyedCopies implements ClusterObserver {
             // A status acknowledges the undecided writes of a transfer.
             for (HeldEntry held : received.entries()) {
                 if (!held.committed() && held.origin() != node.getId() && held.entry() instanceof Entry.Write write) {
-                    findFaults(cluster.getShard(write.key()).id())
+                    findFaults(cluster.getShard(write.items().getFirst().key()).id())
                             .followedOriginIds
                             .set(held.origin());
                 }

@@ -43,7 +43,7 @@ public final class ReadChecker {
             if (observation instanceof Observation.Found(Key key, Version version, byte[] value, long expiry)) {
                 WriteRecord write = ledger.getReadWrite(key, version, value);
                 WriteLedger.checkExpiry(write, expiry);
-                write.wasRead = true;
+                write.batch.forEach(item -> item.wasRead = true);
                 past.addWrite(write);
                 returnedWrites.add(write);
                 if (value != null) {

@@ -48,6 +48,9 @@ public final class WriteRecord {
     Version version;
 
     long expiry = Versioned.NO_EXPIRY;
+    /** The items of its atomic batch, or only itself. Whoever has seen one depends on all. */
+    List<WriteRecord> batch = List.of(this);
+
     Outcome outcome = Outcome.PENDING;
     boolean wasRead;
     /** Whether no disk held the write when an operator accepted the loss. */
@@ -79,6 +82,17 @@ public final class WriteRecord {
     /** Returns the version, which exists once the first attempt has been sent. */
     public Version getVersion() {
         return Objects.requireNonNull(version, () -> this + " has not been sent");
+    }
+
+    /** Returns the newest write of a key that a reader of this one depends on. */
+    @Nullable
+    WriteRecord findRequired(int otherKeyIndex) {
+        for (WriteRecord item : batch) {
+            if (item.keyIndex == otherKeyIndex) {
+                return item;
+            }
+        }
+        return dependencies.findNewest(otherKeyIndex);
     }
 
     boolean isDelete() {
