@@ -104,6 +104,11 @@ public final class FrontierTracker {
         return isConnected() && states.reporting().contains(node.id());
     }
 
+    /** Returns whether other replicas do not keep up with this node's streams, so that it must coordinate no write. */
+    public boolean isOwnStreamDelayed() {
+        return node.state().getFrontier().hasCap(node.id());
+    }
+
     /** Returns whether this node is live, and none of its replicas lags. */
     public boolean isCurrent() {
         return reporter.isCurrent() && isConnected() && liveNodes.contains(node.id());
