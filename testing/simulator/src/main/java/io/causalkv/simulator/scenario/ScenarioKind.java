@@ -16,6 +16,8 @@ public enum ScenarioKind {
     REPEATED_DAMAGE(0),
     /** Most users have no token, while their site's registrars restart, lose their records, are cut off and are replaced. */
     SITE_SESSION(0),
+    /** Nodes die, pause or are cut off while groups reboot. They are replaced automatically, and return during or after that. */
+    DEAD_NODES(0),
     /** A node returns with an old disk while all nodes that could prove that are down, with caps and restarts. */
     HIDDEN_ROLLBACK(0),
     /** Two failure groups go down together. */
@@ -53,7 +55,7 @@ public enum ScenarioKind {
     }
 
     public boolean changesTopology() {
-        return this == TOPOLOGY_CHANGE || this == REPEATED_DAMAGE || this == SITE_SESSION;
+        return this == TOPOLOGY_CHANGE || this == REPEATED_DAMAGE || this == SITE_SESSION || this == DEAD_NODES;
     }
 
     /** Returns whether a shard can lose more disks than the guarantees cover. */
@@ -69,8 +71,7 @@ public enum ScenarioKind {
     public boolean isOutage() {
         return switch (this) {
             case RANDOM_FAULTS,
-                    SITE_SESSION,
-                    HIDDEN_ROLLBACK,
+                    SITE_SESSION, DEAD_NODES, HIDDEN_ROLLBACK,
                     DISK_LOSSES,
                     VOLUME_FAULTS,
                     REPLICA_FLAPPING,
