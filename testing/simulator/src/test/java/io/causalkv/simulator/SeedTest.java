@@ -54,6 +54,15 @@ class SeedTest {
     }
 
     @Test
+    void findsNoViolationWhenDeadNodesAreReplacedAutomatically() {
+        SimulationReport report = runSeeds(ScenarioKind.DEAD_NODES, 30);
+
+        assertThat(report.violations()).isEmpty();
+        assertThat(report.coverage())
+                .containsKeys("replacement.started", "replacement.outage", "replacement.possible_loss");
+    }
+
+    @Test
     void findsNoViolationUnderRepeatedDamage() {
         SimulationReport report = runSeeds(ScenarioKind.REPEATED_DAMAGE, 20);
         assertThat(report.violations()).isEmpty();

@@ -232,8 +232,11 @@ final class FaultGenerator {
                                 new RollbackGenerator(random, map, firstStartMicros + 3 * SECOND).drawFaults())
                         .flatMap(List::stream)
                         .toList();
-            case DEAD_NODES -> Stream.of(drawRandomFaults(3), new DeadNodeGenerator(random, map, groups).drawFaults(firstStartMicros)).flatMap(List::stream).toList();
-case VOLUME_FAULTS -> drawRandomFaults(3);
+            case DEAD_NODES ->
+                Stream.of(drawRandomFaults(3), new DeadNodeGenerator(random, map, groups).drawFaults(firstStartMicros))
+                        .flatMap(List::stream)
+                        .toList();
+            case VOLUME_FAULTS -> drawRandomFaults(3);
             case REPLICA_FLAPPING -> drawReplicaFlapping();
             case SIMULTANEOUS_OUTAGE -> outages.drawTwoGroupOutage(0);
             case STAGGERED_OUTAGE ->

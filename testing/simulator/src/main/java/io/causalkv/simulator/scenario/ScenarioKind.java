@@ -71,7 +71,9 @@ public enum ScenarioKind {
     public boolean isOutage() {
         return switch (this) {
             case RANDOM_FAULTS,
-                    SITE_SESSION, DEAD_NODES, HIDDEN_ROLLBACK,
+                    SITE_SESSION,
+                    DEAD_NODES,
+                    HIDDEN_ROLLBACK,
                     DISK_LOSSES,
                     VOLUME_FAULTS,
                     REPLICA_FLAPPING,

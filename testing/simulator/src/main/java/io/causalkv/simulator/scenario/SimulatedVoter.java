@@ -15,10 +15,10 @@ import io.causalkv.topology.change.Target;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+
 /** Plays a voter's monitor of dead nodes, with the production {@link ReplacementPlanner} and no knowledge of lost disks. */
 final class SimulatedVoter {
     private static final DiskUsage DISK_USAGE = new DiskUsage(1 << 20, 1 << 30);
-    
 
     private final SimulatedCluster cluster;
     private final FaultInjector faults;
@@ -27,12 +27,14 @@ final class SimulatedVoter {
     SimulatedVoter(SimulatedCluster cluster, FaultInjector faults) {
         this.cluster = cluster;
         this.faults = faults;
-        
     }
 
     /** Returns the nodes that are stopped, paused or cut off. The latter go on serving their clients. */
     NodeSet findSilentNodeIds() {
-        return NodeSet.of(cluster.getNodes().stream().filter(this::isSilent).mapToInt(SimulatedNode::getId).toArray());
+        return NodeSet.of(cluster.getNodes().stream()
+                .filter(this::isSilent)
+                .mapToInt(SimulatedNode::getId)
+                .toArray());
     }
 
     /** Returns the successor of {@code target} that replaces dead nodes, or null. */
@@ -42,12 +44,21 @@ final class SimulatedVoter {
         Environment environment = cluster.getEnvironment();
         NodeSet unconfirmedIds = RegistrarChanges.findUnconfirmedNodeIds(map);
         NodeSet silentIds = findSilentNodeIds();
-        if (map.getProperties().registrarTerms().stream().anyMatch(term -> 2 * term.uninformedIds().intersectWith(unconfirmedIds).stream().count() > term.nodeIds().size())) {
-            throw new Violation(Violation.Kind.UNAVAILABLE, "a site needs an operator after the replacement of " + unconfirmedIds);
+        if (map.getProperties().registrarTerms().stream()
+                .anyMatch(term -> 2
+                                * term.uninformedIds().intersectWith(unconfirmedIds).stream()
+                                        .count()
+                        > term.nodeIds().size())) {
+            throw new Violation(
+                    Violation.Kind.UNAVAILABLE, "a site needs an operator after the replacement of " + unconfirmedIds);
         }
-        silence.recordPoll(silentIds, ReplacementPlanner.findOutageNodeIds(map, target, silentIds), 1000 * environment.getNowMicros());
+        silence.recordPoll(
+                silentIds,
+                ReplacementPlanner.findOutageNodeIds(map, target, silentIds),
+                1000 * environment.getNowMicros());
         Map<Integer, DiskUsage> usage = reports.keySet().stream().collect(Collectors.toMap(id -> id, _ -> DISK_USAGE));
-        ReplacementPlanner.Decision decision = new ReplacementPlanner(map, target, silence.getSilenceByNodeId(), reports, usage).computeDecision();
+        ReplacementPlanner.Decision decision =
+                new ReplacementPlanner(map, target, silence.getSilenceByNodeId(), reports, usage).computeDecision();
         decision.silentNodes().forEach(silent -> environment.counters().incrementSum("replacement", silent.reason()));
         Target next = decision.nextTarget();
         if (next != null) {
@@ -59,11 +70,18 @@ final class SimulatedVoter {
     }
 
     private boolean isSilent(SimulatedNode node) {
-        return !node.isRunning() || faults.getActiveFaults().stream().anyMatch(fault -> fault.target().containsEndpoint(node.getEndpoint()) && (fault.action() == Fault.NodeAction.PAUSE || isolatesTarget(fault)));
+        return !node.isRunning()
+                || faults.getActiveFaults().stream()
+                        .anyMatch(fault -> fault.target().containsEndpoint(node.getEndpoint())
+                                && (fault.action() == Fault.NodeAction.PAUSE || isolatesTarget(fault)));
     }
 
     private boolean isolatesTarget(Fault fault) {
-        return fault.action() instanceof Fault.LinkAction link && link.blocksAllMessages()
-                && cluster.getNodes().stream().map(SimulatedNode::getEndpoint).allMatch(endpoint -> fault.target().containsEndpoint(endpoint) || link.peers().containsEndpoint(endpoint));
+        return fault.action() instanceof Fault.LinkAction link
+                && link.blocksAllMessages()
+                && cluster.getNodes().stream()
+                        .map(SimulatedNode::getEndpoint)
+                        .allMatch(endpoint -> fault.target().containsEndpoint(endpoint)
+                                || link.peers().containsEndpoint(endpoint));
     }
 }
