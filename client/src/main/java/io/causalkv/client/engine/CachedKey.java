@@ -102,7 +102,8 @@ final class CachedKey {
                 cached.validUntil(),
                 inherited,
                 cached.cappedValidity(),
-                cached.expiry());
+                cached.expiry(),
+                cached.lossMicros());
     }
 
     /** Only a node can tell whether a shard dot, or a limit with another stamp than the reply's, covers a lost write. */

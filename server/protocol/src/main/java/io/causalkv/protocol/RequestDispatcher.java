@@ -12,6 +12,7 @@ import io.causalkv.protocol.read.ReadAdmission;
 import io.causalkv.protocol.read.ScanService;
 import io.causalkv.protocol.recovery.DiskVerifier;
 import io.causalkv.protocol.replication.Streams;
+import io.causalkv.protocol.request.AcceptedLossMarker;
 import io.causalkv.protocol.request.ContextStamper;
 import io.causalkv.protocol.request.ContextValidator;
 import io.causalkv.protocol.request.ParkedRequests;
@@ -68,7 +69,10 @@ final class RequestDispatcher {
             onReply.accept(refusal);
             return;
         }
-        stamper.serveRequest(request, onReply, this::dispatchRequest);
+        stamper.serveRequest(
+                request,
+                reply -> onReply.accept(AcceptedLossMarker.markReply(node.state(), request, reply)),
+                this::dispatchRequest);
     }
 
     private void dispatchRequest(Request request, Consumer<Reply> onReply) {

@@ -13,6 +13,16 @@ import org.junit.jupiter.api.Test;
 class DistantHashTest {
     private static final int READ_COUNT = 3;
 
+    private static final String SLOW_TOPOLOGY = """
+            name: test
+            sites: {a: {region: r}, b: {region: r}, c: {region: r}, d: {region: r}}
+            default_keyspace: {replicas: 3}
+            round_trip_ms:
+              a: {b: 10, c: 20, d: 300}
+              b: {c: 20, d: 300}
+              c: {d: 300}
+            """;
+
     private volatile boolean finished;
 
     @Test
@@ -69,7 +79,7 @@ class DistantHashTest {
     /** The pipeline exceeds what the node reads ahead. A write without dependencies is visible as soon as it arrives. */
     @Test
     void deletesAHashThatAnotherClientWritesBehindABacklog() throws Exception {
-        try (var cluster = LocalCluster.startTemporary(TestClusters.createOptions());
+        try (var cluster = LocalCluster.startTemporary(TestClusters.createSmallOptions(SLOW_TOPOLOGY));
                 var writer = new RawClient(TestClusters.getPort(cluster, "a"));
                 var client = new RawClient(TestClusters.getPort(cluster, "d"))) {
             String key = TestClusters.findKeyWithoutReplicaAt(cluster.getMap(), "d");
@@ -85,10 +95,10 @@ class DistantHashTest {
 
             client.sendInBackground("DEL %1$s\r\nHSET %1$s field %2$s\r\n"
                     .formatted(key, "x".repeat(1000))
-                    .repeat(10_000));
+                    .repeat(40_000));
 
             try {
-                for (int index = 0; index < 20; index++) {
+                for (int index = 0; index < 10; index++) {
                     assertThat(client.readReply()).as("reply %d", index).isEqualTo(":1");
                 }
             } finally {

@@ -69,10 +69,11 @@ class PausedNodeWriteTest {
     @Test
     void keepsALaterWriteIfALongPauseFollowsTheBriefPauseOfAnAbandonedOne() throws Exception {
         var keys = new ArrayList<String>();
-        for (int runMillis : new int[] {0, 0, 1, 2, 4}) {
+        String padding = RawClient.encodeCommand("ECHO", "x".repeat(1000)).repeat(300);
+        for (int runMillis : new int[] {0, 1, 1, 1, 2, 2, 3, 4}) {
             keys.addAll(overwriteAbandonedWrites(
                     "twice" + keys.size(),
-                    key -> "GET %1$s\r\nSET %1$s abandoned\r\n".formatted(key),
+                    key -> "GET %1$s\r\nSET %1$s abandoned\r\n".formatted(key) + padding,
                     50,
                     120,
                     runMillis,

@@ -67,6 +67,13 @@ public record LossChecker(SimulatedCluster cluster, WriteLedger ledger, Destroye
         return !writes.isEmpty();
     }
 
+    /** Returns the keys of the writes that {@link #excuseLostWrites} has exempted. */
+    public static List<Key> listExcusedKeys(WriteLedger ledger) {
+        return ledger.getKeys().stream()
+                .filter(key -> ledger.getWrites(key).stream().anyMatch(write -> write.lossAccepted))
+                .toList();
+    }
+
     /** Until its map marks a removed member as dead, a replica cannot tell it from one that is down with its disk. */
     private boolean knowsOfRemovals(SimulatedNode replica, Key key) {
         return replica.isRunning()

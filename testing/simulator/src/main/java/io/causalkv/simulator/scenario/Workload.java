@@ -4,6 +4,7 @@ import io.causalkv.client.engine.CacheMode;
 import io.causalkv.client.engine.Callback;
 import io.causalkv.client.engine.EngineConfig;
 import io.causalkv.client.model.Expiration;
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.protocol.site.SiteSession.Access;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Users that issue random operations, move between sites, and pass tokens to each other. */
@@ -157,9 +159,38 @@ public final class Workload {
                     ? () -> session.putValue(drawKey(), 0, expectSuccess(onDone))
                     : onDone;
             long delayMicros = activeUserCount++ * PROBE_WINDOW_MICROS / sessionsByUser.size();
-            environment.events().scheduleAfter(delayMicros, () -> session.getValue(drawKey(), expectSuccess(onRead)));
+            environment.events().scheduleAfter(delayMicros, () -> probeKey(session, drawKey(), probeClients, onRead));
         }
         siteUsers.forEach(users -> probeSiteSession(users, probeClients.get(users.siteId)));
+    }
+
+    /** Makes each session that has a causal past read one of {@code lostKeys}, and other keys. It may be refused, but no result may be stale. */
+    public void probeLostKeys(List<Key> lostKeys) {
+        for (CheckedSession session : sessionsByUser) {
+            if (session.getState().getContext().getMaxPosition() > 0) {
+                activeUserCount += 2;
+                session.getValue(random.drawElement(lostKeys), Callback.of(_ -> activeUserCount--, failure -> {
+                    environment.counters().incrementSum("oracle.lost_key_refusals", failure.code());
+                    activeUserCount--;
+                }));
+                startRead(session, () -> activeUserCount--);
+            }
+        }
+    }
+
+    /** Once the operator has accepted a loss, {@code session} may get DATA_LOST. A new session must then be served. */
+    private void probeKey(CheckedSession session, Key key, List<SimulatedClient> probeClients, Runnable onRead) {
+        boolean hasAcceptance = Stream.of("", "_without_loss", "_after_forged_frontier")
+                .anyMatch(suffix -> environment.counters().getSum("oracle.acceptances" + suffix) > 0);
+        session.getValue(key, Callback.of(_ -> onRead.run(), failure -> {
+            if (hasAcceptance && failure.code() == ErrorCode.DATA_LOST) {
+                CheckedSession newSession = createSession();
+                newSession.moveToClient(random.drawElement(probeClients));
+                newSession.getValue(key, expectSuccess(onRead));
+            } else {
+                expectSuccess(onRead).handleFailure(failure);
+            }
+        }));
     }
 
     private void probeSiteSession(SiteUsers users, SimulatedClient client) {
