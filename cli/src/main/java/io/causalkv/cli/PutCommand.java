@@ -1,6 +1,7 @@
 package io.causalkv.cli;
 
 import io.causalkv.client.Session;
+import io.causalkv.client.model.Expiration;
 import io.causalkv.client.model.KeyText;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
@@ -9,6 +10,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,12 @@ final class PutCommand extends SessionCommand {
     @Option(names = "--value-file", paramLabel = "FILE", description = "Read the value from this file instead.")
     private @Nullable Path valueFile;
 
+    @Option(
+            names = "--ttl",
+            paramLabel = "SECONDS",
+            description = "Let the value expire after this time. Default: never.")
+    private @Nullable Long timeToLiveSeconds;
+
     @Override
     boolean isWrite() {
         return true;
@@ -40,7 +48,19 @@ final class PutCommand extends SessionCommand {
     Function<Session, Runnable> prepareRequest() throws IOException {
         Key key = KeyText.parseKey(keyText);
         byte[] value = readValue();
-        return session -> createWritePrinter(key, session.putValue(key, value));
+        Expiration expiration = parseExpiration();
+        return session -> createWritePrinter(key, session.putValue(key, value, expiration));
+    }
+
+    private Expiration parseExpiration() {
+        if (timeToLiveSeconds == null) {
+            return Expiration.NEVER;
+        }
+        long maxSeconds = Expiration.MAX_TIME_TO_LIVE.toSeconds();
+        if (timeToLiveSeconds < 1 || timeToLiveSeconds > maxSeconds) {
+            throw new IllegalArgumentException("--ttl=" + timeToLiveSeconds + " is outside [1, " + maxSeconds + "]");
+        }
+        return Expiration.ofTimeToLive(Duration.ofSeconds(timeToLiveSeconds));
     }
 
     private byte[] readValue() throws IOException {

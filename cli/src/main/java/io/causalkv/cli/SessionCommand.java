@@ -10,6 +10,7 @@ import io.causalkv.core.Version;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Map;
@@ -47,7 +48,8 @@ abstract class SessionCommand implements Callable<Integer> {
             boolean found,
             @Nullable Version version,
             @Nullable String value,
-            @Nullable String valueBase64) {
+            @Nullable String valueBase64,
+            @Nullable String expiresAt) {
         static Item of(ReadResult result) {
             byte[] bytes = result.value();
             String text = result.getText();
@@ -57,7 +59,8 @@ abstract class SessionCommand implements Callable<Integer> {
                     result.isFound(),
                     result.version(),
                     isText ? text : null,
-                    bytes == null || isText ? null : Base64.getEncoder().encodeToString(bytes));
+                    bytes == null || isText ? null : Base64.getEncoder().encodeToString(bytes),
+                    result.getExpiryTime().map(Instant::toString).orElse(null));
         }
     }
 

@@ -2,6 +2,7 @@ package io.causalkv.client;
 
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.client.model.CausalKvException;
+import io.causalkv.client.model.Expiration;
 import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.Mutation;
 import io.causalkv.client.model.ReadResult;
@@ -12,6 +13,7 @@ import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Utf8;
 import io.causalkv.core.Version;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -139,16 +141,43 @@ public final class Session {
      * @throws CausalKvException whose {@code isIndeterminate} tells whether the write may still appear
      */
     public Version putValue(Key key, byte[] value) {
-        return thread.runTask(createPut(key, value));
+        return putValue(key, value, Expiration.NEVER);
     }
 
     public CompletableFuture<Version> putValueAsync(Key key, byte[] value) {
-        return thread.submitTask(createPut(key, value));
+        return putValueAsync(key, value, Expiration.NEVER);
+    }
+
+    /**
+     * As {@link #putValue(Key, byte[])}, for a value that expires {@code timeToLive} after the call: never earlier, and normally
+     * under half a second later. A session that has seen it expire does not see it again. A later put replaces the expiry too.
+     *
+     * @throws io.causalkv.core.InvalidInputException unless {@code timeToLive} is positive
+     */
+    public Version putValue(Key key, byte[] value, Duration timeToLive) {
+        return putValue(key, value, Expiration.ofTimeToLive(timeToLive));
+    }
+
+    public CompletableFuture<Version> putValueAsync(Key key, byte[] value, Duration timeToLive) {
+        return putValueAsync(key, value, Expiration.ofTimeToLive(timeToLive));
+    }
+
+    /** As {@link #putValue(Key, byte[], Duration)}. Values with the same {@link Expiration#ofTime} expire together. */
+    public Version putValue(Key key, byte[] value, Expiration expiration) {
+        return thread.runTask(createPut(key, value, expiration));
+    }
+
+    public CompletableFuture<Version> putValueAsync(Key key, byte[] value, Expiration expiration) {
+        return thread.submitTask(createPut(key, value, expiration));
     }
 
     /** Writes {@code text} as UTF-8, and refuses an unpaired surrogate. See {@link #putValue}. */
     public Version putText(Key key, String text) {
         return putValue(key, Utf8.encodeText("value", text));
+    }
+
+    public Version putText(Key key, String text, Duration timeToLive) {
+        return putValue(key, Utf8.encodeText("value", text), timeToLive);
     }
 
     /** Deletes a key, whether or not it exists. A delete is a write, with the guarantees of {@link #putValue}. */
@@ -246,10 +275,10 @@ public final class Session {
         return (engine, callback) -> engine.getRange(state, range, callback);
     }
 
-    private EngineThread.Task<Version> createPut(Key key, byte[] value) {
+    private EngineThread.Task<Version> createPut(Key key, byte[] value, Expiration expiration) {
         Objects.requireNonNull(key, "key");
-        byte[] copy = value.clone();
-        return (engine, callback) -> engine.putValue(state, key, copy, callback);
+        var mutation = new Mutation(key, value.clone(), expiration);
+        return (engine, callback) -> engine.applyMutation(state, mutation, callback);
     }
 
     private EngineThread.Task<Version> createDelete(Key key) {

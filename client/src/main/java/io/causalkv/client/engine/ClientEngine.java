@@ -79,6 +79,11 @@ public final class ClientEngine {
         return dispatcher.view.getClusterTime(dispatcher.host.getMonotonicMicros());
     }
 
+    /** As {@link #getClusterTimeMicros}, but an upper bound. A time to live counts from it. */
+    public long getMaxClusterTimeMicros() {
+        return dispatcher.view.getMaxClusterTime(dispatcher.host.getMonotonicMicros());
+    }
+
     /** Returns the bound site, or null before the first map. During a return, it is the site that is being left. */
     public @Nullable Site getBoundSite() {
         SiteSelector selector = dispatcher.findSelector();

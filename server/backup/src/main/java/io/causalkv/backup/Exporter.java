@@ -55,8 +55,8 @@ public final class Exporter {
             backup.readItems(manifest, item -> {
                 String keyspace = item.key().getKeyspace();
                 knownKeyspaces.add(keyspace);
-                if (keyspaceFilter.test(keyspace)) {
-                    JsonLines.writeLine(generator, item.key(), Objects.requireNonNull(item.value()));
+                if (keyspaceFilter.test(keyspace) && item.isLive(manifest.cutPosition())) {
+                    JsonLines.writeLine(generator, item.key(), Objects.requireNonNull(item.value()), item.expiry());
                     exportedCount.incrementAndGet();
                 }
                 progress.reportProgress("Exporting", readCount.incrementAndGet(), manifest.itemCount());

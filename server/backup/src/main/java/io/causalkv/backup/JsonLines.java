@@ -2,16 +2,20 @@ package io.causalkv.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.causalkv.client.model.Expiration;
 import io.causalkv.client.model.KeyText;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
 import io.causalkv.core.Utf8;
+import io.causalkv.core.Versioned;
 import java.io.OutputStream;
 import java.io.Reader;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Locale;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
@@ -21,11 +25,12 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The format of imports and exports. Each line is an object with {@code key}, and {@code value} or {@code value_base64}. */
+/** The format of imports and exports. Each line is an object with {@code key}, and {@code value} or {@code value_base64}. It may have {@code expires_at}. */
 final class JsonLines {
     private static final String KEY = "key";
     private static final String VALUE = "value";
     private static final String VALUE_BASE64 = "value_base64";
+    private static final String EXPIRES_AT = "expires_at";
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
@@ -47,6 +52,10 @@ final class JsonLines {
         }
     }
 
+    interface LineConsumer {
+        void acceptLine(Key key, byte[] value, long expiry);
+    }
+
     private JsonLines() {}
 
     static JsonGenerator createGenerator(OutputStream output) {
@@ -54,7 +63,7 @@ final class JsonLines {
     }
 
     /** {@code consumer} refuses a line with an {@link IllegalArgumentException}. */
-    static void parseLines(byte[] text, BiConsumer<Key, byte[]> consumer) throws InvalidLineException {
+    static void parseLines(byte[] text, LineConsumer consumer) throws InvalidLineException {
         int lineNumber = 1;
         try (JsonParser parser = MAPPER.createParser(text)) {
             // Jackson reads other encodings through a decoder that replaces malformed text.
@@ -64,16 +73,31 @@ final class JsonLines {
             while (parser.nextToken() != null) {
                 lineNumber = parser.currentTokenLocation().getLineNr();
                 JsonNode line = MAPPER.readTree(parser);
-                if (line.size() != 2 || !line.path(KEY).isString()) {
+                if (line.size() != (line.has(EXPIRES_AT) ? 3 : 2)
+                        || !line.path(KEY).isString()) {
                     throw createWrongFields();
                 }
-                consumer.accept(KeyText.parseKey(line.get(KEY).asString()), parseValue(line));
+                consumer.acceptLine(KeyText.parseKey(line.get(KEY).asString()), parseValue(line), parseExpiry(line));
             }
         } catch (JacksonException e) {
             throw new InvalidLineException(
                     e.getLocation() == null ? lineNumber : e.getLocation().getLineNr(), e.getOriginalMessage());
         } catch (IllegalArgumentException e) {
             throw new InvalidLineException(lineNumber, e.getMessage());
+        }
+    }
+
+    private static long parseExpiry(JsonNode line) {
+        if (!line.hasNonNull(EXPIRES_AT)) {
+            return Versioned.NO_EXPIRY;
+        }
+        try {
+            return Expiration.ofTime(Instant.parse(line.get(EXPIRES_AT).stringValue("")))
+                    .computeExpiry(0);
+        } catch (DateTimeParseException e) {
+            throw new IllegalArgumentException(
+                    "\"" + EXPIRES_AT + "\" must be an ISO 8601 time with an offset, such as \"2030-01-31T12:00:00Z\"",
+                    e);
         }
     }
 
@@ -92,17 +116,22 @@ final class JsonLines {
     }
 
     private static IllegalArgumentException createWrongFields() {
-        return new IllegalArgumentException("expected an object with exactly two strings: \"%s\", and \"%s\" or \"%s\""
-                .formatted(KEY, VALUE, VALUE_BASE64));
+        return new IllegalArgumentException(
+                "expected an object with exactly two strings: \"%s\", and \"%s\" or \"%s\"; \"%s\" may be a third"
+                        .formatted(KEY, VALUE, VALUE_BASE64, EXPIRES_AT));
     }
 
-    static void writeLine(JsonGenerator generator, Key key, byte[] value) {
+    static void writeLine(JsonGenerator generator, Key key, byte[] value, long expiry) {
         generator.writeStartObject().writeStringProperty(KEY, key.toString());
         String text = new String(value, UTF_8);
         if (Arrays.equals(text.getBytes(UTF_8), value)) {
             generator.writeStringProperty(VALUE, text);
         } else {
             generator.writeStringProperty(VALUE_BASE64, Base64.getEncoder().encodeToString(value));
+        }
+        if (expiry != Versioned.NO_EXPIRY) {
+            generator.writeStringProperty(
+                    EXPIRES_AT, Instant.EPOCH.plus(expiry, ChronoUnit.MICROS).toString());
         }
         generator.writeEndObject().writeRaw('\n');
     }

@@ -4,6 +4,7 @@ import io.causalkv.backup.load.BlockSource;
 import io.causalkv.client.model.VersionedValue;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
+import io.causalkv.core.Versioned;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -34,14 +35,14 @@ final class JsonLinesFile implements Closeable {
     private static final int SAMPLE_COUNT = 64;
 
     private final Path path;
-    private final Consumer<Key> keyCheck;
+    private final Consumer<VersionedValue> itemCheck;
     private final FileChannel channel;
     private final long byteCount;
 
-    /** {@code keyCheck} throws {@link IllegalArgumentException} for a key that the cluster would refuse. */
-    JsonLinesFile(Path path, Consumer<Key> keyCheck) throws IOException {
+    /** {@code itemCheck} throws {@link IllegalArgumentException} for a key that the cluster would refuse. */
+    JsonLinesFile(Path path, Consumer<VersionedValue> itemCheck) throws IOException {
         this.path = path;
-        this.keyCheck = keyCheck;
+        this.itemCheck = itemCheck;
         byteCount = Files.size(path);
         if (!Files.isRegularFile(path)) {
             throw new IllegalArgumentException(path + " is not a regular file; an import reads it twice");
@@ -83,10 +84,11 @@ final class JsonLinesFile implements Closeable {
         }
         var items = new ArrayList<VersionedValue>();
         try {
-            JsonLines.parseLines(readBytes(start, findBoundary(nominalEnd)), (key, value) -> {
-                keyCheck.accept(key);
-                items.add(
-                        new VersionedValue(key, createVersion(baseTimestamp, start + items.size(), key, value), value));
+            JsonLines.parseLines(readBytes(start, findBoundary(nominalEnd)), (key, value, expiry) -> {
+                var item = new VersionedValue(
+                        key, createVersion(baseTimestamp, start + items.size(), key, value, expiry), value, expiry);
+                itemCheck.accept(item);
+                items.add(item);
             });
         } catch (JsonLines.InvalidLineException e) {
             long lineNumber = countLinesBefore(start) + e.getLineNumber();
@@ -99,14 +101,14 @@ final class JsonLinesFile implements Closeable {
      * Returns a version that grows with {@code ordinal}, so that the last line of a key wins in any order of arrival.
      * Its lowest bits are a checksum, so that replicas agree if two parts of an import have a key at the same ordinal.
      */
-    private static Version createVersion(long baseTimestamp, long ordinal, Key key, byte[] value) {
-        long unsignedId = ordinal << Integer.SIZE | computeChecksum(key, value);
+    private static Version createVersion(long baseTimestamp, long ordinal, Key key, byte[] value, long expiry) {
+        long unsignedId = ordinal << Integer.SIZE | computeChecksum(key, value, expiry);
         return new Version(baseTimestamp + (ordinal >>> Integer.SIZE), unsignedId ^ Long.MIN_VALUE);
     }
 
     /** Returns whether an import has created {@code version}, as opposed to a session, whose ids are random. */
-    static boolean isImportedVersion(Version version, Key key, byte[] value) {
-        return (int) version.id() == (int) computeChecksum(key, value);
+    static boolean isImportedVersion(Version version, Key key, byte[] value, long expiry) {
+        return (int) version.id() == (int) computeChecksum(key, value, expiry);
     }
 
     /** Returns by how much the timestamps of this file's versions can exceed their base. */
@@ -114,10 +116,13 @@ final class JsonLinesFile implements Closeable {
         return byteCount >>> Integer.SIZE;
     }
 
-    private static long computeChecksum(Key key, byte[] value) {
+    private static long computeChecksum(Key key, byte[] value, long expiry) {
         var checksum = new CRC32C();
         checksum.update(key.getEncoded());
         checksum.update(value);
+        if (expiry != Versioned.NO_EXPIRY) {
+            checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(0, expiry));
+        }
         return checksum.getValue();
     }
 

@@ -53,14 +53,19 @@ final class CommandTable {
                 "GETRANGE SUBSTR", 4, Keys.FIRST, new Command.Read(ReadCommands::listRangeKey, ReadCommands::toRange));
         addCommand("EXISTS TOUCH", -2, Keys.ALL, new Command.Query(ScanCommands::runExists));
         addCommand("TYPE", 2, Keys.FIRST, new Command.Query(ScanCommands::runType));
-        addCommand("TTL PTTL EXPIRETIME PEXPIRETIME", 2, Keys.FIRST, new Command.Query(ScanCommands::runTtl));
-        addCommand("PERSIST", 2, Keys.FIRST, new Command.Query(WriteCommands::runPersist));
+        addCommand("TTL", 2, Keys.FIRST, ExpiryCommands.createQueryCommand(ExpiryCommands.Form.EX));
+        addCommand("PTTL", 2, Keys.FIRST, ExpiryCommands.createQueryCommand(ExpiryCommands.Form.PX));
+        addCommand("EXPIRETIME", 2, Keys.FIRST, ExpiryCommands.createQueryCommand(ExpiryCommands.Form.EXAT));
+        addCommand("PEXPIRETIME", 2, Keys.FIRST, ExpiryCommands.createQueryCommand(ExpiryCommands.Form.PXAT));
+        addCommand("PERSIST", 2, Keys.FIRST, new Command.Query(ExpiryCommands::runPersist));
         addCommand("HGETALL", 2, Keys.FIRST, new Command.Query(ScanCommands::runHgetall));
         addCommand("HKEYS", 2, Keys.FIRST, new Command.Query(ScanCommands::runHkeys));
         addCommand("HVALS", 2, Keys.FIRST, new Command.Query(ScanCommands::runHvals));
         addCommand("HLEN", 2, Keys.FIRST, new Command.Query(ScanCommands::runHlen));
         addCommand("HSCAN", -3, Keys.FIRST, new Command.Query(HashScan::runHscan));
         addCommand("SET", -3, Keys.FIRST, new Command.Write(WriteCommands::runSet));
+        addCommand("SETEX", 4, Keys.FIRST, ExpiryCommands.createSetCommand(ExpiryCommands.Form.EX));
+        addCommand("PSETEX", 4, Keys.FIRST, ExpiryCommands.createSetCommand(ExpiryCommands.Form.PX));
         addCommand("MSET", -3, Keys.PAIRS, new Command.Write(WriteCommands::runMset));
         addCommand("DEL UNLINK", -2, Keys.ALL, new Command.Write(KeyDeletion::runDel));
         addCommand("HSET", -4, Keys.FIRST, new Command.Write(WriteCommands::runHset));
@@ -103,7 +108,8 @@ final class CommandTable {
         addRefusals(
                 "there are no transactions; a session's commands are causally ordered but not atomic",
                 "WATCH EVAL EVALSHA SCRIPT FUNCTION FCALL");
-        addRefusals("keys do not expire", "EXPIRE PEXPIRE EXPIREAT PEXPIREAT SETEX PSETEX GETEX HEXPIRE HSETEX HGETEX");
+        addRefusals(ExpiryCommands.NEEDS_TRANSACTION, "EXPIRE PEXPIRE EXPIREAT PEXPIREAT GETEX");
+        addRefusals("only the Java client and the command line set the expiry of a field", "HEXPIRE HSETEX HGETEX");
         addRefusals(
                 "keys are spread over many nodes, and only a partition can be listed; use a hash and HSCAN",
                 "KEYS SCAN DBSIZE RANDOMKEY FLUSHDB FLUSHALL");

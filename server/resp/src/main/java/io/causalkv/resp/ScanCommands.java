@@ -7,6 +7,7 @@ import io.causalkv.server.security.Right;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The commands that read whole partitions. */
@@ -25,11 +26,6 @@ final class ScanCommands {
                         items.isEmpty()
                                 ? "none"
                                 : items.getFirst().key().getSortKey().length == 0 ? "string" : "hash"));
-    }
-
-    /** No key expires, which Redis reports as -1. An absent key is -2. */
-    static void runTtl(Execution execution, List<byte[]> arguments) {
-        replyWithFirstItems(execution, arguments, items -> new RespValue.Numeric(items.isEmpty() ? -2 : -1));
     }
 
     static void runHgetall(Execution execution, List<byte[]> arguments) {
@@ -91,9 +87,14 @@ final class ScanCommands {
 
     private static void replyWithFirstItems(
             Execution execution, List<byte[]> arguments, Function<List<ReadResult>, RespValue> replyBuilder) {
+        readFirstItems(execution, arguments, items -> execution.finishWith(replyBuilder.apply(items)));
+    }
+
+    /** Passes the first item of each key that exists to {@code continuation}, without its value. */
+    static void readFirstItems(Execution execution, List<byte[]> arguments, Consumer<List<ReadResult>> continuation) {
         List<KeyRange> ranges = listPartitions(arguments);
         ranges.forEach(range -> execution.checkRight(range.start(), Right.READ));
-        new FirstItemCollector(execution, ranges.iterator(), replyBuilder).scanNextRange();
+        new FirstItemCollector(execution, ranges.iterator(), continuation).scanNextRange();
     }
 
     /** Reads all fields from one snapshot. Each item repeats the hash's key, so {@code pageConverter} must not keep it. */
@@ -123,21 +124,20 @@ final class ScanCommands {
     private static final class FirstItemCollector {
         private final Execution execution;
         private final Iterator<KeyRange> ranges;
-        private final Function<List<ReadResult>, RespValue> replyBuilder;
+        private final Consumer<List<ReadResult>> continuation;
         private final List<ReadResult> items = new ArrayList<>();
 
-        FirstItemCollector(
-                Execution execution, Iterator<KeyRange> ranges, Function<List<ReadResult>, RespValue> replyBuilder) {
+        FirstItemCollector(Execution execution, Iterator<KeyRange> ranges, Consumer<List<ReadResult>> continuation) {
             this.execution = execution;
             this.ranges = ranges;
-            this.replyBuilder = replyBuilder;
+            this.continuation = continuation;
         }
 
         void scanNextRange() {
             if (ranges.hasNext()) {
                 findFirstItem(ranges.next());
             } else {
-                execution.finishWith(replyBuilder.apply(items));
+                continuation.accept(items);
             }
         }
 
@@ -148,7 +148,9 @@ final class ScanCommands {
                     execution.submitStep(() -> findFirstItem(remainingRange));
                 } else {
                     // Only the key is needed, and the memory of the command's arguments covers it.
-                    page.items().forEach(item -> items.add(new ReadResult(item.key(), item.version(), null)));
+                    page.items()
+                            .forEach(
+                                    item -> items.add(new ReadResult(item.key(), item.version(), null, item.expiry())));
                     execution.submitStep(this::scanNextRange);
                 }
             }));

@@ -2,10 +2,11 @@ package io.causalkv.resp;
 
 import io.causalkv.client.model.Mutation;
 import io.causalkv.core.Key;
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.wire.Fields;
-import io.causalkv.server.security.Right;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -14,16 +15,39 @@ final class WriteCommands {
     private WriteCommands() {}
 
     static void runSet(Execution execution, List<byte[]> arguments) {
-        for (byte[] option : arguments.subList(3, arguments.size())) {
-            switch (Arguments.toName(option)) {
-                case "KEEPTTL" -> {}
-                case "EX", "PX", "EXAT", "PXAT" ->
-                    throw Fields.createMalformed("SET with an expiry is not supported: keys do not expire");
+        ExpiryCommands.Form form = null;
+        int timeIndex = 0;
+        boolean keepsExpiry = false;
+        for (int index = 3; index < arguments.size(); index++) {
+            String option = Arguments.toName(arguments.get(index));
+            switch (option) {
+                case "KEEPTTL" -> keepsExpiry = true;
+                case "EX", "PX", "EXAT", "PXAT" -> {
+                    timeIndex = ++index;
+                    if (timeIndex == arguments.size()
+                            || (form != null && !form.name().equals(option))) {
+                        throw Fields.createMalformed(Arguments.SYNTAX_ERROR);
+                    }
+                    form = ExpiryCommands.Form.valueOf(option);
+                }
                 case "NX", "XX", "GET", "IFEQ", "IFNE" ->
                     throw Fields.createMalformed("SET with a condition or GET is not supported: an atomic"
                             + " read-modify-write needs agreement between sites");
                 default -> throw Fields.createMalformed(Arguments.SYNTAX_ERROR);
             }
+        }
+        if (form != null && keepsExpiry) {
+            throw Fields.createMalformed(Arguments.SYNTAX_ERROR);
+        }
+        // Below level 5 no key has an expiry to keep.
+        if (keepsExpiry
+                && FeatureLevels.hasLevel5(
+                        Objects.requireNonNull(execution.getEngine().getMap()))) {
+            throw Fields.createMalformed("SET with KEEPTTL is not supported: " + ExpiryCommands.NEEDS_TRANSACTION);
+        }
+        if (form != null) {
+            ExpiryCommands.setString(execution, arguments, arguments.get(2), form, arguments.get(timeIndex));
+            return;
         }
         applyMutations(
                 execution,
@@ -47,12 +71,6 @@ final class WriteCommands {
     static void runHdel(Execution execution, List<byte[]> arguments) {
         List<Mutation> deletes = listDeletes(ReadCommands.listFieldKeys(arguments).stream());
         applyMutations(execution, deletes, new RespValue.Numeric(deletes.size()));
-    }
-
-    /** No key has an expiry that PERSIST could remove. */
-    static void runPersist(Execution execution, List<byte[]> arguments) {
-        execution.checkRight(RedisKeys.toStringKey(arguments.get(1)), Right.WRITE);
-        execution.finishWith(new RespValue.Numeric(0));
     }
 
     private static List<Mutation> listFieldPuts(List<byte[]> arguments) {

@@ -236,7 +236,8 @@ class RespCommandsTest {
     @CsvSource({
         "INCR k,read-modify-write",
         "SET k v NX,read-modify-write",
-        "SET k v EX 5,do not expire",
+        "EXPIRE k 5,changing or keeping an expiry",
+        "SET k v KEEPTTL,changing or keeping an expiry",
         "MULTI,no transactions",
         "KEYS *,HSCAN",
         "NOSUCH,unknown command",

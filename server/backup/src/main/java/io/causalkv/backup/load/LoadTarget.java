@@ -3,9 +3,12 @@ package io.causalkv.backup.load;
 import io.causalkv.backup.Progress;
 import io.causalkv.backup.hold.ClusterHolds;
 import io.causalkv.client.CausalKvClient;
+import io.causalkv.client.model.VersionedValue;
 import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.core.Key;
+import io.causalkv.core.Versioned;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.map.Node;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,12 +37,20 @@ public record LoadTarget(
         long maxItemsPerSecond,
         Set<String> relocatableKeyspaces,
         Progress progress) {
-    /** Throws {@link IllegalArgumentException} if the cluster would refuse any put of {@code key}. */
-    public void checkKey(Key key) {
+    /** Throws {@link IllegalArgumentException} if the cluster would refuse the put of {@code item}. */
+    public void checkItem(VersionedValue item) {
+        Key key = item.key();
         if (map.findShard(key.getLocator()) == null || map.hasCollidingHome(key)) {
             throw new IllegalArgumentException("the home of key " + key + " is not a site of this cluster");
         }
         checkKeyspace(key);
+        checkExpiry(item);
+    }
+
+    public void checkExpiry(Versioned item) {
+        if (item.expiry() != Versioned.NO_EXPIRY && !FeatureLevels.hasLevel5(map)) {
+            throw new IllegalArgumentException(FeatureLevels.describeMissingLevel5("expiry", map));
+        }
     }
 
     public void checkKeyspace(Key key) {

@@ -32,7 +32,11 @@ public final class DigestCommand implements AdminCommand {
     public CompletableFuture<byte[]> execute(byte[] payload) {
         ClusterMap map = protocol.getMap();
         var scan = new ReplicaScan(
-                protocol.listUnsettled(), locators -> store.openCursor(locators, -1), LocatorSet.ALL, blockingExecutor);
+                protocol.listUnsettled(),
+                protocol.getDiagnostics().frontier().getTimestamp(),
+                locators -> store.openCursor(locators, -1),
+                LocatorSet.ALL,
+                blockingExecutor);
         return CompletableFuture.supplyAsync(() -> Json.encode(computeDigests(map, scan)), blockingExecutor)
                 .whenCompleteAsync((_, _) -> scan.close(), loop);
     }

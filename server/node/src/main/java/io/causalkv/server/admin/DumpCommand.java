@@ -64,6 +64,7 @@ public final class DumpCommand implements AdminCommand {
         openScanCount++;
         return new ReplicaScan(
                 protocol.listUnsettled(),
+                protocol.getDiagnostics().frontier().getTimestamp(),
                 locators -> store.openCursor(locators, request.sincePosition()),
                 request.getLocators(),
                 blockingExecutor);
