@@ -26,7 +26,7 @@ final class StatusCommand implements Callable<Integer> {
     @Option(
             names = "--check",
             description =
-                    "Exit with status 1 unless every node, shard and control voter is serving, and no removed node awaits"
+                    "Exit with status 1 unless every node, shard, site session and voter is serving, and no removed node awaits"
                             + " 'topology confirm-stopped'.")
     private boolean check;
 
@@ -61,7 +61,8 @@ final class StatusCommand implements Callable<Integer> {
     }
 
     private static String formatSites(ClusterStatus status) {
-        var table = new TextTable("GROUP", "SITE", "REGION", "STATE", "SERVING", "REQUESTS/S", "REFUSALS/S", "LAG");
+        var table = new TextTable(
+                "GROUP", "SITE", "REGION", "STATE", "SERVING", "REDIS", "REQUESTS/S", "REFUSALS/S", "LAG");
         for (GroupStatus group : status.failureGroups()) {
             status.sites().stream()
                     .filter(site -> group.sites().contains(site.name()))
@@ -82,6 +83,7 @@ final class StatusCommand implements Callable<Integer> {
                 site.region(),
                 site.health(),
                 site.nodeCounts().getOrDefault(NodeState.SERVING, 0) + "/" + nodeCount,
+                site.redisSession() == null ? "-" : site.redisSession(),
                 load == null ? "-" : load.requestsPerSecond(),
                 load == null ? "-" : load.refusalsPerSecond(),
                 load == null ? "-" : load.frontierLagMillis() + " ms");

@@ -65,14 +65,15 @@ public record ClusterStatus(
     /** A named failure group. */
     public record GroupStatus(String name, Health health, List<String> sites) {}
 
-    /** A site that has nodes. Its {@code load} is null if none of them answered. */
+    /** A site that has nodes. Its {@code load} is null if none of them answered, and its {@code redisSession} if that is unknown. */
     public record SiteStatus(
             String name,
             String region,
             List<String> failureGroups,
             Health health,
             Map<NodeState, Integer> nodeCounts,
-            @Nullable Load load) {}
+            @Nullable Load load,
+            @Nullable SiteSessionState redisSession) {}
 
     /** A node that is not serving, or that is catching up. */
     public record ProblemNode(

@@ -11,6 +11,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.causalkv.protocol.NodeDiagnostics;
 import io.causalkv.protocol.ProtocolNode;
+import io.causalkv.protocol.site.SiteSession;
 import io.causalkv.server.NodeContext;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -33,7 +34,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Answers HTTP requests. All are read-only, and with security all but the two probes need a user's password. */
+/** Answers HTTP requests. All are read-only, and with security all but the probes need a user's password. */
 final class HttpRoutes {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpRoutes.class);
     private static final int RESPONSE_TIMEOUT_SECONDS = 10;
@@ -74,6 +75,7 @@ final class HttpRoutes {
         return switch (path) {
             case "/health" -> fetchDiagnostics().thenApplyAsync(_ -> createText(OK, "ok"), executor);
             case "/ready" -> fetchDiagnostics().thenApplyAsync(HttpRoutes::createReadiness, executor);
+            case "/ready/redis" -> fetchDiagnostics().thenComposeAsync(this::fetchRedisReadiness, executor);
             default -> isAuthenticated(request) ? routeAuthenticated(path) : completedFuture(createChallenge());
         };
     }
@@ -88,7 +90,8 @@ final class HttpRoutes {
             case "/metrics" ->
                 fetchMetrics().thenApply(text -> createResponse(OK, "text/plain; version=0.0.4", text.getBytes(UTF_8)));
             default ->
-                completedFuture(createText(NOT_FOUND, "the paths are /, /status.json, /metrics, /health and /ready"));
+                completedFuture(createText(
+                        NOT_FOUND, "the paths are /, /status.json, /metrics, /health, /ready and /ready/redis"));
         };
     }
 
@@ -121,6 +124,19 @@ final class HttpRoutes {
         } catch (IllegalArgumentException invalidCredentials) {
             return false;
         }
+    }
+
+    private CompletableFuture<FullHttpResponse> fetchRedisReadiness(NodeDiagnostics diagnostics) {
+        if (!diagnostics.available()) {
+            return completedFuture(createReadiness(diagnostics));
+        }
+        return new SiteSessionProbe(node)
+                .findRefusal(SiteSession.Access.WRITE)
+                .thenApplyAsync(
+                        refusal -> refusal.isEmpty()
+                                ? createReadiness(diagnostics)
+                                : createText(SERVICE_UNAVAILABLE, "the site refuses writes without a token"),
+                        executor);
     }
 
     private static FullHttpResponse createReadiness(NodeDiagnostics diagnostics) {

@@ -5,14 +5,33 @@ import io.causalkv.topology.change.SilentNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What one node contributes to the {@link ClusterStatus}. Its maximum size does not depend on that of the cluster. */
+/**
+ * What one node contributes to the {@link ClusterStatus}. Its maximum size does not depend on that of the cluster.
+ *
+ * @param siteSession null except at the node that collects the summaries of its site
+ */
 public record NodeSummary(
         int nodeId,
         NodeState state,
         Load load,
         @Nullable CatchUp catchUp,
         List<ShardCondition> shards,
-        @Nullable Control control) {
+        @Nullable Control control,
+        @Nullable SiteSessionState siteSession) {
+    NodeSummary(
+            int nodeId,
+            NodeState state,
+            Load load,
+            @Nullable CatchUp catchUp,
+            List<ShardCondition> shards,
+            @Nullable Control control) {
+        this(nodeId, state, load, catchUp, shards, control, null);
+    }
+
+    NodeSummary withSiteSession(SiteSessionState sessionState) {
+        return new NodeSummary(nodeId, state, load, catchUp, shards, control, sessionState);
+    }
+
     /**
      * The node's view of the control plane; null if it runs none. Only the leader counts missing voters.
      *

@@ -14,6 +14,7 @@ import io.causalkv.monitoring.NodeSummary.Control;
 import io.causalkv.monitoring.NodeSummary.Load;
 import io.causalkv.protocol.NodeDiagnostics;
 import io.causalkv.protocol.ShardCondition;
+import io.causalkv.protocol.site.Registrars;
 import io.causalkv.topology.change.SilentNode;
 import io.causalkv.topology.placement.Availability;
 import io.causalkv.topology.placement.PlacementReport;
@@ -106,6 +107,9 @@ final class StatusBuilder {
         if (availability.writable() < 1) {
             return "All keys are readable, but some are not writable";
         }
+        if (!describeSessionProblems().isEmpty()) {
+            return "Some sites refuse Redis commands without a token";
+        }
         return computeHealth(map.getNodes()) == Health.UP
                 ? "All nodes are serving"
                 : "All keys are readable and writable, with reduced redundancy";
@@ -142,7 +146,7 @@ final class StatusBuilder {
         }
         SilentNode.describeNodes(listSilentNodes())
                 .forEach(sentence -> text.append(' ').append(sentence));
-        text.append(describeControlProblem()).append(describeUnconfirmedNodes());
+        text.append(describeSessionProblems()).append(describeControlProblem()).append(describeUnconfirmedNodes());
         if (!observer.available()) {
             text.append(" This node is not serving, so it may see less than others do.");
         }
@@ -185,7 +189,42 @@ final class StatusBuilder {
                 site.failureGroups(),
                 computeHealth(nodes),
                 nodeCounts,
-                combineLoads(nodes));
+                combineLoads(nodes),
+                findSessionState(site));
+    }
+
+    private @Nullable SiteSessionState findSessionState(Site site) {
+        List<Node> nodes = listNodes(site::equals);
+        // A node that is cut off from serving nodes of its site cannot speak for them.
+        boolean hasServingNode = countServing(nodes) > 0;
+        SiteSessionState state = nodes.stream()
+                .filter(node -> isServing(node.id()) || !hasServingNode)
+                .flatMap(node -> Stream.ofNullable(summaries.get(node.id())))
+                .flatMap(summary -> Stream.ofNullable(summary.siteSession()))
+                .findFirst()
+                .orElse(null);
+        // At an idle site, the refusal for a missing majority comes later than the probe's timeout.
+        return state == SiteSessionState.WAITING
+                        && !Registrars.selectFor(map, site.id())
+                                .hasMajority(id -> getState(id) != NodeState.UNREACHABLE)
+                ? SiteSessionState.REFUSING
+                : state;
+    }
+
+    /** Returns the empty string if no site refuses commands without a token. */
+    private String describeSessionProblems() {
+        return describeSessions(SiteSessionState.READ_ONLY, "writes")
+                + describeSessions(SiteSessionState.REFUSING, "reads and writes");
+    }
+
+    private String describeSessions(SiteSessionState state, String refusedCommands) {
+        String siteNames = map.getSites().stream()
+                .filter(site -> findSessionState(site) == state)
+                .map(Site::name)
+                .collect(Collectors.joining(", "));
+        return siteNames.isEmpty()
+                ? ""
+                : " Sites that refuse Redis %s without a token: %s.".formatted(refusedCommands, siteNames);
     }
 
     private GroupStatus describeGroup(String name, List<SiteStatus> sites) {
@@ -260,6 +299,7 @@ final class StatusBuilder {
             return Health.DOWN;
         }
         return availability.writable() == 1
+                        && describeSessionProblems().isEmpty()
                         && describeControlProblem().isEmpty()
                         && describeUnconfirmedNodes().isEmpty()
                         && computeHealth(map.getNodes()) == Health.UP

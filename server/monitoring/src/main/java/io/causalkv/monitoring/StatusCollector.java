@@ -41,6 +41,7 @@ final class StatusCollector {
     private final Map<Integer, SharedFetch<List<NodeSummary>>> fetchesByNodeId = new ConcurrentHashMap<>();
     private final Map<Integer, SharedFetch<List<NodeSummary>>> fetchesBySiteId = new ConcurrentHashMap<>();
     private final SharedFetch<List<NodeSummary>> localFetch = new SharedFetch<>();
+    private final SharedFetch<SiteSessionState> sessionFetch = new SharedFetch<>();
     private final SharedFetch<byte[]> clusterFetch = new SharedFetch<>();
 
     StatusCollector(NodeContext node, Executor executor) {
@@ -120,7 +121,7 @@ final class StatusCollector {
         Node self = map.findNode(node.getConfig().nodeId());
         return concatenateLists(map.getNodes().stream()
                 .filter(peer -> self != null && peer.siteId() == self.siteId())
-                .map(peer -> isLocal(peer) ? fetchLocalNode() : fetchPeer(peer))
+                .map(peer -> isLocal(peer) ? fetchLocalNodeWithSession() : fetchPeer(peer))
                 .toList());
     }
 
@@ -128,6 +129,15 @@ final class StatusCollector {
         return fetchesByNodeId
                 .computeIfAbsent(peer.id(), _ -> new SharedFetch<>())
                 .fetchValueOrElse(() -> callNode(peer, NODE_COMMAND), NODE_TIMEOUT, List.of());
+    }
+
+    /** Only one node of a site probes its session, because the site's commands wait for each node that has done so. */
+    private CompletableFuture<List<NodeSummary>> fetchLocalNodeWithSession() {
+        return fetchLocalNode()
+                .thenCombineAsync(
+                        sessionFetch.fetchValue(new SiteSessionProbe(node)::fetchState),
+                        (summaries, state) -> List.of(summaries.getFirst().withSiteSession(state)),
+                        executor);
     }
 
     private CompletableFuture<List<NodeSummary>> fetchLocalNode() {

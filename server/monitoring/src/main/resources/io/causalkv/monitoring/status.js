@@ -67,6 +67,7 @@ function createSiteCard(site) {
   const load = site.load;
   const figures = [
     ["Nodes", `${site.node_counts.serving ?? 0} of ${nodes.length}`],
+    ["Redis", site.redis_session && formatState(site.redis_session)],
     ["Requests/s", load && formatCount(load.requests_per_second)],
     ["Refusals/s", load && formatCount(load.refusals_per_second)],
     ["Lag", load && formatMillis(load.frontier_lag_millis)],
