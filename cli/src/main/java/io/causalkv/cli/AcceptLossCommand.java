@@ -1,5 +1,6 @@
 package io.causalkv.cli;
 
+import io.causalkv.backup.Progress;
 import io.causalkv.server.admin.LostShards;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -12,12 +13,14 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "accept-loss",
-        description = "Give up the writes that shards may have lost, and serve what is left, even to the sessions"
-                + " that made or read them. A key can then be older, absent, or exist again after its delete."
-                + " This cannot be undone.")
+        description = "Merge all surviving copies of lost shards, and give up the writes that none has. A key can then"
+                + " be older, absent, or exist again after its delete. This cannot be undone.")
 final class AcceptLossCommand implements Callable<Integer> {
     @ArgGroup(multiplicity = "1")
     private ShardChoice choice;
+
+    @Mixin
+    private MergeOptions merge;
 
     @Mixin
     private ConnectionOptions connection;
@@ -33,8 +36,6 @@ final class AcceptLossCommand implements Callable<Integer> {
         private boolean all;
     }
 
-    private record Report(List<Integer> acceptedShards) {}
-
     @Override
     public Integer call() throws IOException {
         var lostShards = new LostShards(SeedSelector.fetchMap(connection), connection.createConnector());
@@ -46,13 +47,25 @@ final class AcceptLossCommand implements Callable<Integer> {
                         "no node reports shard %s as lost; the lost shards are %s".formatted(shardId, lostIds));
             }
         }
-        lostShards.acceptLoss(shardIds);
+        LostShards.Result result;
+        try (MergeOptions.Sources sources = merge.connectToSources(connection);
+                var progress = new ProgressBar(output)) {
+            result = lostShards.acceptLoss(
+                    shardIds,
+                    new LostShards.Options(
+                            sources.toList(),
+                            0,
+                            keyCount -> progress.reportProgress("Merging", keyCount, Progress.UNKNOWN_TOTAL)));
+        }
         output.printResult(
-                new Report(shardIds),
+                result,
                 () -> shardIds.isEmpty()
                         ? "No shard is lost."
-                        : "Accepted the loss in shards %s. Their keys may now be older, absent, or no longer deleted."
-                                .formatted(shardIds));
+                        : "Accepted the loss in shards %s. %s"
+                                .formatted(
+                                        shardIds,
+                                        MergeOptions.describeResult(
+                                                result, "Their keys may now be older, absent, or no longer deleted.")));
         return ExitStatus.SUCCESS;
     }
 }

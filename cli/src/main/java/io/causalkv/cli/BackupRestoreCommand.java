@@ -6,9 +6,9 @@ import io.causalkv.backup.file.BackupDirectory;
 import io.causalkv.backup.file.Manifest;
 import io.causalkv.backup.load.LoadTarget;
 import io.causalkv.client.CausalKvClient;
+import io.causalkv.server.admin.LostShards;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -39,6 +39,9 @@ final class BackupRestoreCommand implements Callable<Integer> {
     private boolean acceptsLoss;
 
     @Mixin
+    private MergeOptions merge;
+
+    @Mixin
     private LoadOptions load;
 
     @Mixin
@@ -49,20 +52,25 @@ final class BackupRestoreCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (acceptsLoss && !lostShards) {
-            throw new IllegalArgumentException("--accept-loss applies only with --lost-shards");
+        if ((acceptsLoss || merge.hasSources()) && !lostShards) {
+            throw new IllegalArgumentException(
+                    (acceptsLoss ? "--accept-loss" : "--source") + " applies only with --lost-shards");
         }
         Manifest manifest;
         try (CausalKvClient client = LoadOptions.connectClient(connection);
                 var progress = new ProgressBar(output)) {
             LoadTarget target = load.createTarget(connection, client, progress);
             if (lostShards) {
-                List<Integer> shardIds =
-                        new LostShardRestorer(target).restoreShards(new BackupDirectory(backup), acceptsLoss);
+                LostShards.Result result;
+                try (MergeOptions.Sources sources = merge.connectToSources(connection)) {
+                    result = new LostShardRestorer(target)
+                            .restoreShards(new BackupDirectory(backup), acceptsLoss, sources.toList());
+                }
                 progress.close();
                 output.printResult(
-                        Map.of("shard_ids", shardIds),
-                        () -> "Restored shards " + shardIds + ". " + LostShardRestorer.CONSEQUENCES);
+                        Map.of("shard_ids", result.acceptedShards(), "merge", result),
+                        () -> "Restored shards " + result.acceptedShards() + ". "
+                                + MergeOptions.describeResult(result, LostShardRestorer.CONSEQUENCES));
                 return ExitStatus.SUCCESS;
             }
             manifest = new BackupRestorer(target).restoreBackup(new BackupDirectory(backup), resume);

@@ -2,13 +2,19 @@ package io.causalkv.cli;
 
 import io.causalkv.backup.Exporter;
 import io.causalkv.backup.Progress;
+import io.causalkv.backup.VolumeCopier;
 import io.causalkv.backup.file.BackupDirectory;
+import io.causalkv.client.model.Address;
+import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.cluster.FileTrees;
+import io.causalkv.server.admin.NodeSource;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +33,12 @@ final class ExportCommand implements Callable<Integer> {
     @Option(names = "--backup", paramLabel = "BACKUP", description = "Export this backup instead of a cluster.")
     private @Nullable Path backup;
 
+    @Option(
+            names = "--source",
+            paramLabel = "HOST:PORT",
+            description = "Export all that one node stores, such as one started with --salvage. That is no cut.")
+    private @Nullable String sourceAddress;
+
     @Option(names = "--keyspace", paramLabel = "NAME", description = "Export only this keyspace. Repeatable.")
     private Set<String> keyspaces = new HashSet<>();
 
@@ -38,8 +50,8 @@ final class ExportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (connection.hasCluster() == (backup != null)) {
-            throw new IllegalArgumentException("give one of --directory, --seed and --backup");
+        if (Collections.frequency(List.of(connection.hasCluster(), backup != null, sourceAddress != null), true) != 1) {
+            throw new IllegalArgumentException("give one of --directory, --seed, --backup and --source");
         }
         if (Files.exists(file)) {
             throw new FileAlreadyExistsException(file.toString());
@@ -59,7 +71,11 @@ final class ExportCommand implements Callable<Integer> {
     private long exportItems(Path workDirectory, Progress progress) throws IOException {
         var source = new BackupDirectory(backup != null ? backup : workDirectory.resolve("backup"));
         var listedKeyspaces = new HashSet<String>();
-        if (backup == null) {
+        if (sourceAddress != null) {
+            try (NodeConnection node = connection.connectToSeed(Address.parseText(sourceAddress))) {
+                VolumeCopier.copyVolume(new NodeSource(sourceAddress, node), source, progress);
+            }
+        } else if (backup == null) {
             SeedSelector.fetchMap(connection).getKeyspaces().forEach(keyspace -> listedKeyspaces.add(keyspace.name()));
             listedKeyspaces.remove("");
             BackupCreateCommand.takeBackup(connection, source, progress);

@@ -27,8 +27,7 @@ final class LoadOptions {
             names = "--retry-seconds",
             paramLabel = "N",
             description =
-                    "How long to retry unwritable shards after all others are complete. With --lost-shards, also how long"
-                            + " to wait for a stalled copy, but at least 30. Default: ${DEFAULT-VALUE}.")
+                    "How long to retry unwritable shards after all others are complete. Default: ${DEFAULT-VALUE}.")
     private int retrySeconds = 60;
 
     @Option(

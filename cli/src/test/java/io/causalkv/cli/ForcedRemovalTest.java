@@ -9,6 +9,7 @@ import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.Session;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.cluster.ClusterOptions;
+import io.causalkv.cluster.EarlyPurges;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.cluster.NodeInfo;
 import io.causalkv.core.Key;
@@ -39,7 +40,7 @@ class ForcedRemovalTest {
 
     @ParameterizedTest
     @EnumSource
-    void returnsTheWritesOfARemovedNodeThatStartsBeforeTheLossIsAccepted(DamagedNode damagedNode) throws IOException {
+    void mergesTheWritesOfARemovedNode(DamagedNode damagedNode) throws IOException {
         boolean isSurvivorDamaged = damagedNode == DamagedNode.SURVIVOR;
         Key oldKey = Key.of("orders", "a", "alice", "old");
         var oldValue = new byte[20_000];
@@ -49,7 +50,8 @@ class ForcedRemovalTest {
                 .toList();
         var options = new ClusterOptions(TopologyReader.parseText("t", "sites: {a: , b: , c: , d: , e: }"))
                 .setHeapBytes(256 << 20)
-                .setStorageMemoryBytes(32 << 20);
+                .setStorageMemoryBytes(32 << 20)
+                .setConfigCustomizer(EarlyPurges::purgeTombstonesEarly);
         try (var cluster = LocalCluster.startTemporary(options);
                 CausalKvClient client = CausalKvClient.createBuilder()
                         .setSeeds(cluster.getSeedAddresses().toArray(String[]::new))
@@ -97,33 +99,30 @@ class ForcedRemovalTest {
 
             cluster.startNode(returning.id());
 
-            String event = damagedNode == DamagedNode.RETURNING ? "lost_writes_not_returned" : "lost_writes_returned";
-            String detail = damagedNode == DamagedNode.RETURNING ? "cause=\"the store has damaged" : "rows=";
-            await().atMost(TIMEOUT)
-                    .until(() -> Files.readString(Path.of(returning.logFile()))
-                            .contains("event=" + event + " shard=" + shard.id() + " " + detail));
-            if (damagedNode == DamagedNode.RETURNING) {
-                // The first process has repaired the table, so the next one finds no damage.
-                cluster.stopNode(returning.id());
-                Path logFile = Path.of(returning.logFile());
-                int logLength = Files.readString(logFile).length();
-                cluster.startNode(returning.id());
-                String laterLog = await().atMost(TIMEOUT)
-                        .until(
-                                () -> Files.readString(logFile).substring(logLength),
-                                log -> log.contains("_returned shard=" + shard.id() + " "));
-                assertThat(laterLog).doesNotContain("event=lost_writes_returned");
-            }
-            runSuccessfully(cluster, "accept-loss", "--all");
-            assertThat(session.getValues(keys))
+            waitUntilRunning(returning);
+            String output = runSuccessfully(cluster, "accept-loss", "--all", formatSource(returning))
+                    .output();
+
+            assertThat(output).contains("were not read");
+            assertThat(client.openSession().getValues(keys))
                     .extracting(ReadResult::getText)
                     .containsExactly("lost", null, "rewritten");
-            assertThat(session.getValue(oldKey).value()).isEqualTo(oldValue);
+            assertThat(client.openSession().getValue(oldKey).value()).isEqualTo(oldValue);
             runSuccessfully(cluster, "topology", "wait");
         }
     }
 
-    /** Takes about a minute: the maximum version age of 30 s, and then the next checkpoint of every replica. */
+    static String formatSource(NodeInfo node) {
+        return "--source=127.0.0.1:" + node.port();
+    }
+
+    static void waitUntilRunning(NodeInfo node) {
+        await().atMost(TIMEOUT)
+                .ignoreExceptions()
+                .untilAsserted(() ->
+                        AdminClient.connect("127.0.0.1", node.port(), TIMEOUT).close());
+    }
+
     static void waitForPurgeHorizon(NodeInfo node, long timestamp) throws IOException {
         try (var admin = AdminClient.connect("127.0.0.1", node.port(), TIMEOUT)) {
             await().atMost(TIMEOUT.multipliedBy(2))

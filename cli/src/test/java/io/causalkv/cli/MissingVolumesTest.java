@@ -1,22 +1,15 @@
 package io.causalkv.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.awaitility.Awaitility.await;
 
-import io.causalkv.client.transport.Endpoint;
 import io.causalkv.cluster.NodePorts;
-import io.causalkv.core.map.ClusterMap;
 import io.causalkv.monitoring.MonitoringService;
 import io.causalkv.server.NodeServer;
-import io.causalkv.server.admin.LostShards;
 import io.causalkv.server.config.NodeConfig;
 import io.causalkv.server.config.NodeConfigFile;
-import io.causalkv.server.security.ClientCredentials;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -24,16 +17,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import picocli.CommandLine;
-import picocli.CommandLine.Model.CommandSpec;
 
 /** A cluster from {@code cluster configure}, all of whose nodes start without their data directories. */
 class MissingVolumesTest {
@@ -143,7 +132,7 @@ class MissingVolumesTest {
     }
 
     @Test
-    void acceptsNoLossThatAppearsWhileTheCommandWaits() throws Exception {
+    void acceptsNoLossWhileAMemberIsDown() throws Exception {
         startNodes();
         waitUntilHealthy();
         stopNodes();
@@ -151,28 +140,11 @@ class MissingVolumesTest {
         startNodes(SITES.subList(0, 2));
         waitUntilLost();
 
-        // The first poll accepts the loss, and the second starts site3. A later poll can find the shard readable.
-        ClusterMap map = nodes.getFirst().getMap();
-        var pollCount = new AtomicInteger();
-        var lostShards = new LostShards(map, node -> {
-            if (node.equals(map.getNodes().getLast()) && pollCount.incrementAndGet() == 2) {
-                assertThatNoException().isThrownBy(() -> startNodes(SITES.subList(2, 3)));
-            }
-            return ClientCredentials.NONE.openConnection(Endpoint.ofNode(map.getClusterId(), node), TIMEOUT);
-        });
-        Callable<Integer> command = () -> {
-            lostShards.acceptLoss(List.of(0));
-            return ExitStatus.SUCCESS;
-        };
-        var errors = new StringWriter();
+        CommandResult result = runCommand("accept-loss", "--all");
 
-        int exitStatus = new CommandLine(CommandSpec.wrapWithoutInspection(command))
-                .setExecutionExceptionHandler(new ErrorReporter())
-                .setErr(new PrintWriter(errors))
-                .execute();
-
-        assertThat(errors.toString()).contains("site3/0 has started");
-        assertThat(exitStatus).isEqualTo(1);
+        assertThat(result.errors()).contains("site3/0 does not answer");
+        assertThat(result.exitStatus()).isEqualTo(1);
+        startNodes(SITES.subList(2, 3));
         waitUntilLost();
         assertThat(runCommand("accept-loss", "--all").exitStatus()).isZero();
         waitUntilHealthy();

@@ -11,6 +11,7 @@ import static org.awaitility.Awaitility.await;
 import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.Session;
 import io.causalkv.cluster.ClusterOptions;
+import io.causalkv.cluster.EarlyPurges;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.cluster.NodeInfo;
 import io.causalkv.core.Key;
@@ -18,25 +19,24 @@ import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
 import io.causalkv.topology.TopologyReader;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Separate from {@link ForcedRemovalTest}, so that their waits for the purge horizon overlap in different test JVMs. */
 class RemovedNodeRangeTest {
-    /** With {@code isOutdated}, the purge horizon passes the removal before the damage, so the node may lack deletes. */
+    /** With {@code isOutdated}, the purge horizon passes the removal before the damage. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void fillsARangeThatIsTheOnlyLossUnlessTheRemovedNodeIsOutdated(boolean isOutdated) throws IOException {
+    void fillsARangeThatIsTheOnlyLossFromARemovedNode(boolean isOutdated) throws IOException {
         Key key = Key.of("orders", "a", "alice", "old");
         var value = new byte[20_000];
         new SplittableRandom(1).nextBytes(value);
         var options = new ClusterOptions(TopologyReader.parseText("t", "sites: {a: , b: , c: , d: }"))
                 .setHeapBytes(256 << 20)
-                .setStorageMemoryBytes(32 << 20);
+                .setStorageMemoryBytes(32 << 20)
+                .setConfigCustomizer(EarlyPurges::purgeTombstonesEarly);
         try (var cluster = LocalCluster.startTemporary(options);
                 CausalKvClient client = CausalKvClient.createBuilder()
                         .setSeeds(cluster.getSeedAddresses().toArray(String[]::new))
@@ -79,13 +79,12 @@ class RemovedNodeRangeTest {
 
             cluster.startNode(returning.id());
 
-            String event = isOutdated ? "lost_writes_not_returned" : "lost_writes_returned";
-            String detail = isOutdated ? "cause=\"the node's rows may be older" : "rows=1";
-            await().atMost(TIMEOUT)
-                    .until(() -> Files.readString(Path.of(returning.logFile()))
-                            .contains("event=" + event + " shard=" + shard.id() + " " + detail));
-            runSuccessfully(cluster, "accept-loss", "--all");
-            assertThat(session.getValue(key).value()).isEqualTo(isOutdated ? null : value);
+            ForcedRemovalTest.waitUntilRunning(returning);
+            String output = runSuccessfully(cluster, "accept-loss", "--all", ForcedRemovalTest.formatSource(returning))
+                    .output();
+
+            assertThat(output).contains("may have lost writes");
+            assertThat(client.openSession().getValue(key).value()).isEqualTo(value);
         }
     }
 

@@ -56,6 +56,7 @@ public final class BackupTaker {
     private final Progress progress;
     private final List<Copy> copies = new ArrayList<>();
     private final AtomicLong versionCount = new AtomicLong();
+    private final Map<Integer, Long> horizonsByShardId = new TreeMap<>();
 
     private record Copy(RemoteSource source, PartBuilder part) {}
 
@@ -163,6 +164,7 @@ public final class BackupTaker {
                         Math.max(lastCutPosition, Collections.max(runOnAll(copy -> copy.source.holdSettling())));
                 lastCutPosition = cutPosition;
                 if (!runOnAll(copy -> copyFinalPass(copy, cutPosition)).contains(false)) {
+                    runOnAll(copy -> copy.source.fetchPurgeHorizons()).forEach(horizonsByShardId::putAll);
                     return cutPosition;
                 }
             }
@@ -225,7 +227,11 @@ public final class BackupTaker {
                 .flatMap(copy -> copy.part.getKeyspaces().stream())
                 .toList();
         Manifest manifest = Manifest.createManifest(
-                map.getClusterId(), cutPosition, parts, Residency.findRestrictions(map, keyspaces));
+                map.getClusterId(),
+                cutPosition,
+                parts,
+                Residency.findRestrictions(map, keyspaces),
+                List.copyOf(horizonsByShardId.values()));
         writer.writeManifest(manifest);
         return manifest;
     }

@@ -18,6 +18,7 @@ import io.causalkv.client.Session;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.cluster.Fault;
 import io.causalkv.cluster.FaultAction;
+import io.causalkv.cluster.FileTrees;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.cluster.NodeInfo;
 import io.causalkv.core.Key;
@@ -32,15 +33,12 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,6 +48,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LostShardRestoreTest {
+    /** Both are in one partition, which is the unit of damage. */
+    private static final Key EDITED_KEY = Key.of("carts", null, "alice", "1");
+
+    private static final Key DELETED_KEY = Key.of("carts", null, "alice", "2");
+
     @TempDir
     Path directory;
 
@@ -79,21 +82,22 @@ class LostShardRestoreTest {
                     .toList());
             cluster.healAll();
             var lostShards = new LostShards(map, BackupFixtures::connectToNode);
-            waitUntil(() -> lostShards.listShardIds().size() == map.getShards().size());
+            waitUntilAllShardsAreLost(cluster);
             var restorer =
                     new LostShardRestorer(BackupFixtures.createTarget(cluster, client, directory, Progress.IGNORED));
 
             assertThatIllegalArgumentException()
-                    .isThrownBy(() -> restorer.restoreShards(backup, false))
+                    .isThrownBy(() -> restorer.restoreShards(backup, false, List.of()))
                     .withMessageContainingAll("exists again", "--accept-loss");
             assertThat(lostShards.listShardIds()).hasSameSizeAs(map.getShards());
-            assertThat(restorer.restoreShards(backup, true)).hasSameSizeAs(map.getShards());
+            assertThat(restorer.restoreShards(backup, true, List.of()).acceptedShards())
+                    .hasSameSizeAs(map.getShards());
 
-            assertThat(session.getValues(keys))
+            assertThat(client.openSession().getValues(keys))
                     .extracting(ReadResult::getText)
                     .containsExactly("backed up", "newer", null);
             assertThatIllegalArgumentException()
-                    .isThrownBy(() -> restorer.restoreShards(backup, true))
+                    .isThrownBy(() -> restorer.restoreShards(backup, true, List.of()))
                     .withMessageContaining("no node reports");
         }
     }
@@ -132,7 +136,8 @@ class LostShardRestoreTest {
                         cluster.getMap().getClusterId(),
                         laterItem.version().timestamp(),
                         List.of(part.finishPart()),
-                        Map.of()));
+                        Map.of(),
+                        List.of()));
             }
             cluster.injectFaults(List.of(Fault.of(FaultAction.WIPE, "site:a"), Fault.of(FaultAction.WIPE, "site:b")));
             deleteHostRecords(cluster, survivor);
@@ -140,28 +145,16 @@ class LostShardRestoreTest {
                 damageValue(volume, value);
             }
             cluster.healAll();
-            for (Node node : cluster.getMap().getNodes()) {
-                waitUntil(() -> tryLookup(node, Key.of("carts", "absent")));
-            }
-            var lostShards = new LostShards(cluster.getMap(), BackupFixtures::connectToNode);
-            waitUntil(() -> lostShards.listShardIds().size()
-                    == cluster.getMap().getShards().size());
+            waitUntilAllShardsAreLost(cluster);
             var restorer =
                     new LostShardRestorer(BackupFixtures.createTarget(cluster, client, directory, Progress.IGNORED));
 
-            try {
-                restorer.restoreShards(backup, true);
-            } catch (IOException exception) {
-                // A compaction may have found the damage before the restore, which then needs only one run.
-                assertThat(exception).hasMessageContaining("may have lost more data");
-                assertThat(isDamaged).isTrue();
-                restorer.restoreShards(backup, true);
-            }
+            restorer.restoreShards(backup, true, List.of());
 
-            assertThat(session.getValue(keptKey).value()).isEqualTo(value);
-            assertThat(session.getValue(laterKey).value()).isEqualTo(shortValue);
+            assertThat(client.openSession().getValue(keptKey).value()).isEqualTo(value);
+            assertThat(client.openSession().getValue(laterKey).value()).isEqualTo(shortValue);
             if (!isDamaged) {
-                assertThat(session.getValue(deletedKey).value()).isNull();
+                assertThat(client.openSession().getValue(deletedKey).value()).isNull();
             }
         }
     }
@@ -211,19 +204,19 @@ class LostShardRestoreTest {
                     .contains(
                             cluster.getMap().findShard(damagedKey.getLocator()).id()));
             new LostShardRestorer(BackupFixtures.createTarget(cluster, client, directory, Progress.IGNORED))
-                    .restoreShards(backup, true);
+                    .restoreShards(backup, true, List.of());
 
-            assertThat(session.getValue(damagedKey).value()).isEqualTo(value);
-            assertThat(session.getValue(editedKey).getText()).isEqualTo("newer");
+            assertThat(client.openSession().getValue(damagedKey).value()).isEqualTo(value);
+            assertThat(client.openSession().getValue(editedKey).getText()).isEqualTo("newer");
             if (isImporting) {
                 importPart(cluster, client, 1, damagedKey, "imported later");
-                assertThat(session.getValue(damagedKey).getText()).isEqualTo("imported later");
+                assertThat(client.openSession().getValue(damagedKey).getText()).isEqualTo("imported later");
             }
         }
     }
 
     @Test
-    void failsWithoutAcceptingTheLossIfTheCopyStalls() throws Exception {
+    void fillsEveryMemberIfTheirOwnCopyStalls() throws Exception {
         String topology = "sites: {a: {}, b: {}, c: {}}\nround_trip_ms: {a: {b: 100, c: 100}, b: {c: 100}}";
         try (LocalCluster cluster = BackupFixtures.startClusterWithSlowTransfers(topology);
                 CausalKvClient client = BackupFixtures.connectClient(cluster, "a")) {
@@ -236,30 +229,31 @@ class LostShardRestoreTest {
             BackupDirectory backup = BackupFixtures.takeBackup(cluster, directory.resolve("backup"));
             cluster.injectFaults(List.of(Fault.of(FaultAction.WIPE, "site:b"), Fault.of(FaultAction.WIPE, "site:c")));
             cluster.healAll();
-            var lostShards = new LostShards(cluster.getMap(), BackupFixtures::connectToNode);
-            List<Integer> shardIds =
-                    cluster.getMap().getShards().stream().map(Shard::id).toList();
-            waitUntil(() -> lostShards.listShardIds().equals(shardIds));
-            var partitionNanos = new AtomicLong();
-            Progress partitionInjector =
-                    BackupFixtures.runAtPhase("Waiting until the replicas have copied the surviving rows", () -> {
-                        // The rows that arrive meanwhile must restart the timeout.
-                        Thread.sleep(Duration.ofSeconds(5));
-                        partitionNanos.set(System.nanoTime());
-                        cluster.injectFaults(List.of(Fault.of(FaultAction.PARTITION, "site:a", "site:b", "site:c")));
-                        return true;
-                    });
-            var restorer =
-                    new LostShardRestorer(BackupFixtures.createTarget(cluster, client, directory, partitionInjector));
-            var restore = new FutureTask<>(() -> restorer.restoreShards(backup, true));
-            Thread.ofPlatform().daemon().start(restore);
+            waitUntilAllShardsAreLost(cluster);
+            for (Node node : cluster.getMap().getNodes()) {
+                try (AdminClient admin = AdminClient.connect(connectToNode(node))) {
+                    waitUntil(() -> !listKeys(admin).isEmpty());
+                }
+            }
+            cluster.injectFaults(List.of(Fault.of(FaultAction.PARTITION, "site:a", "site:b", "site:c")));
+            Progress healer = BackupFixtures.runAtPhase("Merging", () -> {
+                cluster.healAll();
+                return true;
+            });
+            Progress progress = (phase, keyCount, totalCount) -> {
+                if (keyCount > 0) {
+                    healer.reportProgress(phase, keyCount, totalCount);
+                }
+            };
 
-            assertThatThrownBy(() -> restore.get(2 * BackupFixtures.TIMEOUT.toSeconds(), TimeUnit.SECONDS))
-                    .hasCauseInstanceOf(IOException.class)
-                    .hasMessageContainingAll("no row for 30 s", "b/0", "c/0");
-            assertThat(Duration.ofNanos(System.nanoTime() - partitionNanos.get()))
-                    .isGreaterThan(Duration.ofSeconds(30));
-            assertThat(lostShards.listShardIds()).isEqualTo(shardIds);
+            new LostShardRestorer(BackupFixtures.createTarget(cluster, client, directory, progress))
+                    .restoreShards(backup, true, List.of());
+
+            for (Node node : cluster.getMap().getNodes()) {
+                try (AdminClient admin = AdminClient.connect(connectToNode(node))) {
+                    assertThat(listKeys(admin)).hasSize(1000);
+                }
+            }
         }
     }
 
@@ -297,9 +291,9 @@ class LostShardRestoreTest {
             waitUntil(() -> !lostShards.listShardIds().isEmpty());
 
             new LostShardRestorer(BackupFixtures.createTarget(cluster, client, directory, Progress.IGNORED))
-                    .restoreShards(backup, true);
+                    .restoreShards(backup, true, List.of());
 
-            assertThat(session.getValue(damagedKey).value()).isEqualTo(value);
+            assertThat(client.openSession().getValue(damagedKey).value()).isEqualTo(value);
         }
     }
 
@@ -320,7 +314,7 @@ class LostShardRestoreTest {
                 PartBuilder part = writer.createPart(0, 1 << 20);
                 part.addItem(new Item(key, version, "backed up".getBytes(StandardCharsets.UTF_8)));
                 writer.writeManifest(Manifest.createManifest(
-                        map.getClusterId(), version.timestamp(), List.of(part.finishPart()), Map.of()));
+                        map.getClusterId(), version.timestamp(), List.of(part.finishPart()), Map.of(), List.of()));
             }
             Shard shard = map.findShard(key.getLocator());
             cluster.injectFaults(shard.members().stream()
@@ -329,13 +323,12 @@ class LostShardRestoreTest {
                             "site:" + map.getSiteOf(member.nodeId()).name()))
                     .toList());
             cluster.healAll();
-            var lostShards = new LostShards(map, BackupFixtures::connectToNode);
-            waitUntil(() -> lostShards.listShardIds().size() == map.getShards().size());
+            waitUntilAllShardsAreLost(cluster);
 
             new LostShardRestorer(BackupFixtures.createTarget(cluster, client, directory, Progress.IGNORED))
-                    .restoreShards(backup, true);
+                    .restoreShards(backup, true, List.of());
 
-            assertThat(session.getValue(key).getText()).isEqualTo("backed up");
+            assertThat(client.openSession().getValue(key).getText()).isEqualTo("backed up");
             assertThatThrownBy(() -> session.putText(key, "new")).hasMessageContaining("UNKNOWN_KEYSPACE");
         }
     }
@@ -351,15 +344,127 @@ class LostShardRestoreTest {
                     .map(site -> Fault.of(FaultAction.WIPE, "site:" + site))
                     .toList());
             cluster.healAll();
-            var lostShards = new LostShards(cluster.getMap(), BackupFixtures::connectToNode);
-            waitUntil(() -> lostShards.listShardIds().size()
-                    == cluster.getMap().getShards().size());
+            waitUntilAllShardsAreLost(cluster);
 
             new LostShardRestorer(BackupFixtures.createTarget(cluster, client, directory, Progress.IGNORED))
-                    .restoreShards(backup, true);
+                    .restoreShards(backup, true, List.of());
 
             assertThat(client.openSession().getValue(key).getText()).isEqualTo("imported");
         }
+    }
+
+    @Test
+    void keepsTheWritesAndPurgedDeletesOfVolumesThatReturnAfterAnInterruptedRestore() throws Exception {
+        try (LocalCluster cluster = BackupFixtures.startCluster("sites: {a: {}, b: {}, c: {}}");
+                CausalKvClient client = BackupFixtures.connectClient(cluster, "c")) {
+            Session session = client.openSession();
+            List.of(EDITED_KEY, DELETED_KEY).forEach(key -> session.putText(key, "backed up"));
+            BackupDirectory backup = BackupFixtures.takeBackup(cluster, directory.resolve("backup"));
+            byte[] value = editAndPurge(cluster, session);
+            stopNodes(cluster, 0, 1, 2);
+            for (int nodeId : List.of(0, 1)) {
+                Files.move(getVolume(cluster, nodeId), cluster.getDirectory().resolve("volume-" + nodeId));
+            }
+            damageValue(getVolume(cluster, 2), value);
+            startAndAwaitLoss(cluster);
+            Progress interrupter = (phase, keyCount, _) -> {
+                if (phase.equals("Merging") && keyCount > 0) {
+                    throw new CancellationException();
+                }
+            };
+
+            assertThatThrownBy(() -> new LostShardRestorer(
+                                    BackupFixtures.createTarget(cluster, client, directory, interrupter))
+                            .restoreShards(backup, true, List.of()))
+                    .isInstanceOf(CancellationException.class);
+            for (int nodeId : List.of(0, 1)) {
+                cluster.stopNode(nodeId);
+                FileTrees.deleteTree(getVolume(cluster, nodeId));
+                Files.move(cluster.getDirectory().resolve("volume-" + nodeId), getVolume(cluster, nodeId));
+                cluster.startNode(nodeId);
+            }
+
+            waitUntilOnlyEditedKeyExists(cluster);
+            assertThat(session.getValue(EDITED_KEY).value()).isEqualTo(value);
+            assertThat(session.getValue(DELETED_KEY).isFound()).isFalse();
+        }
+    }
+
+    @Test
+    void keepsAPurgedDeleteAgainstAnOldCopyOfAVolume() throws Exception {
+        try (LocalCluster cluster = BackupFixtures.startCluster("sites: {a: {}, b: {}, c: {}}");
+                CausalKvClient client = BackupFixtures.connectClient(cluster, "c")) {
+            Session session = client.openSession();
+            List.of(EDITED_KEY, DELETED_KEY).forEach(key -> session.putText(key, "backed up"));
+            BackupDirectory backup = BackupFixtures.takeBackup(cluster, directory.resolve("backup"));
+            cluster.stopNode(1);
+            Path oldCopy = cluster.getDirectory().resolve("old-copy");
+            try (Stream<Path> files = Files.walk(getVolume(cluster, 1))) {
+                for (Path file : files.toList()) {
+                    Files.copy(file, oldCopy.resolve(getVolume(cluster, 1).relativize(file)));
+                }
+            }
+            cluster.startNode(1);
+            byte[] value = editAndPurge(cluster, session);
+            stopNodes(cluster, 0, 1, 2);
+            FileTrees.deleteTree(getVolume(cluster, 0));
+            FileTrees.deleteTree(getVolume(cluster, 1));
+            Files.move(oldCopy, getVolume(cluster, 1));
+            deleteHostRecords(cluster, cluster.getMap().getNode(2));
+            startAndAwaitLoss(cluster);
+
+            new LostShardRestorer(BackupFixtures.createTarget(cluster, client, directory, Progress.IGNORED))
+                    .restoreShards(backup, true, List.of());
+
+            assertThat(client.openSession().getValue(EDITED_KEY).value()).isEqualTo(value);
+            assertThat(client.openSession().getValue(DELETED_KEY).isFound()).isFalse();
+            waitUntilOnlyEditedKeyExists(cluster);
+        }
+    }
+
+    /** Returns the new value of {@link #EDITED_KEY}, which is incompressible and fills a block. */
+    private static byte[] editAndPurge(LocalCluster cluster, Session session) throws Exception {
+        byte[] value = new byte[20_000];
+        new SplittableRandom(1).nextBytes(value);
+        session.putValue(EDITED_KEY, value);
+        session.deleteValue(DELETED_KEY);
+        waitUntilOnlyEditedKeyExists(cluster);
+        return value;
+    }
+
+    private static void waitUntilOnlyEditedKeyExists(LocalCluster cluster) throws Exception {
+        for (Node node : cluster.getMap().getNodes()) {
+            waitUntil(() -> tryLookup(node, EDITED_KEY));
+            try (AdminClient admin = AdminClient.connect(connectToNode(node))) {
+                waitUntil(() -> listKeys(admin).equals(List.of(EDITED_KEY)));
+            }
+        }
+    }
+
+    private static void stopNodes(LocalCluster cluster, int... nodeIds) throws IOException {
+        for (int nodeId : nodeIds) {
+            cluster.stopNode(nodeId);
+        }
+    }
+
+    private static void startAndAwaitLoss(LocalCluster cluster) throws Exception {
+        for (Node node : cluster.getMap().getNodes()) {
+            cluster.startNode(node.id());
+        }
+        waitUntilAllShardsAreLost(cluster);
+    }
+
+    private static void waitUntilAllShardsAreLost(LocalCluster cluster) throws Exception {
+        for (Node node : cluster.getMap().getNodes()) {
+            waitUntil(() -> tryLookup(node, Key.of("carts", "absent")));
+        }
+        var lostShards = new LostShards(cluster.getMap(), BackupFixtures::connectToNode);
+        waitUntil(() ->
+                cluster.getMap().getShards().size() == lostShards.listShardIds().size());
+    }
+
+    private static Path getVolume(LocalCluster cluster, int nodeId) throws IOException {
+        return Path.of(cluster.listNodes().get(nodeId).dataDirectory());
     }
 
     private void importPart(LocalCluster cluster, CausalKvClient client, int index, Key key, String value)

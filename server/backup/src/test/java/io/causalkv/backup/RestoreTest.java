@@ -230,7 +230,7 @@ class RestoreTest {
             }
             int otherClusterId = ~cluster.getMap().getClusterId();
             writer.writeManifest(Manifest.createManifest(
-                    otherClusterId, cutPosition, List.of(part.finishPart()), regionsByKeyspace));
+                    otherClusterId, cutPosition, List.of(part.finishPart()), regionsByKeyspace, List.of()));
         }
         return backup;
     }

@@ -3,7 +3,6 @@ package io.causalkv.protocol;
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
 import io.causalkv.protocol.frontier.FrontierTracker;
-import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.model.Entry;
 import io.causalkv.protocol.model.HeldEntry;
 import io.causalkv.protocol.node.LocalNode;
@@ -109,19 +108,9 @@ public final class NodeInspector {
                 requests.getGetService().explainRefusal(key, context));
     }
 
-    /** Opens a cursor over the stored rows of a shard's keys, whether or not this node has a replica of it. */
-    public VersionStore.RowCursor openRowCursor(int shardId) {
-        return node.host().store().openSortedCursor(node.getMap().getLocators(id -> id == shardId));
-    }
-
     /** Returns whether this node was removed as dead, and the rows that it kept may lack a write that it acknowledged. */
     public boolean mayLackRetainedRows() {
         return node.state().mayLackRetainedRows();
-    }
-
-    /** Returns the position up to which this dead node's rows of {@code shardId} include every write and delete, or 0. */
-    public long getRetainedPosition(int shardId) {
-        return node.state().getRetainedPosition(shardId);
     }
 
     private NodeDiagnostics.ReplicaDiagnostics describeReplica(Replica replica) {

@@ -2,6 +2,8 @@ package io.causalkv.protocol;
 
 import io.causalkv.core.map.Member;
 import io.causalkv.protocol.frontier.FrontierTracker;
+import io.causalkv.protocol.merge.MergeService;
+import io.causalkv.protocol.merge.SourceDescriber;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.MapExchange;
@@ -39,6 +41,7 @@ final class RecoveryCoordinator {
     private final ShardCreator creator;
     private final StreamCollector collector;
     private final AntiEntropy antiEntropy;
+    private final MergeService merges;
 
     RecoveryCoordinator(
             LocalNode node,
@@ -62,6 +65,7 @@ final class RecoveryCoordinator {
         creator = new ShardCreator(node, peers);
         collector = new StreamCollector(node, peers, losses, repair);
         antiEntropy = new AntiEntropy(node);
+        merges = new MergeService(new SourceDescriber(node, peers, verifier, losses, repair, catchUp));
         node.state().getRowWatchers().setListener(changes::handleMergedRow);
     }
 
@@ -75,6 +79,10 @@ final class RecoveryCoordinator {
 
     RangeRepair getRepair() {
         return repair;
+    }
+
+    MergeService getMergeService() {
+        return merges;
     }
 
     CatchUp getCatchUp() {
@@ -144,5 +152,6 @@ final class RecoveryCoordinator {
     void runMaintenance() {
         antiEntropy.startRoundIfDue();
         changes.endRecordings();
+        merges.closeExpiredRuns();
     }
 }

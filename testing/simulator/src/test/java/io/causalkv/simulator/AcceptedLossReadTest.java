@@ -51,7 +51,7 @@ class AcceptedLossReadTest {
         holders.forEach(SimulatedNode::startNode);
         cluster.runFor(15 * SECOND);
         assertThat(writer.getRefusal(KEY).code()).isIn(ErrorCode.RECOVERING, ErrorCode.REPLICA_BEHIND);
-        cluster.getNode(2).runAction(protocol -> protocol.declareLoss(0, true));
+        cluster.acceptLoss(0);
         cluster.runFor(5 * SECOND);
     }
 

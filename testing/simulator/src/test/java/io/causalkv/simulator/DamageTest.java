@@ -96,7 +96,7 @@ final class DamageTest {
         }
         assertEveryReplicaServes(List.of(KEYS.get(4), KEYS.get(6)));
 
-        cluster.getNode(0).runAction(protocol -> protocol.declareLoss(0, true));
+        cluster.acceptLoss(0);
         cluster.runFor(5 * SECOND);
 
         versions.remove(KEYS.get(5));
@@ -190,7 +190,7 @@ final class DamageTest {
         cluster.runFor(10 * SECOND);
         IntStream.of(0, 1, 2).forEach(nodeId -> assertRefuses(nodeId, KEYS.getLast()));
 
-        cluster.getNode(0).runAction(protocol -> protocol.declareLoss(0, true));
+        cluster.acceptLoss(0);
         cluster.runFor(20 * SECOND);
 
         assertEveryReplicaServes(KEYS);

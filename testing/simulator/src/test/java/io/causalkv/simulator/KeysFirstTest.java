@@ -173,7 +173,7 @@ final class KeysFirstTest {
                     .isInstanceOf(Reply.Failure.class);
             assertThat(readKey(nodeId, CHANGED_KEY)).isEqualTo(versions.get(CHANGED_KEY));
         }
-        cluster.getNode(0).runAction(protocol -> protocol.declareLoss(0, true));
+        cluster.acceptLoss(0);
         cluster.openSession(0).putValue(CREATED_KEY);
     }
 
@@ -185,7 +185,7 @@ final class KeysFirstTest {
         assertThat(cluster.sendGet(2, CHANGED_KEY, Context.EMPTY, Request.ReadMode.LATEST))
                 .isInstanceOf(Reply.Failure.class);
 
-        cluster.getNode(0).runAction(protocol -> protocol.declareLoss(0, true));
+        cluster.acceptLoss(0);
         cluster.openSession(0).putValue(CHANGED_KEY);
     }
 
@@ -196,7 +196,7 @@ final class KeysFirstTest {
                         damageKey(nodeId, CHANGED_KEY, cluster.getCluster().getTrueTimeMicros()));
         wipeNode1AndReleaseRows();
 
-        cluster.getNode(0).runAction(protocol -> protocol.declareLoss(0, true));
+        cluster.acceptLoss(0);
         cluster.openSession(0).putValue(CHANGED_KEY);
         cluster.runFor(10 * SECOND);
 

@@ -43,7 +43,7 @@ class LostShardReadTest {
     void isExpectedToFailToRefuseTheWriterAnOlderValueAfterTheLossIsAccepted() {
         assertThat(writer.getRefusal(KEY).code()).isIn(ErrorCode.RECOVERING, ErrorCode.REPLICA_BEHIND);
 
-        cluster.getNode(2).runAction(protocol -> protocol.declareLoss(0, true));
+        cluster.acceptLoss(0);
         cluster.runFor(5 * SECOND);
 
         assertThat(cluster.sendGet(2, KEY, writer.checked.getState().getContext(), Request.ReadMode.LATEST))

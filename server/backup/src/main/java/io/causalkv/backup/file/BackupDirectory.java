@@ -40,7 +40,7 @@ public record BackupDirectory(Path path) {
         return ManifestFile.readManifest(path);
     }
 
-    /** Passes all items to {@code consumer}, and checks each part against the manifest before its first item. */
+    /** Passes all items but the tombstones to {@code consumer}, and checks each part against the manifest before its first item. */
     public void readItems(Manifest manifest, ItemConsumer consumer) throws IOException {
         for (Manifest.Part part : manifest.parts()) {
             Path file = getPartFile(part);
@@ -52,6 +52,9 @@ public record BackupDirectory(Path path) {
             var homes = new HashSet<String>();
             try (var reader = new ItemFileReader(file)) {
                 for (Item item = reader.readItem(); item != null; item = reader.readItem()) {
+                    if (item.value() == null) {
+                        continue;
+                    }
                     consumer.acceptItem(item);
                     itemCount++;
                     Optional.ofNullable(item.key().getHome()).ifPresent(homes::add);

@@ -12,6 +12,8 @@ import java.util.Map;
  * @param clusterId in hexadecimal
  * @param cutPosition in microseconds of cluster time
  * @param regionsByKeyspace the regions to which the cluster restricted those of the backup's keyspaces that had any
+ * @param itemCount the number of values. The parts also have the tombstones that were not purged yet
+ * @param purgeHorizons by shard id, a bound on the deletes of which the backup has no tombstone. Empty in format version 1
  */
 public record Manifest(
         int formatVersion,
@@ -19,8 +21,9 @@ public record Manifest(
         long cutPosition,
         long itemCount,
         List<Part> parts,
-        Map<String, List<String>> regionsByKeyspace) {
-    static final int FORMAT_VERSION = 1;
+        Map<String, List<String>> regionsByKeyspace,
+        List<Long> purgeHorizons) {
+    static final int FORMAT_VERSION = 2;
 
     /**
      * A file with the items of some shards, in key order.
@@ -30,14 +33,19 @@ public record Manifest(
     public record Part(String name, long itemCount, long byteCount, String sha256, List<String> homes) {}
 
     public static Manifest createManifest(
-            int clusterId, long cutPosition, List<Part> parts, Map<String, List<String>> regionsByKeyspace) {
+            int clusterId,
+            long cutPosition,
+            List<Part> parts,
+            Map<String, List<String>> regionsByKeyspace,
+            List<Long> purgeHorizons) {
         return new Manifest(
                 FORMAT_VERSION,
                 formatClusterId(clusterId),
                 cutPosition,
                 sumItemCounts(parts),
                 parts,
-                regionsByKeyspace);
+                regionsByKeyspace,
+                purgeHorizons);
     }
 
     public static String formatClusterId(int clusterId) {

@@ -46,8 +46,8 @@ final class ManifestFile {
         try {
             ObjectNode document = MAPPER.readTree(Files.readAllBytes(file)).asObject();
             int formatVersion = document.path("format_version").asInt(0);
-            if (formatVersion != Manifest.FORMAT_VERSION) {
-                throw new IOException("%s has format_version %s; this release reads version %s"
+            if (formatVersion < 1 || formatVersion > Manifest.FORMAT_VERSION) {
+                throw new IOException("%s has format_version %s; this release reads versions 1 to %s"
                         .formatted(file, formatVersion, Manifest.FORMAT_VERSION));
             }
             JsonNode checksum = document.remove(CHECKSUM);
@@ -56,6 +56,9 @@ final class ManifestFile {
             }
             // Version 0.1.0 did not record this field.
             document.withObjectProperty("regions_by_keyspace");
+            if (formatVersion == 1) {
+                document.putArray("purge_horizons");
+            }
             Manifest manifest = MAPPER.treeToValue(document, Manifest.class);
             if (!manifest.clusterId().matches("[0-9a-f]{8}")
                     || manifest.itemCount() != Manifest.sumItemCounts(manifest.parts())

@@ -27,12 +27,12 @@ public final class PartBuilder {
         sorter.addItem(item);
     }
 
-    /** Writes the newest version of each key, unless that is a tombstone, and makes the file durable. */
+    /** Writes the newest version of each key, even if that is a tombstone, and makes the file durable. */
     public Manifest.Part finishPart() throws IOException {
         try (var writer = new ItemFileWriter(file)) {
             sorter.drainItems(item -> {
+                writer.writeItem(item);
                 if (item.value() != null) {
-                    writer.writeItem(item);
                     countItem(item);
                 }
             });

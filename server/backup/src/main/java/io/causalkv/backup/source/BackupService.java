@@ -5,13 +5,13 @@ import io.causalkv.server.NodeContext;
 import io.causalkv.server.NodeService;
 import java.io.Closeable;
 
-/** Lets a node serve backups, restores and imports, and return lost writes. */
+/** Lets a node serve backups, restores and imports. */
 public final class BackupService implements NodeService {
     @Override
     public Closeable start(NodeContext node) {
         node.registerAdminCommand(SourceRequest.COMMAND, new SourceCommand(node));
         HoldCommand.registerCommand(node);
         // An open source belongs to the protocol, and ends with it.
-        return LostWriteReturner.startThread(node)::interrupt;
+        return () -> {};
     }
 }

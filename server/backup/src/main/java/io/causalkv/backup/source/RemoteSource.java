@@ -4,12 +4,16 @@ import io.causalkv.backup.file.Item;
 import io.causalkv.backup.file.ItemConsumer;
 import io.causalkv.backup.source.SourceRequest.Operation;
 import io.causalkv.client.transport.NodeConnection;
+import io.causalkv.protocol.LossExtent;
+import io.causalkv.server.admin.AdminClient;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 
 /** The blocking client of one node's {@link io.causalkv.protocol.backup.BackupSource}, which documents the methods. */
 public final class RemoteSource {
@@ -63,6 +67,14 @@ public final class RemoteSource {
 
     public boolean finishCut(long cutPosition) throws IOException {
         return callNode(Operation.FINISH_CUT, cutPosition) == 1;
+    }
+
+    /** Returns the horizon of each of the source's shards by id. It is above every tombstone that a pass has missed. */
+    public Map<Integer, Long> fetchPurgeHorizons() throws IOException {
+        Map<Integer, Long> horizons = AdminClient.connect(connection).fetchLossExtents().stream()
+                .collect(Collectors.toMap(LossExtent::shardId, LossExtent::purgeHorizon));
+        return shardIds.stream()
+                .collect(Collectors.toMap(shardId -> shardId, shardId -> horizons.getOrDefault(shardId, 0L)));
     }
 
     /** Closes the source and the connection. The result never fails: a source that is not reached expires by itself. */

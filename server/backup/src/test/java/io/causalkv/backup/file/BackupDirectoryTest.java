@@ -82,7 +82,7 @@ class BackupDirectoryTest {
         String intact = readManifestWithoutChecksum();
 
         for (String damaged : List.of(
-                intact.replace("\"format_version\" : 1", "\"format_version\" : 2"),
+                intact.replace("\"format_version\" : 2", "\"format_version\" : 3"),
                 intact.replace("part-00000.bin", "../part-00000.bin"),
                 intact.replaceFirst("\"item_count\" : 1", "\"item_count\" : 2"),
                 intact.replace("\"parts\"", "\"other\""),
@@ -166,7 +166,8 @@ class BackupDirectoryTest {
         for (Item item : items) {
             part.addItem(item);
         }
-        writer.writeManifest(Manifest.createManifest(1, 100, List.of(part.finishPart()), Map.of("k", List.of("eu"))));
+        writer.writeManifest(
+                Manifest.createManifest(1, 100, List.of(part.finishPart()), Map.of("k", List.of("eu")), List.of(50L)));
     }
 
     /** Returns the manifest as the releases without a checksum wrote it. */

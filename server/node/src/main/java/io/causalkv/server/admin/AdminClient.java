@@ -9,7 +9,6 @@ import io.causalkv.core.wire.Fields;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.protocol.LossExtent;
 import io.causalkv.protocol.ShardCondition;
-import io.causalkv.protocol.message.IntactRanges;
 import io.causalkv.server.emulation.EmulationRules;
 import io.causalkv.server.emulation.Emulator;
 import io.causalkv.server.security.ClientCredentials;
@@ -73,23 +72,14 @@ public final class AdminClient implements Closeable {
     }
 
     public List<ShardCondition> fetchShardConditions() throws IOException {
-        return declareLoss(new LossCommand.Declaration(false, List.of()));
-    }
-
-    List<ShardCondition> declareLoss(LossCommand.Declaration declaration) throws IOException {
-        return List.of(Json.decode(executeCommand(LossCommand.NAME, declaration.toBytes()), ShardCondition[].class));
+        return List.of(
+                Json.decode(executeCommand(LossCommand.NAME, LossCommand.createPayload()), ShardCondition[].class));
     }
 
     public List<LossExtent> fetchLossExtents() throws IOException {
         return Fields.decodeFully(
                 Unpooled.wrappedBuffer(executeCommand(LossCommand.EXTENTS_NAME, new byte[0])),
                 input -> Fields.readList(input, LossExtent::readExtent));
-    }
-
-    public List<IntactRanges> fetchIntactRanges() throws IOException {
-        return Fields.decodeFully(
-                Unpooled.wrappedBuffer(executeCommand(LossCommand.INTACT_RANGES_NAME, new byte[0])),
-                input -> Fields.readList(input, IntactRanges::readRanges));
     }
 
     /** Returns a digest for each shard of the node. The node reads all its rows. */

@@ -4,38 +4,25 @@ import io.causalkv.core.wire.Fields;
 import io.causalkv.protocol.LossExtent;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.ShardCondition;
-import io.causalkv.protocol.message.IntactRanges;
+import io.causalkv.protocol.message.MergeCodec;
+import io.causalkv.protocol.message.MergeReply;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 
-/**
- * The node's side of {@link LostShards}: declares the loss of those of the named shards that are lost at this node, and
- * returns the {@link ShardCondition} of all its replicas. A declaration shows there once it is durable.
- */
+/** The node's side of {@link LostShards}. The command {@link #NAME} returns the {@link ShardCondition} of all its replicas. */
 public record LossCommand(ProtocolNode protocol, Executor blockingExecutor) implements AdminCommand {
     public static final String NAME = "declare-loss";
     /** The command whose result is {@link #encodeExtents}. */
     public static final String EXTENTS_NAME = "loss-extents";
-    /** The command whose result is {@link #encodeIntactRanges}. */
-    public static final String INTACT_RANGES_NAME = "intact-ranges";
-
-    /** The payload. See {@link ProtocolNode#declareLoss} for {@code accepted}. */
-    record Declaration(boolean accepted, List<Integer> shardIds) {
-        byte[] toBytes() {
-            ByteBuf output = Unpooled.buffer().writeBoolean(accepted);
-            Fields.writeList(output, shardIds, ByteBuf::writeInt);
-            return ByteBufUtil.getBytes(output);
-        }
-
-        static Declaration fromBytes(byte[] payload) {
-            return Fields.decodeFully(
-                    Unpooled.wrappedBuffer(payload),
-                    input -> new Declaration(input.readBoolean(), Fields.readList(input, ByteBuf::readInt)));
-        }
+    /** Commit 448517e1 reads this as the declaration of no loss. With any other payload it accepts one without a merge. */
+    static byte[] createPayload() {
+        return new byte[2];
     }
 
     /** Returns the {@link LossExtent} of each of the node's replicas. */
@@ -45,22 +32,21 @@ public record LossCommand(ProtocolNode protocol, Executor blockingExecutor) impl
         return ByteBufUtil.getBytes(output);
     }
 
-    /** Returns the {@link IntactRanges} of the node's replicas that have any. */
-    public byte[] encodeIntactRanges() {
-        ByteBuf output = Unpooled.buffer();
-        Fields.writeList(output, protocol.getPurgeHolds().listIntactRanges(), IntactRanges::writeRanges);
-        return ByteBufUtil.getBytes(output);
+    /** Executes {@link MergeCodec#COMMAND}. */
+    public CompletableFuture<byte[]> executeMergeRequest(byte[] payload) {
+        var reply = new CompletableFuture<MergeReply>();
+        protocol.getMergeService().handleRequest(MergeCodec.decodeRequest(payload), reply::complete);
+        // A cursor that is closed during a read may never call back, and the node limits its unfinished commands.
+        return reply.orTimeout(10, TimeUnit.MINUTES).thenApplyAsync(MergeCodec::encodeReply, blockingExecutor);
     }
 
     @Override
     public CompletableFuture<byte[]> execute(byte[] payload) {
-        Declaration declaration = Declaration.fromBytes(payload);
-        List<ShardCondition> conditions = protocol.listShardConditions();
-        for (ShardCondition condition : conditions) {
-            if (condition.lost() && declaration.shardIds().contains(condition.shardId())) {
-                protocol.declareLoss(condition.shardId(), declaration.accepted());
-            }
+        if (!Arrays.equals(payload, createPayload())) {
+            throw Fields.createMalformed(
+                    "this node accepts a loss only after a merge; use the command line of its release");
         }
+        List<ShardCondition> conditions = protocol.getInspector().listShardConditions();
         return CompletableFuture.supplyAsync(() -> Json.encode(conditions), blockingExecutor);
     }
 }

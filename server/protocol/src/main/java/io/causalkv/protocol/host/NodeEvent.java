@@ -42,7 +42,7 @@ public record NodeEvent(Type type, String detail) {
         /** A shard goes on without two of its copies, so a write that only they held is lost. */
         POSSIBLE_DATA_LOSS,
         LOSS_ACCEPTED,
-        /** A disk has returned after the loss was recorded, and the replicas copy the writes that only it has. */
+        /** After a fork, the replicas copy the writes that only one of them has. */
         LOST_WRITES_RETURNED,
         DIVERGENCE_REPAIRED
     }

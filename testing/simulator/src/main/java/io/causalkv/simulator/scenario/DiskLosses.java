@@ -126,23 +126,18 @@ public final class DiskLosses {
 
     /** From now on, accepts every loss that a node reports in a shard that can need an operator. */
     public void startAcceptingLosses() {
-        environment
-                .events()
-                .scheduleRepeating(SECOND / 2, () -> cluster.getNodes().forEach(this::acceptLosses));
-    }
-
-    private void acceptLosses(SimulatedNode node) {
-        node.runAction(protocol -> protocol.listShardConditions().stream()
-                .filter(shard -> shard.lost() && destroyedCopies.canNeedOperator(shard.shardId()))
-                .forEach(shard -> {
-                    environment
-                            .counters()
-                            .incrementSum(
-                                    destroyedCopies.canLoseWrites(shard.shardId())
-                                            ? "oracle.acceptances"
-                                            : "oracle.acceptances_without_loss");
-                    protocol.declareLoss(shard.shardId(), true);
-                }));
+        new SimulatedOperator(cluster).startAcceptingLosses(shardId -> {
+            if (!destroyedCopies.canNeedOperator(shardId)) {
+                return false;
+            }
+            environment
+                    .counters()
+                    .incrementSum(
+                            destroyedCopies.canLoseWrites(shardId)
+                                    ? "oracle.acceptances"
+                                    : "oracle.acceptances_without_loss");
+            return true;
+        });
     }
 
     void scheduleLoss(SimulatedNode node, Outcome outcome, long startMicros) {

@@ -1,7 +1,6 @@
 package io.causalkv.simulator.scenario;
 
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
-import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 
 import io.causalkv.core.context.Cap;
 import io.causalkv.core.context.Context;
@@ -9,7 +8,6 @@ import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.ProtocolNode;
-import io.causalkv.protocol.ShardCondition;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.runtime.Environment;
@@ -50,21 +48,17 @@ public final class FrontierAdversary {
                 node.runAction(protocol -> raiseFrontier(node, protocol));
                 runUntil(endMicros);
             } else if (passesUncreatedShards) {
-                environment
-                        .events()
-                        .scheduleRepeating(SECOND / 2, () -> cluster.getNodes().forEach(this::acceptLosses));
+                startAcceptingLosses();
             }
         });
     }
 
     /** Creates the shards that a forged frontier has passed. This excuses no write. */
-    private void acceptLosses(SimulatedNode node) {
-        node.runAction(protocol -> protocol.listShardConditions().stream()
-                .filter(ShardCondition::lost)
-                .forEach(shard -> {
-                    environment.counters().incrementSum("oracle.acceptances_after_forged_frontier");
-                    protocol.declareLoss(shard.shardId(), true);
-                }));
+    private void startAcceptingLosses() {
+        new SimulatedOperator(cluster).startAcceptingLosses(_ -> {
+            environment.counters().incrementSum("oracle.acceptances_after_forged_frontier");
+            return true;
+        });
     }
 
     private void raiseFrontier(SimulatedNode node, ProtocolNode protocol) {

@@ -1,0 +1,60 @@
+# One merge for lost shards
+
+## The problem
+
+Four mechanisms brought data back to a lost shard. A removed node wrote its rows as a client, a restore imported a backup at raised
+versions, an acceptance made the replicas copy each other's damaged ranges, and a returned volume made its peers copy the shard.
+Each saw only some of the copies, and four executions on node processes lost a write or undid a delete:
+
+| Case | Cause |
+| --- | --- |
+| [returned_volume_finds_no_writable_shard](bugs/returned_volume_finds_no_writable_shard.md) | Writes need a writable shard |
+| [interrupted_restore_overrides_volume](bugs/interrupted_restore_overrides_volume.md) | A raised version beats a newer one |
+| [old_volume_undoes_purged_delete](bugs/old_volume_undoes_purged_delete.md) | The copy between replicas took the union of their rows |
+| [removed_node_undoes_delete_before_backup](bugs/removed_node_undoes_delete_before_backup.md) | The removed node did not see the backup, which had no tombstones |
+
+`ShardMerge` replaces them. The command reads all sources in key order, and `KeyMerge` decides each key. The simulator's operator runs the same classes.
+
+## What proves a delete
+
+A source proves one if it has no row for the key, has that range intact, has a purge horizon at or above the version, and has settled the row's position.
+An exhaustive model of one key rejected the alternatives, and `KeyMergeTest` now runs such a model against the production function.
+
+| Variant | Failing execution |
+| --- | --- |
+| A backup's cut as its horizon | A put gets version 5, the cut is 6, and the put commits at 7. It is dropped |
+| A damaged range proves a delete | The key's block is damaged at A, so B's only copy is dropped |
+| Versions are raised above the horizon | The restored value beats the newer one of a returning volume |
+| A range is complete before the acceptance | After an interruption, that member proves deletes of a returning volume's rows |
+| The version alone, without the position (by reading) | An import writes old timestamps after a source's horizon has passed them |
+
+Damage that a source finds while it is read voids its proofs. The pass then sends nothing more, reads to the end so that it finds all damage, and starts again.
+Going on without that source's proofs would fill it with the deleted rows, and destroy the evidence.
+
+## A tombstone instead of a removal
+
+The first design removed a deleted row from the members that had it. By reading, a removal does not commute with the members' own work: a transfer in flight,
+an unsettled entry of an old volume or a replay of the log stores the row again. The merge therefore sends a tombstone whose version is the successor of the
+deleted one. That is true knowledge, since some delete at or above it exists, and it makes the whole fill monotonic.
+
+## The acceptance and the fence
+
+| Option | Why not, or why |
+| --- | --- |
+| Commit through the control plane | Most voters may have lost their state with the same disks |
+| Commit without a prepare step | The command dies after A commits. B and C are fenced, with the only copies of a new write |
+| A generation number, a new log record and a field in the host record | They need feature level 5, and a cluster with a lost shard may be unable to upgrade. A generation also starts again at 0 if all disks are lost |
+| **The time of the acceptance identifies it, and `filledThrough` is the prepare record** | Chosen. It takes the place of the list of acceptances in the encoding, so it works at level 4 |
+
+Preparing makes the disk the primary in the host record. Two volumes from before an acceptance then count as rolled back, and acknowledge nothing while
+the member that knows of it is down. A prepared replica also keeps its suspicion when volumes return, because it may have the rows of undecided writes.
+
+At level 4 a node of commit 448517e1 can accept a loss while members are down. The fence there stops only a disk that the host record shows as returning.
+
+Every member must now answer. Before, a member that was down learned of the acceptance later, and then offered its rows.
+
+## What changed for scripts
+
+- A removed node logs no `lost_writes_returned`, and returns nothing by itself. Scripts must pass `--source`.
+- A volume that returns after an acceptance always stops its node, whatever its clocks were.
+- `accept-loss` fails while a member is down, and a restore no longer fails when the members' own copy stalls.

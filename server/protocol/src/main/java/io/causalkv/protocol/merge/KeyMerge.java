@@ -1,0 +1,143 @@
+package io.causalkv.protocol.merge;
+
+import io.causalkv.core.Version;
+import io.causalkv.protocol.message.SourceState;
+import io.causalkv.protocol.model.DeleteProof;
+import io.causalkv.protocol.model.ReplicaStatus;
+import io.causalkv.protocol.model.Row;
+import io.causalkv.protocol.model.SourceRow;
+import io.causalkv.protocol.model.Watermarks;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides, as a pure function, which version of one key the members of a lost shard get.
+ *
+ * <p>The highest version wins, and keeps its timestamp. A version counts as deleted if a source has no value for the key
+ * although a {@link DeleteProof} of that source covers it. A tombstone just above it then takes its place. The result is thus
+ * always a row that a member merges like any other, in any order with transfers, and any number of times.
+ */
+public final class KeyMerge {
+    private final List<SourceState> sources;
+    private final int memberCount;
+    private final long lastAcceptanceMicros;
+    /** Above every purged delete, and above the members' horizons, so that none purges such a tombstone before all have it. */
+    private final long tombstonePosition;
+
+    /** {@code memberIndexes} are those of the members that lack {@code winner}. */
+    public record Difference(SourceRow winner, List<Integer> memberIndexes) {}
+
+    /** The first {@code memberCount} of {@code sources} are the members. */
+    public KeyMerge(List<SourceState> sources, int memberCount) {
+        this.sources = sources;
+        this.memberCount = memberCount;
+        lastAcceptanceMicros = getStatus(0).loss().acceptedThrough();
+        tombstonePosition = 1
+                + LongStream.concat(
+                                sources.stream()
+                                        .flatMap(source -> source.proofs().stream())
+                                        .mapToLong(DeleteProof::purgeHorizon),
+                                IntStream.range(0, memberCount)
+                                        .mapToLong(index -> getStatus(index).purgeHorizon()))
+                        .max()
+                        .orElseThrow();
+    }
+
+    /** Returns null if no member needs a change. {@code rowsBySource} has the versions of one key at each source. */
+    public @Nullable Difference mergeKey(List<List<SourceRow>> rowsBySource) {
+        SourceRow winner = null;
+        for (int index = 0; index < sources.size(); index++) {
+            for (SourceRow row : rowsBySource.get(index)) {
+                SourceRow candidate = evaluateRow(row, index < memberCount, rowsBySource);
+                if (candidate != null && (winner == null || isPreferred(candidate, winner))) {
+                    winner = candidate;
+                }
+            }
+        }
+        if (winner == null) {
+            return null;
+        }
+        Row row = winner.row();
+        List<Integer> memberIndexes = IntStream.range(0, memberCount)
+                .filter(index -> !holdsVersion(index, rowsBySource.get(index), row))
+                .boxed()
+                .toList();
+        return memberIndexes.isEmpty() ? null : new Difference(winner, memberIndexes);
+    }
+
+    /** Returns the version of the tombstone that stands for the purged delete of {@code deleted}. */
+    public static Version computeTombstoneVersion(Version deleted) {
+        return new Version(deleted.timestamp() + (deleted.id() == Long.MAX_VALUE ? 1 : 0), deleted.id() + 1);
+    }
+
+    /** Returns what {@code row} contributes: itself, a tombstone, or nothing. */
+    private @Nullable SourceRow evaluateRow(SourceRow row, boolean isFromMember, List<List<SourceRow>> rowsBySource) {
+        boolean isInStream = isFromMember && row.origin() != SourceRow.NO_STREAM;
+        if (!isDeleted(row.row(), rowsBySource)) {
+            return !isInStream || isSkippedByMember(row, rowsBySource) ? row : null;
+        }
+        // An undecided entry may be absent because it was aborted. It needs a tombstone only if a stream can still
+        // commit it.
+        boolean canReturn =
+                row.state() != SourceRow.State.UNDECIDED || (isInStream && !isSkippedByMember(row, rowsBySource));
+        if (!canReturn || streamMemberRows(rowsBySource).allMatch(Row::isTombstone)) {
+            return null;
+        }
+        Version version = row.row().isTombstone()
+                ? row.row().version()
+                : computeTombstoneVersion(row.row().version());
+        long position = Math.max(row.row().position(), tombstonePosition);
+        return SourceRow.createStored(new Row(row.getKey(), version, null, position, List.of()), row.frontier());
+    }
+
+    private boolean isDeleted(Row row, List<List<SourceRow>> rowsBySource) {
+        // An earlier merge may have given the members a row that a source from before it never had.
+        long minSettledThrough =
+                streamMemberRows(rowsBySource).anyMatch(held -> held.version().equals(row.version()))
+                        ? lastAcceptanceMicros
+                        : 0;
+        return IntStream.range(0, sources.size())
+                .filter(index -> rowsBySource.get(index).stream()
+                        .noneMatch(own -> (own.state() == SourceRow.State.STORED
+                                        && !own.row().isTombstone())
+                                || own.row().version().equals(row.version())))
+                .anyMatch(index -> sources.get(index).proofs().stream()
+                        .anyMatch(proof -> proof.settledThrough() >= minSettledThrough && proof.coversRow(row)));
+    }
+
+    /** Returns whether a member has passed the entry without it. Otherwise the stream decides and delivers it. */
+    private boolean isSkippedByMember(SourceRow entry, List<List<SourceRow>> rowsBySource) {
+        return IntStream.range(0, memberCount).anyMatch(index -> {
+            Watermarks stream = getStatus(index).findStream(entry.origin());
+            return (stream == null || stream.complete() >= entry.row().position())
+                    && !holdsVersion(index, rowsBySource.get(index), entry.row());
+        });
+    }
+
+    /** A replica that is not initialized may still discard its entries. */
+    private boolean holdsVersion(int memberIndex, List<SourceRow> ownRows, Row row) {
+        return ownRows.stream()
+                .anyMatch(own -> !row.supersedes(own.row())
+                        && (own.state() == SourceRow.State.STORED
+                                || (own.state() == SourceRow.State.COMMITTED
+                                        && own.origin() != SourceRow.NO_STREAM
+                                        && getStatus(memberIndex).initialized())));
+    }
+
+    private static boolean isPreferred(SourceRow candidate, SourceRow winner) {
+        return candidate.row().supersedes(winner.row())
+                || (!winner.row().supersedes(candidate.row())
+                        && candidate.state().compareTo(winner.state()) < 0);
+    }
+
+    private Stream<Row> streamMemberRows(List<List<SourceRow>> rowsBySource) {
+        return rowsBySource.stream().limit(memberCount).flatMap(List::stream).map(SourceRow::row);
+    }
+
+    private ReplicaStatus getStatus(int memberIndex) {
+        return sources.get(memberIndex).getMember().status();
+    }
+}
