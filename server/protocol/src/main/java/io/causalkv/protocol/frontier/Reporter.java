@@ -123,7 +123,9 @@ final class Reporter {
             int shardId = replica.getShard().id();
             long maxStallMicros = computeMaxStallMicros(shardId);
             if (isPassed(replica, maxStallMicros)) {
-                boolean isOwnStalled = nowMicros - own.getComplete() > node.getTimeoutMicros();
+                boolean isOwnStalled = replica.isSuspended()
+                        || replica.isCollecting()
+                        || nowMicros - own.getComplete() > node.getTimeoutMicros();
                 lags.put(
                         shardId,
                         new ReplicaLag(node.id(), shardId, true, isOwnStalled ? NodeSet.of(node.id()) : NodeSet.EMPTY));
