@@ -4,6 +4,5 @@
 - **Symptom:** two replicas lacked their volumes, and the third had damaged blocks. `restore --lost-shards --accept-loss` was interrupted, and both volumes returned.
   50 of 200 overwritten and 42 of 200 deleted keys had the backup's value.
 - **Cause:** an item of a damaged range is written just above the purge horizon (`LostItems`), which can exceed the absent volume's newer version. A purged delete has no tombstone that could supersede it.
-- **Status:** open; nothing was built. Restored rows look like any others, so a returning volume cannot take them back. That would need a mark in the row format, or a staging area that the acceptance commits.
-  Recording the acceptance before the first write would only give up the volumes' other keys too.
-- **Test:** `testing/known-bugs/run interrupted_restore_overrides_volume`.
+- **Fix:** [one merge](../shard-merge.md). Restored rows keep their versions, and their ranges stay missing until the acceptance.
+- **Test:** `LostShardRestoreTest.keepsTheWritesAndPurgedDeletesOfVolumesThatReturnAfterAnInterruptedRestore`.

@@ -3,5 +3,5 @@
 - **Found by:** an independent tester (a model), on node processes.
 - **Symptom:** a node was replaced, keys were deleted and purged, and a backup was taken. All three members then lost their disks, and the removed node ran during `restore --lost-shards`. 100 of 100 deleted keys returned.
 - **Cause:** members without data report a purge horizon of 0, so the removed node takes its rows for current. The restore writes no tombstone.
-- **Status:** open; nothing was built. The restore could publish the backup's cut before it reopens the shards, and a removed node could skip its rows at or below that. That needs a new message and record.
-- **Test:** `testing/known-bugs/run removed_node_undoes_delete_before_backup`.
+- **Fix:** [one merge](../shard-merge.md). A removed node returns nothing by itself. As a `--source`, its rows lose to the backup's tombstones and horizons.
+- **Test:** `RemovedNodeMergeTest`.

@@ -7,5 +7,5 @@
   accept them do that. In the tester's run three of five voters had no state either, so no second member could be added.
 - **Tried:** With 9389cfa3 a removed node declared those losses itself. The rows then returned, in the tester's case only after `topology reset-control`.
   It was undone, because it [brought back deleted keys](dead_member_reopens_unmounted_shard.md) when no disk was lost. Letting the removed founders vote elected no leader in 35 s.
-- **Left to try:** let `accept-loss` declare the loss, and wait for the return. Members without data have no purge horizon, so that return can include deleted keys.
-- **Test:** `testing/known-bugs/run returned_volume_finds_no_writable_shard`.
+- **Fix:** [one merge](../shard-merge.md). `accept-loss --source` reads the removed node, and fills the members outside their streams.
+- **Test:** `RemovedNodeMergeTest`, `ShardMergeTest.findsEveryWriteAtTheRemovedNodes`.

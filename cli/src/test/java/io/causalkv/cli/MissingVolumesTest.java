@@ -5,7 +5,9 @@ import static org.awaitility.Awaitility.await;
 
 import io.causalkv.cluster.NodePorts;
 import io.causalkv.monitoring.MonitoringService;
+import io.causalkv.protocol.recovery.ConflictingDiskException;
 import io.causalkv.server.NodeServer;
+import io.causalkv.server.SalvageServer;
 import io.causalkv.server.config.NodeConfig;
 import io.causalkv.server.config.NodeConfigFile;
 import java.io.IOException;
@@ -148,6 +150,36 @@ class MissingVolumesTest {
         waitUntilLost();
         assertThat(runCommand("accept-loss", "--all").exitStatus()).isZero();
         waitUntilHealthy();
+    }
+
+    @Test
+    void mergesAndExportsASalvagedVolumeAndStopsItsNodeAfterTheAcceptance() throws Exception {
+        startNodes();
+        waitUntilHealthy();
+        assertThat(runCommand("put", "carts/alice", "book", "--site=site1").exitStatus())
+                .isZero();
+        stopNodes();
+        Files.move(directory.resolve("data"), directory.resolve("volumes"));
+        startNodes();
+        waitUntilLost();
+        Path configFile = Files.writeString(
+                directory.resolve("config/salvage.yaml"),
+                Files.readString(directory.resolve("config/site1-0.yaml")).replace("data/site1-0", "volumes/site1-0"));
+        int port = NodePorts.findFreeRange(1);
+        String source = "--source=127.0.0.1:" + port;
+        Path export = directory.resolve("rows.jsonl");
+
+        try (var _ = SalvageServer.start(NodeConfigFile.readConfig(configFile), port)) {
+            assertThat(CommandResult.runCommand("export", export.toString(), source)
+                            .output())
+                    .contains("Exported 1 items");
+            assertThat(runCommand("accept-loss", "--all", source).output()).contains("filled 1 keys");
+        }
+
+        assertThat(export).content().contains("carts/alice", "book");
+        assertThat(runCommand("get", "carts/alice").output()).contains("book");
+        remountVolumes("site1-0");
+        assertThat(nodes.getFirst().getFailure()).succeedsWithin(TIMEOUT).isInstanceOf(ConflictingDiskException.class);
     }
 
     private void remountVolumes(String... names) throws IOException {

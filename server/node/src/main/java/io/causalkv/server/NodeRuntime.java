@@ -1,5 +1,6 @@
 package io.causalkv.server;
 
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
@@ -65,6 +66,7 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
     private volatile ClusterMap map;
     private long nextTickNanos;
     private long nextStallCheckNanos;
+    private boolean isSalvaging;
 
     NodeRuntime(
             NodeConfig config,
@@ -112,6 +114,14 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
         loop.refreshTime();
         publishMap();
         protocol.start();
+        loop.setStage(this);
+    }
+
+    /** Replaces {@link #start} in a {@link SalvageServer}. The protocol then gets no tick and no message. */
+    void startSalvage() {
+        isSalvaging = true;
+        publishMap();
+        protocol.getMergeService().startSalvage();
         loop.setStage(this);
     }
 
@@ -229,8 +239,10 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
 
     private void handleTick(long nowNanos) {
         nextTickNanos = Math.max(nextTickNanos + tickNanos, nowNanos + tickNanos / 2);
-        protocol.handleTick();
-        peers.handleTick();
+        if (!isSalvaging) {
+            protocol.handleTick();
+            peers.handleTick();
+        }
 
         if (nowNanos >= nextStallCheckNanos) {
             nextStallCheckNanos = nowNanos + STALL_CHECK_NANOS;
@@ -241,6 +253,11 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
     private void dispatchRequest(Request request, Principal principal, Consumer<Reply> onReply) {
         if (request instanceof Request.Admin admin) {
             adminCommands.handleRequest(admin, principal, onReply);
+        } else if (isSalvaging
+                && !(request instanceof Request.Hello
+                        || request instanceof Request.Ping
+                        || request instanceof Request.FetchMap)) {
+            onReply.accept(new Reply.Failure(request.id(), ErrorCode.RECOVERING, "this node runs with --salvage"));
         } else if (request instanceof Request.Hello && emulator == null) {
             handleRequest(request, reply -> onReply.accept(((Reply.NodeState) reply).markSiteIndependent()));
         } else {
@@ -249,7 +266,7 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
     }
 
     private void handleMessage(int senderId, PeerMessage message) {
-        if (loop.hasFailed()) {
+        if (loop.hasFailed() || isSalvaging) {
             return;
         }
         try {

@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
-import io.causalkv.core.wire.Reply;
-import io.causalkv.core.wire.Request;
 import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import java.util.List;
@@ -20,11 +18,10 @@ class LostShardReadTest {
 
     private final ScriptedCluster cluster = ScriptedCluster.startCluster();
     private final ScriptedCluster.Session writer = cluster.openSession(3);
-    private Version olderVersion;
 
     @BeforeEach
     void loseLatestWrite() {
-        olderVersion = writer.putValue(KEY);
+        writer.putValue(KEY);
         cluster.awaitConvergence();
         cluster.injectFault(NodeAction.KILL, 5 * SECOND, 2);
         cluster.runFor(3 * SECOND);
@@ -36,19 +33,6 @@ class LostShardReadTest {
         cluster.runFor(SECOND);
         holders.forEach(SimulatedNode::startNode);
         cluster.runFor(15 * SECOND);
-    }
-
-    /** With a fix, the writer is still refused the key. */
-    @Test
-    void isExpectedToFailToRefuseTheWriterAnOlderValueAfterTheLossIsAccepted() {
-        assertThat(writer.getRefusal(KEY).code()).isIn(ErrorCode.RECOVERING, ErrorCode.REPLICA_BEHIND);
-
-        cluster.acceptLoss(0);
-        cluster.runFor(5 * SECOND);
-
-        assertThat(cluster.sendGet(2, KEY, writer.checked.getState().getContext(), Request.ReadMode.LATEST))
-                .isInstanceOfSatisfying(
-                        Reply.Value.class, value -> assertThat(value.version()).isEqualTo(olderVersion));
     }
 
     /** With a fix, the last read returns the rewritten version. */

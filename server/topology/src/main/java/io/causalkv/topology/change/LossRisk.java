@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nodeIds the members that are dead, or have lost their disks and not yet recovered, or lack writes of such a
  *     member after a remount
- * @param recoverable false if no active member with data is left to copy the shard from; force cannot help then
+ * @param recoverable false if no active member is left, not even an empty one that a merge could fill; force cannot help then
  */
 public record LossRisk(int shardId, List<Integer> nodeIds, boolean recoverable) {
     /** Returns the risks of removing the dead nodes of {@code target}, given the latest reports by node id. */
@@ -48,9 +48,7 @@ public record LossRisk(int shardId, List<Integer> nodeIds, boolean recoverable) 
                 .map(Member::nodeId)
                 .toList();
         boolean recoverable = shard.members().stream()
-                .anyMatch(member -> member.role() == Member.Role.ACTIVE
-                        && !deadNodes.contains(member.nodeId())
-                        && !isWiped(shard, reports.get(member.nodeId())));
+                .anyMatch(member -> member.role() == Member.Role.ACTIVE && !deadNodes.contains(member.nodeId()));
         long lostSiteCount = lostNodeIds.stream().map(map::getSiteOf).distinct().count();
         List<Integer> nodeIds = shard.members().stream()
                 .map(Member::nodeId)
@@ -81,7 +79,7 @@ public record LossRisk(int shardId, List<Integer> nodeIds, boolean recoverable) 
         return subject
                 + (recoverable
                         ? ": acknowledged writes that had reached no other replica would be lost"
-                        : ", and no active replica with data is left: restart one of them or restore a backup");
+                        : ", and no active replica is left: restart one of them, with an empty directory if its disk is gone");
     }
 
     /**
@@ -110,11 +108,5 @@ public record LossRisk(int shardId, List<Integer> nodeIds, boolean recoverable) 
                         .map(report -> report.replicas().get(shard.id()))
                         .anyMatch(replica ->
                                 replica != null && replica.getComplete(member.nodeId()) == ReplicaProgress.SEALED);
-    }
-
-    private static boolean isWiped(Shard shard, @Nullable NodeProgress report) {
-        ReplicaProgress replica = report == null ? null : report.replicas().get(shard.id());
-        // A replica that lacks only damaged ranges has kept its stream open, and can supply everything else.
-        return replica != null && !replica.initialized() && replica.collecting();
     }
 }

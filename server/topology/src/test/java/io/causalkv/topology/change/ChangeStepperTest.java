@@ -463,14 +463,21 @@ class ChangeStepperTest {
     }
 
     @Test
-    void doesNotCountAWipedMemberAsASource() {
+    void keepsTheDeadMembersWhileTheOnlyOtherOneIsWiped() {
         ChangePlanner planner = cluster.createPlanner().setForced(true);
         List.of(0, 1).forEach(nodeId -> planner.replaceNode(nodeId, NONE).markDead(nodeId));
         cluster.target = planner.createTarget();
         cluster.runStep();
 
-        assertThat(runStepWith(2, _ -> new ReplicaProgress(false, true, 0, false, false, Map.of(), NodeSet.EMPTY)))
-                .isEqualTo(createWait(0, Condition.FORCE));
+        var wiped = new ReplicaProgress(false, true, 0, false, false, Map.of(), NodeSet.EMPTY);
+        for (int stepCount = 0; stepCount < 10; stepCount++) {
+            runStepWith(2, _ -> wiped);
+        }
+
+        assertThat(runStepWith(2, _ -> wiped)).isInstanceOf(Step.Wait.class);
+        List.of(0, 1)
+                .forEach(nodeId ->
+                        assertThat(findMember(nodeId)).extracting(Member::role).containsExactly(Role.DEAD));
     }
 
     @Test
