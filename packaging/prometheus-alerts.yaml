@@ -76,6 +76,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} will be full within a day."
+      - alert: CausalKvReplacementBlocked
+        expr: max by (reason) (causalkv_silent_nodes{reason!~"timeout|in_progress"}) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "A silent node is not being replaced: {{ $labels.reason }}."
       - alert: CausalKvControlPlaneDegraded
         expr: max(causalkv_control_missing_voters) > 0 or (sum(causalkv_control_leader) == 0 and max(causalkv_map_epoch) > 0)
         for: 10m

@@ -1,0 +1,42 @@
+# Replacing dead nodes without an operator
+
+## Problem
+
+At 1,000 nodes one is usually dead. Until an operator removed it, its shards had one copy less, every token carried its cap, a site that rebooted beside it
+refused Redis writes without a token, and `rolling-restart` stopped at its first peer. Replacing it took five commands and an edited file.
+
+## Decision
+
+Each voter measures silence (`DeadNodeMonitor`), decides with a pure function (`ReplacementPlanner`), and submits the target that `remove-node` or `replace-node` would.
+The steps, their check for possible loss and the handling of a node that returns are those of any change. No peer message or Raft entry has a new field.
+
+The alternatives below were reasoned about and not built.
+
+| question | chosen | rejected |
+| --- | --- | --- |
+| who measures | every voter; the leader accepts one successor of its target | the leader alone, whose every change restarts the 30 minutes; a timestamp in Raft, which needs a new format and a shared clock |
+| before the first change | the five founders measure, and the submission starts Raft | always running Raft, which costs [0.4% of a core](idle-cost.md) on average |
+| silence | the node answers no poll, and no peer has heard from it | absence from the frontier, which also describes a slow node and one that is catching up |
+| the outage of a node's own site | suspends its timeout | counting it, which removes the last node to boot after a long outage; restarting it, which delays a node that died long before |
+| the timeout and the spares | a section of the map, at feature level 5 | a node setting, which voters could disagree on, and which needs restarts before maintenance |
+| a spare | a node of the map that placement skips | a process outside the map, which needs its own discovery and monitoring; "any node without a shard", which also describes a new node after the loss of a target |
+| a silent receiver | wait | choosing other receivers, which needs a placement that is uneven on purpose |
+
+An older command line drops map sections that it does not know, and would turn `off` into 30 minutes. The leader therefore refuses its targets once the policy is not the default.
+
+## What failed
+
+- **The check of registrars looked only at current terms.** On node processes, a site's only node got a spare and was cut off right afterwards. It had not reported the end of the term in which it
+  was the only registrar, so its replacement left the site waiting for `confirm-stopped`. The planner now also waits for ended terms. The leader had made that window 10 s long, by idling after the map that ended the term.
+- **The gaps of a removed node stayed open**, in 8 of the first 450 `DEAD_NODES` seeds: rebooted sites refused writes without a token for good, and some tokens were refused. An unreleased change added 1 to
+  the position through which gaps are closed, which is the maximum value for a removed node.
+
+## What it cannot rule out
+
+A machine that was restored from an image looks like one that has rebooted. If the dead node had the only other copy of a write that the image lacks, replacing it
+[loses that write](bugs/l2_image_and_wipe.md), as a manual replacement does. Waiting whenever a peer has rebooted would never replace a node after a power loss, which is when that matters most.
+
+## Readiness for Redis
+
+`/ready/redis` requests the site's past exactly as a write does, and waits as long. A passive summary of the registrars' phases would have needed a second implementation of the majority rule, and would miss failed links.
+A probe that fails at once would move all clients to another site, and so to another session, for the 2 s of every new term. `status` probes at one node of each site, because rounds wait for every node that holds the past.
