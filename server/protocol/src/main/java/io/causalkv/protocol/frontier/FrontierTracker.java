@@ -8,6 +8,7 @@ import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.NodeStates;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.node.PeerMonitor;
 import io.causalkv.protocol.node.TickClock;
 import io.causalkv.protocol.state.Replica;
 import java.util.stream.IntStream;
@@ -43,6 +44,10 @@ public final class FrontierTracker {
     private boolean shuttingDown;
     /** The highest frontier heard of. It takes effect once it is logged. */
     private Context frontier = Context.EMPTY;
+
+    public FrontierTracker(LocalNode node, PeerMonitor peers) {
+        this(node);
+    }
 
     public FrontierTracker(LocalNode node) {
         this.node = node;
