@@ -11,6 +11,8 @@ import java.util.stream.IntStream;
  * The sessions' rows in a topological order of causality, as columns that a sweep reads sequentially. A row's index in
  * this order is its <em>position</em>. Sources are numbered again in this order, by <em>ordinal</em>, so that recent
  * ones are adjacent in memory. Preloads precede every position and have no ordinal.
+ *
+ * <p>The items of an atomic batch have consecutive ordinals. Each follows its predecessor, and readers link to the last.
  */
 final class CausalOrder {
     /** The link of a row that is no source and reads from none. */
@@ -26,7 +28,7 @@ final class CausalOrder {
     private final int[] sourcesByOrdinal;
     private final int[] positionsByOrdinal;
     private final int[] keysByOrdinal;
-    private final boolean[] indeterminateByOrdinal;
+    private final boolean[] indeterminateByOrdinal; private final boolean[] continuationByOrdinal;
 
     /** Takes the sorted rows, and the positions of those that are sources. */
     CausalOrder(Rows rows, Sources sources, int sessionCount, int[] rowsByPosition, int[] positionsByOrdinal) {
@@ -39,22 +41,27 @@ final class CausalOrder {
         sourcesByOrdinal = new int[positionsByOrdinal.length];
         keysByOrdinal = new int[positionsByOrdinal.length];
         indeterminateByOrdinal = new boolean[positionsByOrdinal.length];
-        Arrays.fill(ordinalsBySource, NONE);
+        continuationByOrdinal = new boolean[positionsByOrdinal.length];
+Arrays.fill(ordinalsBySource, NONE);
         IntStream.range(0, positionsByOrdinal.length).parallel().forEach(ordinal -> {
             int row = rowsByPosition[positionsByOrdinal[ordinal]];
             ordinalsBySource[sources.getSource(row)] = ordinal;
             sourcesByOrdinal[ordinal] = sources.getSource(row);
             keysByOrdinal[ordinal] = rows.getType(row).isWrite() ? rows.getKey(row) : NONE;
-            indeterminateByOrdinal[ordinal] = rows.getOutcome(row) == Outcome.INDETERMINATE;
+            indeterminateByOrdinal[ordinal] = rows.getOutcome(row) == Outcome.INDETERMINATE; continuationByOrdinal[ordinal] = rows.isContinuation(row);
         });
         IntStream.range(0, rowsByPosition.length).parallel().forEach(position -> {
             int row = rowsByPosition[position];
             int ordinal = sources.getSource(row) == NONE ? NONE : ordinalsBySource[sources.getSource(row)];
             sessionsByPosition[position] = rows.getSession(row);
             linksByPosition[position] =
-                    ordinal == NONE ? NO_LINK : rows.getType(row).isSource() ? ~ordinal : ordinal;
-        });
-    }
+                    ordinal == NONE ? NO_LINK : rows.getType(row).isSource() ? ~ordinal : findBatchEnd(ordinal); }); }
+
+/** Returns whether the previous ordinal is an item of the same atomic batch. */
+boolean isContinuation(int ordinal) { return continuationByOrdinal[ordinal]; }
+
+private int findBatchEnd(int ordinal) { int lastOrdinal = ordinal;
+while (lastOrdinal + 1 < continuationByOrdinal.length && continuationByOrdinal[lastOrdinal + 1]) { lastOrdinal++; } return lastOrdinal; }
 
     int getSessionCount() {
         return sessionCount;

@@ -20,7 +20,7 @@ final class HistorySize {
                 sessionCount = Math.max(sessionCount, rows.getSession(row) + 1);
                 sessionRowCount++;
             }
-            if (type.isWrite() || (type.isRead() && !rows.isContinued(row))) {
+            if ((type.isWrite() || type.isRead()) && !rows.isContinued(row)) {
                 operationCount++;
             } else if (type == RowType.EXPORT) {
                 exportCount++;

@@ -51,7 +51,7 @@ final class RefusalJudge {
     }
 
     void markNecessary(int row) {
-        necessaryReads.set(rows.findSnapshotStart(row));
+        necessaryReads.set(rows.findOperationStart(row));
     }
 
     CheckResult.Refusals countRefusals(CausalOrder order, Findings findings) {
@@ -72,7 +72,7 @@ final class RefusalJudge {
             judgedCount++;
             boolean isRead = rows.getType(row).isRead();
             boolean isAvoidable = isRead
-                    ? !necessaryReads.get(rows.findSnapshotStart(row))
+                    ? !necessaryReads.get(rows.findOperationStart(row))
                     : timeline.isWritable(rows.getSite(row), rows.getKey(row), startMicros, endMicros);
             if (isAvoidable) {
                 countsBySecond.merge(Math.floorDiv(endMicros, 1_000_000), 1L, Long::sum);

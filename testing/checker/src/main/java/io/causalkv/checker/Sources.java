@@ -1,5 +1,6 @@
 package io.causalkv.checker;
 
+import java.util.stream.IntStream;
 import static io.causalkv.checker.WriteIndex.NONE;
 
 import io.causalkv.checker.history.Outcome;
@@ -42,12 +43,19 @@ final class Sources {
         new DeleteInference(rows, writes, clockErrorMicros, sourcesByRow).inferDeletes();
         rows.forEachRowInParallel(row -> {
             if (rows.getType(row) == RowType.READ_ABSENT) {
-                markEffective(sourcesByRow[row]);
-            }
-        });
-    }
+                markEffective(sourcesByRow[row]); } });
+for (int write = 0; write < writes.getWriteCount(); write++) {
+int row = writes.getRow(write);
+if (rows.isContinued(row) && !rows.isContinuation(row)) { completeBatch(row); } }
+}
 
-    int getSourceCount() {
+/** One effective item makes all items of its batch effective. */
+private void completeBatch(int firstRow) {
+int[] items = IntStream.rangeClosed(firstRow, rows.findOperationEnd(firstRow)).map(this::getSource).toArray();
+if (IntStream.of(items).anyMatch(item -> item != NONE && effectiveWrites[item])) { IntStream.of(items).forEach(this::markEffective); }
+}
+
+int getSourceCount() {
         return writes.getWriteCount() + exportRows.size();
     }
 

@@ -76,7 +76,7 @@ final class SuspectFilter {
                 }
                 int row = order.getRow(position);
                 if (rows.getType(row).isRead() && !rows.isContinued(row)) {
-                    for (int member = rows.findSnapshotStart(row); member <= row; member++) {
+                    for (int member = rows.findOperationStart(row); member <= row; member++) {
                         filterRead(clocks, position, member);
                     }
                 }
@@ -122,7 +122,7 @@ final class SuspectFilter {
             return;
         }
         int row = order.getRow(position);
-        checkVersionOrder(position, ordinal, clocks.getMaxTimestamp(session));
+        if (order.isContinuation(ordinal)) { clocks.mergeClock(sourceClock, sourceClock - 1); } else { checkVersionOrder(position, ordinal, clocks.getMaxTimestamp(session)); }
         clocks.addWrite(sourceClock, rows.getSite(row), rows.getTimestamp(row));
         if (!order.isIndeterminate(ordinal)) {
             clocks.addWrite(session, rows.getSite(row), rows.getTimestamp(row));

@@ -86,7 +86,7 @@ final class TopologicalSorter {
         }
         int source = sources.getSource(row);
         boolean isMissing = source != NONE && !rows.getType(row).isSource() && !appendedSources.get(source);
-        return isMissing ? sources.getRow(source) : NONE;
+        return isMissing ? rows.findOperationEnd(sources.getRow(source)) : NONE;
     }
 
     private void appendRow(int row) {

@@ -7,7 +7,7 @@ import io.causalkv.checker.history.RowType;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** An operation of a test history. Only a snapshot has several items. The site is derived from the session. */
+/** An operation of a test history. Only a snapshot or a batch has several items. The site is derived from the session. */
 record Operation(int session, long startMicros, long endMicros, Outcome outcome, List<Item> items) {
     /** An export or an import has its token in {@code id}. */
     record Item(RowType type, int key, long timestamp, long id) {
@@ -36,8 +36,7 @@ record Operation(int session, long startMicros, long endMicros, Outcome outcome,
     }
 
     private void appendTo(Recorder recorder) {
-        recorder.beginOperation(session, session % 20, startMicros, endMicros);
-        for (Item item : items) {
+        recorder.beginOperation(session, session % 20, startMicros, endMicros); if (getItem().type.isWrite()) { recorder.beginBatch(); } for (Item item : items) {
             switch (item.type) {
                 case PRELOAD -> recorder.recordPreload(item.key, item.timestamp, item.id, 0);
                 case PUT -> recorder.recordPut(item.key, item.timestamp, item.id, 0, outcome);

@@ -55,7 +55,7 @@ final class RandomHistory {
         List<Item> items;
         if (choice < 35) {
             outcome = choice < 25 ? Outcome.OK : choice < 32 ? Outcome.INDETERMINATE : Outcome.REJECTED;
-            items = List.of(createWrite(time, outcome));
+            items = createWrites(time, outcome);
         } else if (choice < 38) {
             items = List.of(new Item(RowType.EXPORT, 0, 0, exportCount++));
         } else if (choice < 41 && exportCount > 0) {
@@ -73,14 +73,12 @@ final class RandomHistory {
         operations.add(new Operation(session, time, time + duration, outcome, items));
     }
 
-    private Item createWrite(int time, Outcome outcome) {
-        RowType type = random.nextInt(4) == 0 ? RowType.DELETE : RowType.PUT;
-        var write = new Item(type, random.nextInt(keyCount), time + random.nextInt(timestampJitter), random.nextLong());
-        if (outcome != Outcome.REJECTED) {
-            versionsByKey.get(write.key()).add(write);
-        }
-        return write;
-    }
+private List<Item> createWrites(int time, Outcome outcome) {
+long timestamp = time + random.nextInt(timestampJitter); long id = random.nextLong();
+List<Item> writes = random.ints(random.nextInt(4) == 0 ? 3 : 1, 0, keyCount).distinct()
+.mapToObj(key -> new Item(random.nextInt(4) == 0 ? RowType.DELETE : RowType.PUT, key, timestamp, id)).toList();
+if (outcome != Outcome.REJECTED) { writes.forEach(write -> versionsByKey.get(write.key()).add(write)); }
+return writes; }
 
     private Item chooseResult(int key) {
         List<Item> versions = versionsByKey.get(key);

@@ -60,8 +60,7 @@ final class ReferenceChecker {
         int[] deletes = findBegunDeletes(index, read.key());
         return findAll(other -> getType(other) == RowType.PRELOAD
                         || (pasts.get(index).get(other) && getType(other).isWrite()))
-                .mapToObj(this::getItem)
-                .filter(write -> write.key() == read.key())
+                .boxed().flatMap(other -> operations.get(other).items().stream()).filter(write -> write.key() == read.key())
                 .anyMatch(write -> read.type() == RowType.READ_ABSENT
                         ? IntStream.of(deletes).allMatch(delete -> write.isNewerThan(getItem(delete)))
                         : write.isNewerThan(read));
@@ -88,7 +87,7 @@ final class ReferenceChecker {
         Item item = operations.get(index).items().get(itemIndex);
         return switch (item.type()) {
             case READ_VALUE, READ_TOMBSTONE ->
-                findAll(other -> isPossibleWrite(other) && getItem(other).hasSameVersion(item));
+                findAll(other -> isPossibleWrite(other) && operations.get(other).items().stream().anyMatch(item::hasSameVersion));
             case IMPORT ->
                 findAll(other ->
                         getType(other) == RowType.EXPORT && getItem(other).id() == item.id());
@@ -138,9 +137,7 @@ final class ReferenceChecker {
     }
 
     private IntStream findDeletes(int key) {
-        return findAll(other -> getType(other) == RowType.DELETE
-                && isPossibleWrite(other)
-                && getItem(other).key() == key);
+        return findAll(other -> isPossibleWrite(other) && operations.get(other).items().stream().anyMatch(item -> item.type() == RowType.DELETE && item.key() == key));
     }
 
     private boolean isPossibleWrite(int index) {

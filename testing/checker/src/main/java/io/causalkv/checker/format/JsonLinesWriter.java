@@ -40,7 +40,7 @@ public final class JsonLinesWriter {
         }
     }
 
-    /** Writes one line, or none if {@code row} is in a snapshot that a later row ends. */
+    /** Writes one line, or none if {@code row} is in a snapshot or batch that a later row ends. */
     private void writeRow(int row) {
         if (rows.isContinued(row)) {
             return;
@@ -51,11 +51,10 @@ public final class JsonLinesWriter {
                 writeItem(row);
             }
             case PUT, DELETE -> {
-                beginOperation(rows.getType(row) == RowType.PUT ? "put" : "delete", row);
-                writeItem(row);
+                if (rows.isContinuation(row)) { writeBatch(rows.findOperationStart(row), row); } else { beginOperation(getWriteType(row), row); writeItem(row); }
                 json.writeStringProperty("outcome", rows.getOutcome(row).name().toLowerCase(Locale.ROOT));
             }
-            case READ_VALUE, READ_TOMBSTONE, READ_ABSENT, READ_REFUSED -> writeReads(rows.findSnapshotStart(row), row);
+            case READ_VALUE, READ_TOMBSTONE, READ_ABSENT, READ_REFUSED -> writeReads(rows.findOperationStart(row), row);
             case EXPORT, IMPORT -> {
                 beginOperation(rows.getType(row) == RowType.EXPORT ? "export" : "import", row);
                 json.writeNumberProperty("token", rows.getTokenId(row));
@@ -70,7 +69,16 @@ public final class JsonLinesWriter {
         endLine();
     }
 
-    private void writeReads(int firstRow, int lastRow) {
+    private String getWriteType(int row) { return rows.getType(row) == RowType.PUT ? "put" : "delete"; }
+
+private void writeBatch(int firstRow, int lastRow) {
+beginOperation("batch", firstRow); writeVersion(firstRow);
+json.writeArrayPropertyStart("writes");
+for (int row = firstRow; row <= lastRow; row++) { json.writeStartObject(); json.writeStringProperty("type", getWriteType(row));
+json.writeStringProperty("key", history.getKeyName(rows.getKey(row))); writeValueHash(row); json.writeEndObject(); }
+json.writeEndArray(); }
+
+private void writeReads(int firstRow, int lastRow) {
         if (firstRow == lastRow) {
             beginOperation("get", firstRow);
             writeResult(firstRow);
@@ -102,10 +110,11 @@ public final class JsonLinesWriter {
         RowType type = rows.getType(row);
         json.writeStringProperty("key", history.getKeyName(rows.getKey(row)));
         if (type != RowType.READ_ABSENT && type != RowType.READ_REFUSED) {
-            json.writeNumberProperty("timestamp", rows.getTimestamp(row));
-            json.writeNumberProperty("version_id", rows.getVersionId(row));
-        }
-        if (type.hasValue()) {
+            writeVersion(row); } writeValueHash(row); }
+
+private void writeVersion(int row) { json.writeNumberProperty("timestamp", rows.getTimestamp(row)); json.writeNumberProperty("version_id", rows.getVersionId(row)); }
+
+private void writeValueHash(int row) { if (rows.getType(row).hasValue()) {
             json.writeNumberProperty("value_hash", rows.getValueHash(row));
         }
     }

@@ -13,7 +13,8 @@ import java.util.Locale;
  * Appends to a {@link History} without locks or heap allocation. Not thread-safe: each thread has its own.
  *
  * <p>When an operation has its final outcome, call {@link #beginOperation}, then one {@code record} method. For a
- * multi-get or a scan, call a read method once per key: reads of one operation are checked as one snapshot. A write
+ * multi-get or a scan, call a read method once per key: reads of one operation are checked as one snapshot. For an atomic
+ * batch, call {@link #beginBatch} next, and then a write method once per key, with one version and outcome. A write
  * that is still in flight at the end of a run must be recorded as indeterminate.
  *
  * <p>Sessions and keys are numbers from 0, unique in the whole history; the checker sizes arrays by the highest. A
@@ -32,7 +33,8 @@ public final class Recorder {
     private int session = -1;
     private long operationHeader;
     private int durationMicros;
-    private boolean hasRecordedRead;
+    private boolean hasRecordedRow;
+private boolean inBatch;
 
     Recorder(ChunkPool pool) {
         this.pool = pool;
@@ -56,9 +58,10 @@ public final class Recorder {
         this.session = session;
         operationHeader = startMicros << RowLayout.START_SHIFT | (long) site << RowLayout.SITE_SHIFT;
         durationMicros = (int) (endMicros - startMicros);
-        hasRecordedRead = false;
-        return this;
-    }
+        hasRecordedRow = false; inBatch = false; return this; }
+
+/** Declares that the writes of the current operation are one atomic batch. */
+public Recorder beginBatch() { inBatch = true; return this; }
 
     /** Records a put. One that was rejected before it had a version has the timestamp and id 0. */
     public void recordPut(int key, long timestamp, long versionId, int valueHash, Outcome outcome) {
@@ -137,18 +140,19 @@ public final class Recorder {
     }
 
     private void appendOperation(RowType type, Outcome outcome, int key, long timestamp, long id, int valueHash) {
-        if (session < 0 || (hasRecordedRead && !type.isRead())) {
+        boolean isGrouped = inBatch ? type.isWrite() : type.isRead();
+if (session < 0 || (hasRecordedRow && !isGrouped)) {
             throw new IllegalStateException("type=" + type + " needs a call of beginOperation first");
         }
         checkRange("key", key, 0, Integer.MAX_VALUE - 2);
-        if (hasRecordedRead) {
+        if (hasRecordedRow) {
             long previous = offset - ROW_BYTES + RowLayout.HEADER;
             chunk.set(LONG, previous, chunk.get(LONG, previous) | RowLayout.CONTINUED_FLAG);
         }
         long header = operationHeader | (long) outcome.ordinal() << RowLayout.OUTCOME_SHIFT | type.ordinal();
         appendRow(header, session, key, timestamp, id, valueHash);
-        hasRecordedRead = type.isRead();
-        if (!hasRecordedRead) {
+        hasRecordedRow = isGrouped;
+        if (!hasRecordedRow) {
             session = -1;
         }
     }

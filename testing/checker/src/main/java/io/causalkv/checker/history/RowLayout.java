@@ -7,7 +7,7 @@ import java.nio.ByteOrder;
  * The offsets of a row's fields, in memory and in the binary format.
  *
  * <p>The header packs, from its highest bit: start time (47 bits, signed), site (10), whether the next row belongs to
- * the same snapshot (1), outcome (2) and type (4). A replica item stores its node in the session field and its replica
+ * the same snapshot or batch (1), outcome (2) and type (4). A replica item stores its node in the session field and its replica
  * count in the site field. An export or import stores its token in the version id field.
  */
 final class RowLayout {

@@ -92,16 +92,22 @@ public final class Rows {
         return (getLong(row, RowLayout.HEADER) & RowLayout.CONTINUED_FLAG) != 0;
     }
 
-    /** Returns the first row of the multi-get or scan that has {@code row}, or else {@code row}. */
-    public int findSnapshotStart(int row) {
+    /** Returns the first row of the snapshot or atomic batch that has {@code row}, or else {@code row}. */
+    public int findOperationStart(int row) {
         int firstRow = row;
-        while (firstRow > 0 && isContinued(firstRow - 1)) {
+        while (isContinuation(firstRow)) {
             firstRow--;
         }
         return firstRow;
     }
 
-    public int getSite(int row) {
+    /** Returns the last row of the snapshot or atomic batch that has {@code row}, or else {@code row}. */
+public int findOperationEnd(int row) { int lastRow = row; while (isContinued(lastRow)) { lastRow++; } return lastRow; }
+
+/** Returns whether the previous row belongs to the same snapshot or atomic batch. */
+public boolean isContinuation(int row) { return row > 0 && isContinued(row - 1); }
+
+public int getSite(int row) {
         return (int) (getLong(row, RowLayout.HEADER) >> RowLayout.SITE_SHIFT) & RowLayout.SITE_MASK;
     }
 
