@@ -1,5 +1,7 @@
 package io.causalkv.server;
 
+import io.causalkv.server.frontend.ClientFrontend;
+import io.causalkv.server.admin.AdminClient;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.map.ClusterMap;
@@ -49,6 +51,7 @@ final class NativePort implements ConnectionAcceptor.Port {
     private final NodeSecurity security;
     private final ServerLimits limits;
     private final AdmissionControl admission;
+private final OutdatedClients outdatedClients;
     /** The connections that have not sent their first frame, oldest first. */
     private final Set<Handshake> handshakes = new LinkedHashSet<>();
 
@@ -57,7 +60,7 @@ final class NativePort implements ConnectionAcceptor.Port {
         this.loop = loop;
         this.security = security;
         this.limits = limits;
-        admission = runtime.getAdmission();
+        admission = runtime.getAdmission(); outdatedClients = new OutdatedClients(runtime::getMap); runtime.getAdminCommands().registerCommand(OutdatedClients.COMMAND, outdatedClients::listClients);
     }
 
     @Override
@@ -172,7 +175,8 @@ final class NativePort implements ConnectionAcceptor.Port {
                 throw new InvalidInputException(
                         ErrorCode.UNREACHABLE, "this is node " + nodeId + ", not " + hello.nodeId());
             }
-            boolean reserved = hello.administrative()
+            ClientFrontend frontend = runtime.getFrontend(); if (wireVersion == WireVersion.V2) { frontend = frontend.withHandler(outdatedClients.admitClient(channel, hello, frontend.handler())); }
+boolean reserved = hello.administrative()
                     && principal.isClusterAdmin()
                     && admission.administrativeConnections().tryAdmit(channel);
             if (!reserved && !admission.clientConnections().tryAdmit(channel)) {
@@ -190,7 +194,7 @@ final class NativePort implements ConnectionAcceptor.Port {
             Node self = map.findNode(nodeId);
             long roundTripMicros =
                     site == null || self == null ? 0 : site.roundTripMicros().get(self.siteId());
-            passStream(stream, runtime.getFrontend().acceptConnection(stream, principal, wireVersion, roundTripMicros));
+            passStream(stream, frontend.acceptConnection(stream, principal, wireVersion, roundTripMicros));
         }
 
         private void passStream(ByteStream stream, ByteStream.Listener listener) {

@@ -1,5 +1,8 @@
 package io.causalkv.server;
 
+import io.causalkv.core.context.Context;
+import io.causalkv.core.wire.Request;
+import io.causalkv.server.admin.AdminClient;
 import static io.causalkv.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -130,7 +133,26 @@ class MapRulesTest {
         }
     }
 
-    /** The hello also has a trailing field that this release does not know. */
+    @Test
+void refusesClientsOfWireVersion2FromFeatureLevel5() throws Exception {
+try (var cluster = new TestCluster(directory, UnaryOperator.identity())) {
+cluster.setFeatureLevel(4);
+NodeServer server = cluster.startNode(0);
+var hello = new Request.Hello(0, 2, 0, "old-site", "", "");
+try (RawConnection connected = RawConnection.connect(cluster.getAddress(0)); RawConnection late = RawConnection.connect(cluster.getAddress(0));
+var admin = AdminClient.connect("127.0.0.1", cluster.getAddress(0).port(), TestCluster.TIMEOUT)) {
+assertThat(connected.exchangeMessages(hello)).isInstanceOf(Reply.NodeState.class);
+assertThat(connected.exchangeMessages(new Request.Compact(1, Context.EMPTY))).isInstanceOf(Reply.Done.class);
+assertThat(OutdatedClients.fetchClients(admin)).containsExactly("host=127.0.0.1 site=old-site");
+
+ClusterMap map = server.getMap();
+installMap(server, map.createSuccessor(map.getShards()).withProperties(map.getProperties().withFeatureLevel(5)));
+
+var get = new Request.Get(2, Key.of("k", "p"), Context.EMPTY, Request.ReadMode.LATEST, true);
+assertThat(List.of(connected.exchangeMessages(get), late.exchangeMessages(hello))).allSatisfy(reply -> assertThat(reply).asString().contains("UNSUPPORTED_VERSION", "upgrade the client library"));
+} } }
+
+/** The hello also has a trailing field that this release does not know. */
     private static Reply sendHelloWithLevels(TestCluster cluster, int minLevel, int maxLevel) throws IOException {
         return sendHello(cluster, (output, hello) -> {
             PeerHello.writeHello(output, hello);
