@@ -87,7 +87,7 @@ final class CachedKey {
         if (needsCheckByNode(united)
                 || united.getDotCount() > Math.max(context.getDotCount(), stableSession ? 0 : MAX_DOT_COUNT)
                 || !new ReadValidity(inherited, cached.validUntil(), 0, cached.cappedValidity())
-                        .holdsUnder(united, locator -> locator == key.getLocator())) {
+                        .holdsForKey(united, key.getLocator())) {
             missCount++;
             return null;
         }

@@ -21,9 +21,6 @@ public record ReadValidity(
         long originsKnownUntil,
         @Nullable CappedValidity capped) {
 
-    public boolean holdsUnder(Context united, LongPredicate wasRead) {
-        return holdsForDots(united, dot -> wasRead.test(dot.locator()));
-    }
 
     /** Returns whether the result of a get of {@code keyLocator} is correct under {@code united}. */
     public boolean holdsForKey(Context united, long keyLocator) {

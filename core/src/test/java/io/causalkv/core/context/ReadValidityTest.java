@@ -31,9 +31,9 @@ class ReadValidityTest {
     void doesNotHoldUnderTheVerifiedTimestampWithAHigherCap() {
         var capped = new ReadValidity(createCapped(300, 100), 100, 0, new CappedValidity(0, createCapped(249, 150)));
 
-        assertThat(capped.holdsUnder(createCapped(300, 100), locator -> true)).isTrue();
-        assertThat(capped.holdsUnder(createCapped(249, 150), locator -> true)).isTrue();
-        assertThat(capped.holdsUnder(createCapped(300, 150), locator -> true)).isFalse();
+        assertThat(capped.holdsForKey(createCapped(300, 100), LOCATOR)).isTrue();
+        assertThat(capped.holdsForKey(createCapped(249, 150), LOCATOR)).isTrue();
+        assertThat(capped.holdsForKey(createCapped(300, 150), LOCATOR)).isFalse();
     }
 
     private static Context createCapped(long timestamp, long capPosition) {
@@ -41,6 +41,6 @@ class ReadValidityTest {
     }
 
     private boolean holdsUnder(Context united) {
-        return validity.holdsUnder(united, locator -> locator == LOCATOR);
+        return validity.holdsForKey(united, LOCATOR);
     }
 }

@@ -1,5 +1,7 @@
 package io.causalkv.server;
 
+import java.nio.file.Files;
+import io.causalkv.core.wire.ClusterMapCodec;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.Request;
 import io.causalkv.server.admin.AdminClient;
@@ -136,7 +138,7 @@ class MapRulesTest {
     @Test
 void refusesClientsOfWireVersion2FromFeatureLevel5() throws Exception {
 try (var cluster = new TestCluster(directory, UnaryOperator.identity())) {
-cluster.setFeatureLevel(4);
+ClusterMap initial = cluster.getMap(); Files.write(directory.resolve("map.bin"), ClusterMapCodec.toBytes(initial.withProperties(initial.getProperties().withFeatureLevel(4))));
 NodeServer server = cluster.startNode(0);
 var hello = new Request.Hello(0, 2, 0, "old-site", "", "");
 try (RawConnection connected = RawConnection.connect(cluster.getAddress(0)); RawConnection late = RawConnection.connect(cluster.getAddress(0));
