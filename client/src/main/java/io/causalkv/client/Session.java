@@ -190,6 +190,18 @@ public final class Session {
     }
 
     /**
+     * Puts and deletes distinct keys of one partition as one write: a session that sees one of them sees all, or newer
+     * versions. It is as available and durable as {@link #putValue}, and takes up to 1,024 mutations with 4 MiB of sort
+     * keys and values.
+     *
+     * @return the version of every item
+     * @throws CausalKvException whose {@code isIndeterminate} tells whether the whole batch may still appear
+     */
+public Version writeAtomically(List<Mutation> mutations) { return thread.runTask(createAtomicWrite(mutations)); }
+
+public CompletableFuture<Version> writeAtomicallyAsync(List<Mutation> mutations) { return thread.submitTask(createAtomicWrite(mutations)); }
+
+    /**
      * Applies any number of writes to distinct keys in parallel. The batch is not atomic: each write succeeds or fails
      * by itself, and other sessions may see them in any order. Later operations of this session are ordered after all.
      * The timeout applies to the whole batch: the writes that have not begun by then fail with {@code TIMEOUT}.
@@ -287,13 +299,18 @@ public final class Session {
     }
 
     private EngineThread.Task<List<WriteOutcome>> createBatch(List<Mutation> mutations) {
-        List<Mutation> copy = mutations.stream()
+        List<Mutation> copy = copyMutations(mutations);
+return (engine, callback) -> engine.writeBatch(state, copy, callback); }
+
+private EngineThread.Task<Version> createAtomicWrite(List<Mutation> mutations) { List<Mutation> copy = copyMutations(mutations);
+return (engine, callback) -> engine.writeAtomically(state, copy, callback); }
+
+private static List<Mutation> copyMutations(List<Mutation> mutations) { return mutations.stream()
                 .map(mutation -> new Mutation(
                         Objects.requireNonNull(mutation.key(), "key"),
                         mutation.value() == null ? null : mutation.value().clone(),
                         mutation.expiration()))
                 .toList();
-        return (engine, callback) -> engine.writeBatch(state, copy, callback);
     }
 
     private static KeyRange toPartitionRange(Key key) {

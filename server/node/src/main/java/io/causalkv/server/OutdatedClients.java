@@ -1,5 +1,6 @@
 package io.causalkv.server;
 
+import java.io.IOException;
 import java.util.List;
 import io.causalkv.server.admin.AdminClient;
 import java.util.Map;
