@@ -197,9 +197,13 @@ public final class Session {
      * @return the version of every item
      * @throws CausalKvException whose {@code isIndeterminate} tells whether the whole batch may still appear
      */
-public Version writeAtomically(List<Mutation> mutations) { return thread.runTask(createAtomicWrite(mutations)); }
+    public Version writeAtomically(List<Mutation> mutations) {
+        return thread.runTask(createAtomicWrite(mutations));
+    }
 
-public CompletableFuture<Version> writeAtomicallyAsync(List<Mutation> mutations) { return thread.submitTask(createAtomicWrite(mutations)); }
+    public CompletableFuture<Version> writeAtomicallyAsync(List<Mutation> mutations) {
+        return thread.submitTask(createAtomicWrite(mutations));
+    }
 
     /**
      * Applies any number of writes to distinct keys in parallel. The batch is not atomic: each write succeeds or fails
@@ -300,12 +304,16 @@ public CompletableFuture<Version> writeAtomicallyAsync(List<Mutation> mutations)
 
     private EngineThread.Task<List<WriteOutcome>> createBatch(List<Mutation> mutations) {
         List<Mutation> copy = copyMutations(mutations);
-return (engine, callback) -> engine.writeBatch(state, copy, callback); }
+        return (engine, callback) -> engine.writeBatch(state, copy, callback);
+    }
 
-private EngineThread.Task<Version> createAtomicWrite(List<Mutation> mutations) { List<Mutation> copy = copyMutations(mutations);
-return (engine, callback) -> engine.writeAtomically(state, copy, callback); }
+    private EngineThread.Task<Version> createAtomicWrite(List<Mutation> mutations) {
+        List<Mutation> copy = copyMutations(mutations);
+        return (engine, callback) -> engine.writeAtomically(state, copy, callback);
+    }
 
-private static List<Mutation> copyMutations(List<Mutation> mutations) { return mutations.stream()
+    private static List<Mutation> copyMutations(List<Mutation> mutations) {
+        return mutations.stream()
                 .map(mutation -> new Mutation(
                         Objects.requireNonNull(mutation.key(), "key"),
                         mutation.value() == null ? null : mutation.value().clone(),

@@ -222,14 +222,20 @@ public final class ClientEngine {
     }
 
     /** Applies writes to distinct keys of one partition as one write, with one version. See {@link #putValue}. */
-public void writeAtomically(SessionState session, List<Mutation> mutations, Callback<Version> callback) {
-WriteOperation operation;
-try { operation = WriteOperation.createBatch(dispatcher, session, mutations, callback); }
-catch (InvalidInputException e) { callback.handleFailure(new Failure(e.getCode(), String.valueOf(e.getMessage()))); return; }
-if (checkSession(session, operation.key, callback)) { operation.startOperation(); }
-}
+    public void writeAtomically(SessionState session, List<Mutation> mutations, Callback<Version> callback) {
+        WriteOperation operation;
+        try {
+            operation = WriteOperation.createBatch(dispatcher, session, mutations, callback);
+        } catch (InvalidInputException e) {
+            callback.handleFailure(new Failure(e.getCode(), String.valueOf(e.getMessage())));
+            return;
+        }
+        if (checkSession(session, operation.key, callback)) {
+            operation.startOperation();
+        }
+    }
 
-/** Writes {@code item} at its own version, outside any session. */
+    /** Writes {@code item} at its own version, outside any session. */
     public void importValue(VersionedValue item, Callback<Version> callback) {
         importValue(item, Context.EMPTY, callback);
     }

@@ -1,7 +1,6 @@
 package io.causalkv.core.context;
 
 import io.causalkv.core.Locator;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +19,6 @@ public record ReadValidity(
         long validUntil,
         long originsKnownUntil,
         @Nullable CappedValidity capped) {
-
 
     /** Returns whether the result of a get of {@code keyLocator} is correct under {@code united}. */
     public boolean holdsForKey(Context united, long keyLocator) {

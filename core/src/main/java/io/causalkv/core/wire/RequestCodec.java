@@ -111,8 +111,13 @@ public final class RequestCodec {
         return switch (type) {
             case GET -> readGet(input, id);
             case WRITE -> readWrite(input, id);
-            case WRITE_BATCH -> new Request.Write(id, WriteItemCodec.readBatch(input), readClientContext(input), input.isReadable() && input.readBoolean());
-case SCAN -> readScan(input, id);
+            case WRITE_BATCH ->
+                new Request.Write(
+                        id,
+                        WriteItemCodec.readBatch(input),
+                        readClientContext(input),
+                        input.isReadable() && input.readBoolean());
+            case SCAN -> readScan(input, id);
             case COMPACT -> new Request.Compact(id, readClientContext(input));
             case HELLO -> readHello(input, id);
             case PING -> new Request.Ping(id);

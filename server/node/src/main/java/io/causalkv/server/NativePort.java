@@ -1,7 +1,5 @@
 package io.causalkv.server;
 
-import io.causalkv.server.frontend.ClientFrontend;
-import io.causalkv.server.admin.AdminClient;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.map.ClusterMap;
@@ -18,6 +16,7 @@ import io.causalkv.server.admission.ConnectionAcceptor;
 import io.causalkv.server.admission.ReadAllocator;
 import io.causalkv.server.config.ServerLimits;
 import io.causalkv.server.emulation.Emulator;
+import io.causalkv.server.frontend.ClientFrontend;
 import io.causalkv.server.metrics.ServerMetrics.Counter;
 import io.causalkv.server.net.ByteStream;
 import io.causalkv.server.net.FrameInput;
@@ -51,7 +50,7 @@ final class NativePort implements ConnectionAcceptor.Port {
     private final NodeSecurity security;
     private final ServerLimits limits;
     private final AdmissionControl admission;
-private final OutdatedClients outdatedClients;
+    private final OutdatedClients outdatedClients;
     /** The connections that have not sent their first frame, oldest first. */
     private final Set<Handshake> handshakes = new LinkedHashSet<>();
 
@@ -60,7 +59,9 @@ private final OutdatedClients outdatedClients;
         this.loop = loop;
         this.security = security;
         this.limits = limits;
-        admission = runtime.getAdmission(); outdatedClients = new OutdatedClients(runtime::getMap); runtime.getAdminCommands().registerCommand(OutdatedClients.COMMAND, outdatedClients::listClients);
+        admission = runtime.getAdmission();
+        outdatedClients = new OutdatedClients(runtime::getMap);
+        runtime.getAdminCommands().registerCommand(OutdatedClients.COMMAND, outdatedClients::listClients);
     }
 
     @Override
@@ -175,8 +176,11 @@ private final OutdatedClients outdatedClients;
                 throw new InvalidInputException(
                         ErrorCode.UNREACHABLE, "this is node " + nodeId + ", not " + hello.nodeId());
             }
-            ClientFrontend frontend = runtime.getFrontend(); if (wireVersion == WireVersion.V2) { frontend = frontend.withHandler(outdatedClients.admitClient(channel, hello, frontend.handler())); }
-boolean reserved = hello.administrative()
+            ClientFrontend frontend = runtime.getFrontend();
+            if (wireVersion == WireVersion.V2) {
+                frontend = frontend.withHandler(outdatedClients.admitClient(channel, hello, frontend.handler()));
+            }
+            boolean reserved = hello.administrative()
                     && principal.isClusterAdmin()
                     && admission.administrativeConnections().tryAdmit(channel);
             if (!reserved && !admission.clientConnections().tryAdmit(channel)) {

@@ -1,10 +1,5 @@
 package io.causalkv.server;
 
-import java.nio.file.Files;
-import io.causalkv.core.wire.ClusterMapCodec;
-import io.causalkv.core.context.Context;
-import io.causalkv.core.wire.Request;
-import io.causalkv.server.admin.AdminClient;
 import static io.causalkv.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,15 +9,20 @@ import io.causalkv.client.Session;
 import io.causalkv.client.model.CausalKvException;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
+import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Shard;
 import io.causalkv.core.wire.ChunkedMap;
+import io.causalkv.core.wire.ClusterMapCodec;
 import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.Lane;
+import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.peer.PeerHello;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -136,25 +136,40 @@ class MapRulesTest {
     }
 
     @Test
-void refusesClientsOfWireVersion2FromFeatureLevel5() throws Exception {
-try (var cluster = new TestCluster(directory, UnaryOperator.identity())) {
-ClusterMap initial = cluster.getMap(); Files.write(directory.resolve("map.bin"), ClusterMapCodec.toBytes(initial.withProperties(initial.getProperties().withFeatureLevel(4))));
-NodeServer server = cluster.startNode(0);
-var hello = new Request.Hello(0, 2, 0, "old-site", "", "");
-try (RawConnection connected = RawConnection.connect(cluster.getAddress(0)); RawConnection late = RawConnection.connect(cluster.getAddress(0));
-var admin = AdminClient.connect("127.0.0.1", cluster.getAddress(0).port(), TestCluster.TIMEOUT)) {
-assertThat(connected.exchangeMessages(hello)).isInstanceOf(Reply.NodeState.class);
-assertThat(connected.exchangeMessages(new Request.Compact(1, Context.EMPTY))).isInstanceOf(Reply.Done.class);
-assertThat(OutdatedClients.fetchClients(admin)).containsExactly("host=127.0.0.1 site=old-site");
+    void refusesClientsOfWireVersion2FromFeatureLevel5() throws Exception {
+        try (var cluster = new TestCluster(directory, UnaryOperator.identity())) {
+            ClusterMap initial = cluster.getMap();
+            Files.write(
+                    directory.resolve("map.bin"),
+                    ClusterMapCodec.toBytes(
+                            initial.withProperties(initial.getProperties().withFeatureLevel(4))));
+            NodeServer server = cluster.startNode(0);
+            var hello = new Request.Hello(0, 2, 0, "old-site", "", "");
+            try (RawConnection connected = RawConnection.connect(cluster.getAddress(0));
+                    RawConnection late = RawConnection.connect(cluster.getAddress(0));
+                    var admin = AdminClient.connect(
+                            "127.0.0.1", cluster.getAddress(0).port(), TestCluster.TIMEOUT)) {
+                assertThat(connected.exchangeMessages(hello)).isInstanceOf(Reply.NodeState.class);
+                assertThat(connected.exchangeMessages(new Request.Compact(1, Context.EMPTY)))
+                        .isInstanceOf(Reply.Done.class);
+                assertThat(OutdatedClients.fetchClients(admin)).containsExactly("host=127.0.0.1 site=old-site");
 
-ClusterMap map = server.getMap();
-installMap(server, map.createSuccessor(map.getShards()).withProperties(map.getProperties().withFeatureLevel(5)));
+                ClusterMap map = server.getMap();
+                installMap(
+                        server,
+                        map.createSuccessor(map.getShards())
+                                .withProperties(map.getProperties().withFeatureLevel(5)));
 
-var get = new Request.Get(2, Key.of("k", "p"), Context.EMPTY, Request.ReadMode.LATEST, true);
-assertThat(List.of(connected.exchangeMessages(get), late.exchangeMessages(hello))).allSatisfy(reply -> assertThat(reply).asString().contains("UNSUPPORTED_VERSION", "upgrade the client library"));
-} } }
+                var get = new Request.Get(2, Key.of("k", "p"), Context.EMPTY, Request.ReadMode.LATEST, true);
+                assertThat(List.of(connected.exchangeMessages(get), late.exchangeMessages(hello)))
+                        .allSatisfy(reply -> assertThat(reply)
+                                .asString()
+                                .contains("UNSUPPORTED_VERSION", "upgrade the client library"));
+            }
+        }
+    }
 
-/** The hello also has a trailing field that this release does not know. */
+    /** The hello also has a trailing field that this release does not know. */
     private static Reply sendHelloWithLevels(TestCluster cluster, int minLevel, int maxLevel) throws IOException {
         return sendHello(cluster, (output, hello) -> {
             PeerHello.writeHello(output, hello);

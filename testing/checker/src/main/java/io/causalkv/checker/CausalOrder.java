@@ -28,7 +28,8 @@ final class CausalOrder {
     private final int[] sourcesByOrdinal;
     private final int[] positionsByOrdinal;
     private final int[] keysByOrdinal;
-    private final boolean[] indeterminateByOrdinal; private final boolean[] continuationByOrdinal;
+    private final boolean[] indeterminateByOrdinal;
+    private final boolean[] continuationByOrdinal;
 
     /** Takes the sorted rows, and the positions of those that are sources. */
     CausalOrder(Rows rows, Sources sources, int sessionCount, int[] rowsByPosition, int[] positionsByOrdinal) {
@@ -42,26 +43,36 @@ final class CausalOrder {
         keysByOrdinal = new int[positionsByOrdinal.length];
         indeterminateByOrdinal = new boolean[positionsByOrdinal.length];
         continuationByOrdinal = new boolean[positionsByOrdinal.length];
-Arrays.fill(ordinalsBySource, NONE);
+        Arrays.fill(ordinalsBySource, NONE);
         IntStream.range(0, positionsByOrdinal.length).parallel().forEach(ordinal -> {
             int row = rowsByPosition[positionsByOrdinal[ordinal]];
             ordinalsBySource[sources.getSource(row)] = ordinal;
             sourcesByOrdinal[ordinal] = sources.getSource(row);
             keysByOrdinal[ordinal] = rows.getType(row).isWrite() ? rows.getKey(row) : NONE;
-            indeterminateByOrdinal[ordinal] = rows.getOutcome(row) == Outcome.INDETERMINATE; continuationByOrdinal[ordinal] = rows.isContinuation(row);
+            indeterminateByOrdinal[ordinal] = rows.getOutcome(row) == Outcome.INDETERMINATE;
+            continuationByOrdinal[ordinal] = rows.isContinuation(row);
         });
         IntStream.range(0, rowsByPosition.length).parallel().forEach(position -> {
             int row = rowsByPosition[position];
             int ordinal = sources.getSource(row) == NONE ? NONE : ordinalsBySource[sources.getSource(row)];
             sessionsByPosition[position] = rows.getSession(row);
             linksByPosition[position] =
-                    ordinal == NONE ? NO_LINK : rows.getType(row).isSource() ? ~ordinal : findBatchEnd(ordinal); }); }
+                    ordinal == NONE ? NO_LINK : rows.getType(row).isSource() ? ~ordinal : findBatchEnd(ordinal);
+        });
+    }
 
-/** Returns whether the previous ordinal is an item of the same atomic batch. */
-boolean isContinuation(int ordinal) { return continuationByOrdinal[ordinal]; }
+    /** Returns whether the previous ordinal is an item of the same atomic batch. */
+    boolean isContinuation(int ordinal) {
+        return continuationByOrdinal[ordinal];
+    }
 
-private int findBatchEnd(int ordinal) { int lastOrdinal = ordinal;
-while (lastOrdinal + 1 < continuationByOrdinal.length && continuationByOrdinal[lastOrdinal + 1]) { lastOrdinal++; } return lastOrdinal; }
+    private int findBatchEnd(int ordinal) {
+        int lastOrdinal = ordinal;
+        while (lastOrdinal + 1 < continuationByOrdinal.length && continuationByOrdinal[lastOrdinal + 1]) {
+            lastOrdinal++;
+        }
+        return lastOrdinal;
+    }
 
     int getSessionCount() {
         return sessionCount;

@@ -50,7 +50,10 @@ final class ChainFinder {
                     if (order.getKey(ordinal) != NONE && isTarget.test(ordinal)) {
                         return position;
                     }
-                    exitsBySession.putIfAbsent(session, position); if (order.isContinuation(ordinal) && readersByOrdinal.containsKey(ordinal)) { readersByOrdinal.put(ordinal - 1, readersByOrdinal.get(ordinal)); }
+                    exitsBySession.putIfAbsent(session, position);
+                    if (order.isContinuation(ordinal) && readersByOrdinal.containsKey(ordinal)) {
+                        readersByOrdinal.put(ordinal - 1, readersByOrdinal.get(ordinal));
+                    }
                 }
             }
         }

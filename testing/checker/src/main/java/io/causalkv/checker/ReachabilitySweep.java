@@ -123,7 +123,12 @@ final class ReachabilitySweep {
 
     private void publishSource(Batch batch, int session, int ordinal) {
         boolean isIndeterminate = order.isIndeterminate(ordinal);
-        int set = isIndeterminate ? pool.shareSet(order.isContinuation(ordinal) ? sourceSets.getInt(sourceSets.size() - 1) : sessionSets[session]) : sessionSets[session];
+        int set = isIndeterminate
+                ? pool.shareSet(
+                        order.isContinuation(ordinal) && !sourceSets.isEmpty()
+                                ? sourceSets.getInt(sourceSets.size() - 1)
+                                : sessionSets[session])
+                : sessionSets[session];
         IntArrayList bits = bitsByKey.get(order.getKey(ordinal));
         for (int index = 0; bits != null && index < bits.size(); index++) {
             int bit = bits.getInt(index);

@@ -1,6 +1,5 @@
 package io.causalkv.checker;
 
-import java.util.stream.IntStream;
 import static io.causalkv.checker.WriteIndex.NONE;
 
 import io.causalkv.checker.history.Outcome;
@@ -8,6 +7,7 @@ import io.causalkv.checker.history.RowType;
 import io.causalkv.checker.history.Rows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.stream.IntStream;
 
 /**
  * The reads-from relation. A source is a row from which another session can inherit a causal past: a write, numbered
@@ -43,19 +43,28 @@ final class Sources {
         new DeleteInference(rows, writes, clockErrorMicros, sourcesByRow).inferDeletes();
         rows.forEachRowInParallel(row -> {
             if (rows.getType(row) == RowType.READ_ABSENT) {
-                markEffective(sourcesByRow[row]); } });
-for (int write = 0; write < writes.getWriteCount(); write++) {
-int row = writes.getRow(write);
-if (rows.isContinued(row) && !rows.isContinuation(row)) { completeBatch(row); } }
-}
+                markEffective(sourcesByRow[row]);
+            }
+        });
+        for (int write = 0; write < writes.getWriteCount(); write++) {
+            int row = writes.getRow(write);
+            if (rows.isContinued(row) && !rows.isContinuation(row)) {
+                completeBatch(row);
+            }
+        }
+    }
 
-/** One effective item makes all items of its batch effective. */
-private void completeBatch(int firstRow) {
-int[] items = IntStream.rangeClosed(firstRow, rows.findOperationEnd(firstRow)).map(this::getSource).toArray();
-if (IntStream.of(items).anyMatch(item -> item != NONE && effectiveWrites[item])) { IntStream.of(items).forEach(this::markEffective); }
-}
+    /** One effective item makes all items of its batch effective. */
+    private void completeBatch(int firstRow) {
+        int[] items = IntStream.rangeClosed(firstRow, rows.findOperationEnd(firstRow))
+                .map(this::getSource)
+                .toArray();
+        if (IntStream.of(items).anyMatch(item -> item != NONE && effectiveWrites[item])) {
+            IntStream.of(items).forEach(this::markEffective);
+        }
+    }
 
-int getSourceCount() {
+    int getSourceCount() {
         return writes.getWriteCount() + exportRows.size();
     }
 

@@ -122,7 +122,11 @@ final class SuspectFilter {
             return;
         }
         int row = order.getRow(position);
-        if (order.isContinuation(ordinal)) { clocks.mergeClock(sourceClock, sourceClock - 1); } else { checkVersionOrder(position, ordinal, clocks.getMaxTimestamp(session)); }
+        if (order.isContinuation(ordinal)) {
+            clocks.mergeClock(sourceClock, sourceClock - 1);
+        } else {
+            checkVersionOrder(position, ordinal, clocks.getMaxTimestamp(session));
+        }
         clocks.addWrite(sourceClock, rows.getSite(row), rows.getTimestamp(row));
         if (!order.isIndeterminate(ordinal)) {
             clocks.addWrite(session, rows.getSite(row), rows.getTimestamp(row));

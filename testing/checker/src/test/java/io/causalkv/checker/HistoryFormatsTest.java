@@ -1,6 +1,5 @@
 package io.causalkv.checker;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -14,6 +13,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,25 +52,31 @@ class HistoryFormatsTest {
     }
 
     @ParameterizedTest
-@CsvSource({"ok, a, b", "ok, b, a", "indeterminate, a, b", "indeterminate, b, a"})
-void findsAPartialBatchAfterARoundTrip(String outcome, String seenKey, String missedKey) throws IOException {
-Path first = Files.writeString(directory.resolve("first.jsonl"), HEADER + """
+    @CsvSource({"ok, a, b", "ok, b, a", "indeterminate, a, b", "indeterminate, b, a"})
+    void findsAPartialBatchAfterARoundTrip(String outcome, String seenKey, String missedKey) throws IOException {
+        Path first = Files.writeString(
+                directory.resolve("first.jsonl"), HEADER + """
                 {"type":"batch","session":"w","start_us":0,"end_us":9,"timestamp":5,"version_id":1,"outcome":"%s",\
                 "writes":[{"type":"put","key":"a"},{"type":"put","key":"b"},{"type":"delete","key":"c"}]}
                 {"type":"get","session":"r","start_us":3,"end_us":4,"key":"%s","result":"value","timestamp":5,"version_id":1}
                 {"type":"get","session":"r","start_us":5,"end_us":6,"key":"%s","result":"absent"}
                 """.formatted(outcome, seenKey, missedKey));
-Path second = directory.resolve("second.jsonl");
-try (var original = new History(); var parsed = new History()) {
-JsonLinesReader.readHistory(first, original); JsonLinesWriter.writeHistory(original, second); JsonLinesReader.readHistory(second, parsed);
+        Path second = directory.resolve("second.jsonl");
+        try (var original = new History();
+                var parsed = new History()) {
+            JsonLinesReader.readHistory(first, original);
+            JsonLinesWriter.writeHistory(original, second);
+            JsonLinesReader.readHistory(second, parsed);
 
-CheckResult result = HistoryChecker.checkHistory(parsed);
+            CheckResult result = HistoryChecker.checkHistory(parsed);
 
-assertThat(result.operationCount()).isEqualTo(3);
-assertThat(result.violationCounts()).isEqualTo(Map.of(ViolationType.STALE_READ, 1L));
-} }
+            assertThat(result.operationCount()).isEqualTo(3);
+            assertThat(result.violationCounts()).isEqualTo(Map.of(ViolationType.STALE_READ, 1L));
+        }
+    }
 
-@Test void rejectsTruncatedBinaryHistory() throws IOException {
+    @Test
+    void rejectsTruncatedBinaryHistory() throws IOException {
         try (History original = createHistory();
                 var streamed = new History()) {
             var bytes = new ByteArrayOutputStream();

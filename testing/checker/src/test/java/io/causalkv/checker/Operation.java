@@ -36,7 +36,11 @@ record Operation(int session, long startMicros, long endMicros, Outcome outcome,
     }
 
     private void appendTo(Recorder recorder) {
-        recorder.beginOperation(session, session % 20, startMicros, endMicros); if (getItem().type.isWrite()) { recorder.beginBatch(); } for (Item item : items) {
+        recorder.beginOperation(session, session % 20, startMicros, endMicros);
+        if (getItem().type.isWrite()) {
+            recorder.beginBatch();
+        }
+        for (Item item : items) {
             switch (item.type) {
                 case PRELOAD -> recorder.recordPreload(item.key, item.timestamp, item.id, 0);
                 case PUT -> recorder.recordPut(item.key, item.timestamp, item.id, 0, outcome);

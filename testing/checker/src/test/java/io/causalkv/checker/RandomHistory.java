@@ -73,12 +73,18 @@ final class RandomHistory {
         operations.add(new Operation(session, time, time + duration, outcome, items));
     }
 
-private List<Item> createWrites(int time, Outcome outcome) {
-long timestamp = time + random.nextInt(timestampJitter); long id = random.nextLong();
-List<Item> writes = random.ints(random.nextInt(4) == 0 ? 3 : 1, 0, keyCount).distinct()
-.mapToObj(key -> new Item(random.nextInt(4) == 0 ? RowType.DELETE : RowType.PUT, key, timestamp, id)).toList();
-if (outcome != Outcome.REJECTED) { writes.forEach(write -> versionsByKey.get(write.key()).add(write)); }
-return writes; }
+    private List<Item> createWrites(int time, Outcome outcome) {
+        long timestamp = time + random.nextInt(timestampJitter);
+        long id = random.nextLong();
+        List<Item> writes = random.ints(random.nextInt(4) == 0 ? 3 : 1, 0, keyCount)
+                .distinct()
+                .mapToObj(key -> new Item(random.nextInt(4) == 0 ? RowType.DELETE : RowType.PUT, key, timestamp, id))
+                .toList();
+        if (outcome != Outcome.REJECTED) {
+            writes.forEach(write -> versionsByKey.get(write.key()).add(write));
+        }
+        return writes;
+    }
 
     private Item chooseResult(int key) {
         List<Item> versions = versionsByKey.get(key);

@@ -60,7 +60,9 @@ final class ReferenceChecker {
         int[] deletes = findBegunDeletes(index, read.key());
         return findAll(other -> getType(other) == RowType.PRELOAD
                         || (pasts.get(index).get(other) && getType(other).isWrite()))
-                .boxed().flatMap(other -> operations.get(other).items().stream()).filter(write -> write.key() == read.key())
+                .boxed()
+                .flatMap(other -> operations.get(other).items().stream())
+                .filter(write -> write.key() == read.key())
                 .anyMatch(write -> read.type() == RowType.READ_ABSENT
                         ? IntStream.of(deletes).allMatch(delete -> write.isNewerThan(getItem(delete)))
                         : write.isNewerThan(read));
@@ -87,7 +89,8 @@ final class ReferenceChecker {
         Item item = operations.get(index).items().get(itemIndex);
         return switch (item.type()) {
             case READ_VALUE, READ_TOMBSTONE ->
-                findAll(other -> isPossibleWrite(other) && operations.get(other).items().stream().anyMatch(item::hasSameVersion));
+                findAll(other -> isPossibleWrite(other)
+                        && operations.get(other).items().stream().anyMatch(item::hasSameVersion));
             case IMPORT ->
                 findAll(other ->
                         getType(other) == RowType.EXPORT && getItem(other).id() == item.id());
@@ -137,7 +140,9 @@ final class ReferenceChecker {
     }
 
     private IntStream findDeletes(int key) {
-        return findAll(other -> isPossibleWrite(other) && operations.get(other).items().stream().anyMatch(item -> item.type() == RowType.DELETE && item.key() == key));
+        return findAll(other -> isPossibleWrite(other)
+                && operations.get(other).items().stream()
+                        .anyMatch(item -> item.type() == RowType.DELETE && item.key() == key));
     }
 
     private boolean isPossibleWrite(int index) {

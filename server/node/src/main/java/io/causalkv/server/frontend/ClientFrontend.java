@@ -22,9 +22,11 @@ public record ClientFrontend(
         RequestHandler handler,
         Consumer<List<Key>> rowPrefetcher) {
 
-    public ClientFrontend withHandler(RequestHandler newHandler) { return new ClientFrontend(loop, admission, metrics, newHandler, rowPrefetcher); }
+    public ClientFrontend withHandler(RequestHandler newHandler) {
+        return new ClientFrontend(loop, admission, metrics, newHandler, rowPrefetcher);
+    }
 
-/** Returns the listener for the stream of an authenticated client, whose site is {@code roundTripMicros} away. */
+    /** Returns the listener for the stream of an authenticated client, whose site is {@code roundTripMicros} away. */
     public ByteStream.Listener acceptConnection(
             ByteStream stream, Principal principal, WireVersion wireVersion, long roundTripMicros) {
         return new ClientConnection(this, stream, principal, wireVersion, roundTripMicros);

@@ -24,7 +24,7 @@ public final class JsonLinesReader {
     private static final List<String> TYPES =
             List.of("header", "preload", "put", "delete", "batch", "get", "snapshot", "export", "import", "replica");
     private static final List<String> WRITE_TYPES = List.of("put", "delete");
-private static final List<String> OUTCOMES = List.of("ok", "rejected", "indeterminate");
+    private static final List<String> OUTCOMES = List.of("ok", "rejected", "indeterminate");
     private static final List<String> READ_RESULTS = List.of("value", "tombstone", "absent", "refused");
     private static final List<String> REPLICA_RESULTS = List.of("value", "tombstone");
 
@@ -108,7 +108,7 @@ private static final List<String> OUTCOMES = List.of("ok", "rejected", "indeterm
                 beginOperation(line)
                         .recordDelete(takeKey(line), takeTimestamp(line), takeVersionId(line), takeOutcome(line));
             case "batch" -> readBatch(line);
-case "get" -> {
+            case "get" -> {
                 beginOperation(line);
                 readResult(line);
             }
@@ -142,14 +142,21 @@ case "get" -> {
     }
 
     private void readBatch(LineFields line) {
-beginOperation(line).beginBatch();
-long timestamp = takeTimestamp(line); long versionId = takeVersionId(line); Outcome outcome = takeOutcome(line);
-for (LineFields write : line.takeObjects("writes")) {
-if (write.takeChoice("type", WRITE_TYPES).equals("put")) { recorder.recordPut(takeKey(write), timestamp, versionId, takeValueHash(write), outcome); }
-else { recorder.recordDelete(takeKey(write), timestamp, versionId, outcome); }
-write.checkAllTaken(); } }
+        beginOperation(line).beginBatch();
+        long timestamp = takeTimestamp(line);
+        long versionId = takeVersionId(line);
+        Outcome outcome = takeOutcome(line);
+        for (LineFields write : line.takeObjects("writes")) {
+            if (write.takeChoice("type", WRITE_TYPES).equals("put")) {
+                recorder.recordPut(takeKey(write), timestamp, versionId, takeValueHash(write), outcome);
+            } else {
+                recorder.recordDelete(takeKey(write), timestamp, versionId, outcome);
+            }
+            write.checkAllTaken();
+        }
+    }
 
-private void readResult(LineFields read) {
+    private void readResult(LineFields read) {
         int key = takeKey(read);
         switch (read.takeChoice("result", READ_RESULTS)) {
             case "value" ->

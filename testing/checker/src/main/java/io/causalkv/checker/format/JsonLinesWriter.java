@@ -51,7 +51,12 @@ public final class JsonLinesWriter {
                 writeItem(row);
             }
             case PUT, DELETE -> {
-                if (rows.isContinuation(row)) { writeBatch(rows.findOperationStart(row), row); } else { beginOperation(getWriteType(row), row); writeItem(row); }
+                if (rows.isContinuation(row)) {
+                    writeBatch(rows.findOperationStart(row), row);
+                } else {
+                    beginOperation(getWriteType(row), row);
+                    writeItem(row);
+                }
                 json.writeStringProperty("outcome", rows.getOutcome(row).name().toLowerCase(Locale.ROOT));
             }
             case READ_VALUE, READ_TOMBSTONE, READ_ABSENT, READ_REFUSED -> writeReads(rows.findOperationStart(row), row);
@@ -69,16 +74,25 @@ public final class JsonLinesWriter {
         endLine();
     }
 
-    private String getWriteType(int row) { return rows.getType(row) == RowType.PUT ? "put" : "delete"; }
+    private String getWriteType(int row) {
+        return rows.getType(row) == RowType.PUT ? "put" : "delete";
+    }
 
-private void writeBatch(int firstRow, int lastRow) {
-beginOperation("batch", firstRow); writeVersion(firstRow);
-json.writeArrayPropertyStart("writes");
-for (int row = firstRow; row <= lastRow; row++) { json.writeStartObject(); json.writeStringProperty("type", getWriteType(row));
-json.writeStringProperty("key", history.getKeyName(rows.getKey(row))); writeValueHash(row); json.writeEndObject(); }
-json.writeEndArray(); }
+    private void writeBatch(int firstRow, int lastRow) {
+        beginOperation("batch", firstRow);
+        writeVersion(firstRow);
+        json.writeArrayPropertyStart("writes");
+        for (int row = firstRow; row <= lastRow; row++) {
+            json.writeStartObject();
+            json.writeStringProperty("type", getWriteType(row));
+            json.writeStringProperty("key", history.getKeyName(rows.getKey(row)));
+            writeValueHash(row);
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+    }
 
-private void writeReads(int firstRow, int lastRow) {
+    private void writeReads(int firstRow, int lastRow) {
         if (firstRow == lastRow) {
             beginOperation("get", firstRow);
             writeResult(firstRow);
@@ -110,11 +124,18 @@ private void writeReads(int firstRow, int lastRow) {
         RowType type = rows.getType(row);
         json.writeStringProperty("key", history.getKeyName(rows.getKey(row)));
         if (type != RowType.READ_ABSENT && type != RowType.READ_REFUSED) {
-            writeVersion(row); } writeValueHash(row); }
+            writeVersion(row);
+        }
+        writeValueHash(row);
+    }
 
-private void writeVersion(int row) { json.writeNumberProperty("timestamp", rows.getTimestamp(row)); json.writeNumberProperty("version_id", rows.getVersionId(row)); }
+    private void writeVersion(int row) {
+        json.writeNumberProperty("timestamp", rows.getTimestamp(row));
+        json.writeNumberProperty("version_id", rows.getVersionId(row));
+    }
 
-private void writeValueHash(int row) { if (rows.getType(row).hasValue()) {
+    private void writeValueHash(int row) {
+        if (rows.getType(row).hasValue()) {
             json.writeNumberProperty("value_hash", rows.getValueHash(row));
         }
     }

@@ -34,7 +34,7 @@ public final class Recorder {
     private long operationHeader;
     private int durationMicros;
     private boolean hasRecordedRow;
-private boolean inBatch;
+    private boolean inBatch;
 
     Recorder(ChunkPool pool) {
         this.pool = pool;
@@ -58,10 +58,16 @@ private boolean inBatch;
         this.session = session;
         operationHeader = startMicros << RowLayout.START_SHIFT | (long) site << RowLayout.SITE_SHIFT;
         durationMicros = (int) (endMicros - startMicros);
-        hasRecordedRow = false; inBatch = false; return this; }
+        hasRecordedRow = false;
+        inBatch = false;
+        return this;
+    }
 
-/** Declares that the writes of the current operation are one atomic batch. */
-public Recorder beginBatch() { inBatch = true; return this; }
+    /** Declares that the writes of the current operation are one atomic batch. */
+    public Recorder beginBatch() {
+        inBatch = true;
+        return this;
+    }
 
     /** Records a put. One that was rejected before it had a version has the timestamp and id 0. */
     public void recordPut(int key, long timestamp, long versionId, int valueHash, Outcome outcome) {
@@ -141,7 +147,7 @@ public Recorder beginBatch() { inBatch = true; return this; }
 
     private void appendOperation(RowType type, Outcome outcome, int key, long timestamp, long id, int valueHash) {
         boolean isGrouped = inBatch ? type.isWrite() : type.isRead();
-if (session < 0 || (hasRecordedRow && !isGrouped)) {
+        if (session < 0 || (hasRecordedRow && !isGrouped)) {
             throw new IllegalStateException("type=" + type + " needs a call of beginOperation first");
         }
         checkRange("key", key, 0, Integer.MAX_VALUE - 2);

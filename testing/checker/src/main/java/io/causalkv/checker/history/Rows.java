@@ -102,12 +102,20 @@ public final class Rows {
     }
 
     /** Returns the last row of the snapshot or atomic batch that has {@code row}, or else {@code row}. */
-public int findOperationEnd(int row) { int lastRow = row; while (isContinued(lastRow)) { lastRow++; } return lastRow; }
+    public int findOperationEnd(int row) {
+        int lastRow = row;
+        while (isContinued(lastRow)) {
+            lastRow++;
+        }
+        return lastRow;
+    }
 
-/** Returns whether the previous row belongs to the same snapshot or atomic batch. */
-public boolean isContinuation(int row) { return row > 0 && isContinued(row - 1); }
+    /** Returns whether the previous row belongs to the same snapshot or atomic batch. */
+    public boolean isContinuation(int row) {
+        return row > 0 && isContinued(row - 1);
+    }
 
-public int getSite(int row) {
+    public int getSite(int row) {
         return (int) (getLong(row, RowLayout.HEADER) >> RowLayout.SITE_SHIFT) & RowLayout.SITE_MASK;
     }
 
