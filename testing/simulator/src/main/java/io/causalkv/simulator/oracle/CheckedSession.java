@@ -162,6 +162,35 @@ public final class CheckedSession {
                                 }));
     }
 
+    /** Writes an atomic batch, with a unique value in place of that of each put. Deletes require {@link WriteLedger#canBeginDelete}. */
+    public void writeAtomically(List<Mutation> templates, Callback<Version> callback) {
+        var writes = new ArrayList<WriteRecord>();
+        var mutations = new ArrayList<Mutation>();
+        for (Mutation template : templates) {
+            Key key = template.key();
+            writes.add(
+                    template.value() == null
+                            ? ledger.beginDelete(past, key)
+                            : ledger.beginPut(past, key, template.value().length));
+            mutations.add(new Mutation(key, writes.getLast().getValue(), template.expiration()));
+        }
+        ledger.joinBatch(writes);
+        long startMicros = beginOperation("atomic_batch", writes);
+        client.getEngine()
+                .writeAtomically(
+                        state,
+                        mutations,
+                        Callback.of(
+                                version -> {
+                                    writes.forEach(write -> finishWrite(startMicros, write, null));
+                                    callback.handleSuccess(version);
+                                },
+                                failure -> {
+                                    writes.forEach(write -> finishWrite(startMicros, write, failure));
+                                    callback.handleFailure(failure);
+                                }));
+    }
+
     private List<Key> listKeys(KeyRange range) {
         return ledger.getKeys().stream().filter(range::containsKey).sorted().toList();
     }
