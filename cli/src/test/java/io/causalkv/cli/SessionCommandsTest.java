@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -195,6 +196,19 @@ class SessionCommandsTest {
         assertThat(result.get("next_key").asString()).isEqualTo("listings/album/photo-102");
         assertThat(runJson(2, "scan", "listings/album").get("error").asString())
                 .contains("FRAME_TOO_LARGE", "the first 15 items");
+    }
+
+    @Test
+    void putsAValueWithATimeToLive() {
+        Instant expectedTime = Instant.now().plusSeconds(3600);
+
+        runJson(0, "put", "carts/expiring", "1", "--ttl=3600");
+        runJson(2, "put", "carts/expiring", "2", "--ttl=0");
+
+        JsonNode item = runJson(0, "get", "carts/expiring");
+        assertThat(item.get("value").asString()).isEqualTo("1");
+        assertThat(Instant.parse(item.get("expires_at").asString()))
+                .isBetween(expectedTime.minusSeconds(1), Instant.now().plusSeconds(3660));
     }
 
     private static void writePhotos(Session writer, String partition, int count, int byteCount) {

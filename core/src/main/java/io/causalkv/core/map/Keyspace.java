@@ -1,6 +1,7 @@
 package io.causalkv.core.map;
 
 import io.causalkv.core.Locator;
+import io.causalkv.core.TaggedFields;
 import java.util.List;
 
 /**
@@ -10,8 +11,10 @@ import java.util.List;
  * @param regions the regions that may hold replicas, or empty for all
  * @param allowsUnlisted for the policy with the empty name, whether the operator accepts writes to keyspaces that are not
  *     listed even if it admits a region that a listed keyspace excludes
+ * @param settings empty below feature level 5
  */
-public record Keyspace(String name, int replicaCount, List<String> regions, boolean allowsUnlisted) {
+public record Keyspace(
+        String name, int replicaCount, List<String> regions, boolean allowsUnlisted, TaggedFields settings) {
     /** The tag of the rings that serve keyspaces with no ring of their own. */
     public static final int DEFAULT_TAG = 0;
 
@@ -21,6 +24,10 @@ public record Keyspace(String name, int replicaCount, List<String> regions, bool
 
     public Keyspace(String name, int replicaCount, List<String> regions) {
         this(name, replicaCount, regions, false);
+    }
+
+    public Keyspace(String name, int replicaCount, List<String> regions, boolean allowsUnlisted) {
+        this(name, replicaCount, regions, allowsUnlisted, TaggedFields.EMPTY);
     }
 
     /** Returns whether writes must name one of {@code keyspaces}, lest a misspelled name escape its regions. */
@@ -36,7 +43,11 @@ public record Keyspace(String name, int replicaCount, List<String> regions, bool
     }
 
     public Keyspace withRegions(List<String> newRegions) {
-        return new Keyspace(name, replicaCount, newRegions, allowsUnlisted);
+        return new Keyspace(name, replicaCount, newRegions, allowsUnlisted, settings);
+    }
+
+    public Keyspace withSettings(TaggedFields newSettings) {
+        return new Keyspace(name, replicaCount, regions, allowsUnlisted, newSettings);
     }
 
     public int getTag() {

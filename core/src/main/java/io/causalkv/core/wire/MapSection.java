@@ -89,6 +89,26 @@ enum MapSection {
         }
     },
 
+    /** Follows {@link #UNLISTED_KEYSPACES}, which creates the keyspaces again. */
+    KEYSPACE_SETTINGS(85) {
+        @Override
+        void writeFields(ByteBuf output, ClusterMap map) {
+            if (map.getKeyspaces().stream()
+                    .anyMatch(keyspace -> !keyspace.settings().isEmpty())) {
+                map.getKeyspaces().forEach(keyspace -> Fields.writeTaggedFields(output, keyspace.settings()));
+            }
+        }
+
+        @Override
+        ClusterMap readFields(ByteBuf input, ClusterMap map) {
+            List<Keyspace> keyspaces = new ArrayList<>();
+            for (Keyspace base : map.getKeyspaces()) {
+                keyspaces.add(base.withSettings(Fields.readTaggedFields(input)));
+            }
+            return map.withKeyspaces(keyspaces);
+        }
+    },
+
     HOME_POLICIES(8) {
         @Override
         void writeFields(ByteBuf output, ClusterMap map) {

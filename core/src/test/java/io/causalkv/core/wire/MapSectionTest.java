@@ -2,8 +2,10 @@ package io.causalkv.core.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.core.TaggedFields;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.RegistrarTerm;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -60,5 +62,19 @@ class MapSectionTest {
                         .getProperties()
                         .registrarTerms())
                 .isEqualTo(TERMS);
+    }
+
+    @Test
+    void keepsKeyspaceSettingsOfAnyTag() {
+        TaggedFields settings = TaggedFields.EMPTY.withValue(1, 24).withValue(900, Long.MAX_VALUE);
+        List<Keyspace> keyspaces =
+                List.of(new Keyspace("", 3, List.of(), true, settings), new Keyspace("carts", 3, List.of()));
+
+        ClusterMap decoded = ClusterMapCodec.fromBytes(ClusterMapCodec.toBytes(MAP.withKeyspaces(keyspaces)));
+
+        assertThat(decoded.getKeyspaces()).isEqualTo(keyspaces);
+        assertThat(decoded.getKeyspaces())
+                .map(keyspace -> keyspace.settings().getValue(1))
+                .containsExactly(24L, 0L);
     }
 }

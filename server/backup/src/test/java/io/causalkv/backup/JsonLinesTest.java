@@ -46,6 +46,9 @@ class JsonLinesTest {
                 "{\"key\":\"k/2\\ud83d\",\"value\":\"x\"}",
                 "{\"key\":\"no partition\",\"value\":\"x\"}",
                 "{\"key\":\"k/2\",\"value\":\"trunc",
+                "{\"key\":\"k/2\",\"value\":\"x\",\"expires_at\":1900000000}",
+                "{\"key\":\"k/2\",\"value\":\"x\",\"expires_at\":\"2030-01-31T12:00:00\"}",
+                "{\"key\":\"k/2\",\"expires_at\":\"2030-01-31T12:00:00Z\"}",
                 "[1,2]",
                 "null",
                 "key,value"

@@ -49,6 +49,20 @@ class RespCommandsTest {
     }
 
     @Test
+    void expiresAString() throws Exception {
+        assertThat(client.runCommand("SESSION", "RUN", "", "4", "SETEX", "lasting", "1000", "v", "2", "TTL", "lasting"))
+                .containsPattern(":(1000|9[0-9][0-9])]]$");
+        long startNanos = System.nanoTime();
+        assertThat(client.runCommand("SET", "brief", "v", "PX", "500")).endsWith("OK");
+
+        TestClusters.waitUntil(() -> client.runCommand("PTTL", "brief").equals(":-2"));
+
+        assertThat(System.nanoTime() - startNanos).isGreaterThan(500_000_000);
+        assertThat(client.runPipeline(List.of("STRLEN brief", "EXISTS brief", "DEL brief")))
+                .containsOnly(":0");
+    }
+
+    @Test
     void servesStrings() throws IOException {
         assertThat(client.runPipeline(List.of(
                         "SET s1 one",

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 final class ExpiryPurgerTest {
@@ -82,6 +83,23 @@ final class ExpiryPurgerTest {
         assertThat(examinedRowCount).hasValue(60_000);
         assertThat(engine.readRow(Key.of("due", "key0"))).isNull();
         assertThat(engine.readRow(Key.of("stalled", "key0"))).isNotNull();
+    }
+
+    @Test
+    @Timeout(60)
+    void freesTheDiskSpaceWithoutFurtherWrites() throws IOException, InterruptedException {
+        writeRows("due", 20_000, START + 1);
+        engine.updateMetrics();
+        // The change index stays until the next flush.
+        long maxBytes = metrics.getValue(StorageMetric.STORE_DISK_BYTES) / 4;
+
+        purgeRows(START + MINUTE);
+
+        do {
+            Thread.sleep(10);
+            engine.updateMetrics();
+        } while (metrics.getValue(StorageMetric.STORE_DISK_BYTES) > maxBytes);
+        assertThat(engine.getSequence()).isEqualTo(2);
     }
 
     @Test
