@@ -1,5 +1,6 @@
 package io.causalkv.simulator.oracle;
 
+import java.util.stream.Stream;
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
@@ -28,7 +29,7 @@ public record LossChecker(SimulatedCluster cluster, WriteLedger ledger, Destroye
         ClusterMap previousMap = node.getProtocol().getMap();
         cluster.getEnvironment()
                 .events()
-                .runAfterEvent(() -> listLostWrites().stream()
+                .runAfterEvent(() -> listLostWrites(List.of()).stream()
                         .filter(write -> write.wasAcknowledged() && !isPurged(write))
                         .filter(write -> hasTwoDeadSites(update.map(), write.getKey())
                                 && !hasTwoDeadSites(previousMap, write.getKey()))
@@ -40,7 +41,7 @@ public record LossChecker(SimulatedCluster cluster, WriteLedger ledger, Destroye
      * disk is running, and has heard from the others.
      */
     public void probeLostWrites() {
-        for (WriteRecord write : listLostWrites()) {
+        for (WriteRecord write : listLostWrites(List.of())) {
             if (write.wasAcknowledged()) {
                 cluster.getEnvironment()
                         .counters()
@@ -56,8 +57,7 @@ public record LossChecker(SimulatedCluster cluster, WriteLedger ledger, Destroye
      * Exempts from the final check the writes that no disk holds in a shard that can lose writes, because the operator
      * accepts their loss. Returns whether there is one.
      */
-    public boolean excuseLostWrites() {
-        List<WriteRecord> writes = listLostWrites().stream()
+    public boolean excuseLostWrites(List<SimulatedNode> otherSources) { List<WriteRecord> writes = listLostWrites(otherSources).stream()
                 .filter(write -> destroyedCopies.canLoseWrites(
                         cluster.getShard(write.getKey()).id()))
                 .filter(write -> !isPurged(write) || hasExposedOlderRow(write))
@@ -119,8 +119,7 @@ public record LossChecker(SimulatedCluster cluster, WriteLedger ledger, Destroye
         }));
     }
 
-    private List<WriteRecord> listLostWrites() {
-        List<NodeCopies> disks = cluster.getNodes().stream()
+    private List<WriteRecord> listLostWrites(List<SimulatedNode> otherSources) { List<NodeCopies> disks = Stream.concat(cluster.getNodes().stream(), otherSources.stream())
                 .filter(SimulatedNode::isRunning)
                 .map(NodeCopies::readCopies)
                 .toList();

@@ -55,7 +55,7 @@ public final class FrontierAdversary {
 
     /** Creates the shards that a forged frontier has passed. This excuses no write. */
     private void startAcceptingLosses() {
-        new SimulatedOperator(cluster).startAcceptingLosses(_ -> {
+        new SimulatedOperator(cluster).startAcceptingLosses(List.of(), _ -> {
             environment.counters().incrementSum("oracle.acceptances_after_forged_frontier");
             return true;
         });

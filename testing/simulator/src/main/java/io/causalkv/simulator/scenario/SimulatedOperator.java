@@ -31,6 +31,7 @@ public final class SimulatedOperator {
     private final Environment environment;
     private final SeededRandom random;
     private final BitSet busyShardIds = new BitSet();
+private boolean hasRestartedNode;
 
     public SimulatedOperator(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -39,7 +40,7 @@ public final class SimulatedOperator {
     }
 
     /** From now on, merges each shard that a node reports as lost, if {@code shardFilter} accepts it. */
-    public void startAcceptingLosses(IntPredicate shardFilter) {
+public void startAcceptingLosses(List<SimulatedNode> otherSources, IntPredicate shardFilter) {
         environment
                 .events()
                 .scheduleRepeating(
@@ -52,7 +53,7 @@ public final class SimulatedOperator {
                                 .distinct()
                                 .filter(shardId -> !busyShardIds.get(shardId) && shardFilter.test(shardId))
                                 .toList()
-                                .forEach(this::startUnreliableMerge));
+                                .forEach(shardId -> startUnreliableMerge(shardId, otherSources)));
     }
 
     /**
@@ -78,13 +79,12 @@ public final class SimulatedOperator {
         return result;
     }
 
-    private void startUnreliableMerge(int shardId) {
+    private void startUnreliableMerge(int shardId, List<SimulatedNode> otherSources) {
         busyShardIds.set(shardId);
         Class<?> interrupted = random.drawChance(0.4) ? random.drawElement(INTERRUPTED_OPERATIONS) : Void.class;
         var _ = startMerge(
                         shardId,
-                        List.of(),
-                        (_, operation) -> !interrupted.isInstance(operation) || random.nextBoolean())
+                        otherSources, (node, operation) -> !interrupted.isInstance(operation) || injectFault(node))
                 .whenComplete((_, failure) -> {
                     environment
                             .counters()
@@ -94,7 +94,20 @@ public final class SimulatedOperator {
                 });
     }
 
-    private void runStep(ShardMerge merge, CompletableFuture<ShardMerge> result) {
+    /** Returns whether a request still reaches {@code node}, which may crash around that time. */
+private boolean injectFault(SimulatedNode node) {
+if (!hasRestartedNode && random.drawChance(0.3)) {
+ hasRestartedNode = true;
+ environment.events().scheduleAfter(random.nextLong(3 * MAX_DELAY_MICROS), () -> {
+  environment.counters().incrementSum("operator.restarts_during_merges");
+  node.killNode();
+  node.startNode();
+ });
+}
+return random.nextBoolean();
+}
+
+private void runStep(ShardMerge merge, CompletableFuture<ShardMerge> result) {
         var _ = merge.runStep()
                 .whenComplete((step, failure) -> environment
                         .events()
