@@ -134,7 +134,8 @@ class LostShardRestoreTest {
                 }
                 writer.writeManifest(Manifest.createManifest(
                         cluster.getMap().getClusterId(),
-                        laterItem.version().timestamp(),
+                        // A backup that has the deleted item precedes its delete.
+                        keptItem.version().timestamp(),
                         List.of(part.finishPart()),
                         Map.of(),
                         List.of()));

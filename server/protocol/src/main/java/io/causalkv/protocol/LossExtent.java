@@ -4,26 +4,12 @@ import io.causalkv.core.map.LocatorRanges;
 import io.netty.buffer.ByteBuf;
 
 /**
- * What a shard may have lost, and a restore must therefore write.
+ * What a shard may have lost.
  *
  * @param endPosition any key may have lost writes above {@code purgeHorizon} and up to this position; 0 if none has
  * @param lostRanges the keys that are damaged on every replica, which may have lost writes of any age
  */
 public record LossExtent(int shardId, long endPosition, LocatorRanges lostRanges, long purgeHorizon) {
-    /** Combines the reports of two replicas. */
-    public LossExtent uniteWith(LossExtent other) {
-        return new LossExtent(
-                shardId,
-                Math.max(endPosition, other.endPosition),
-                lostRanges.uniteWith(other.lostRanges),
-                Math.max(purgeHorizon, other.purgeHorizon));
-    }
-
-    /** Returns whether {@code later} reports no further loss. */
-    public boolean includesLoss(LossExtent later) {
-        return later.endPosition <= endPosition
-                && later.lostRanges.subtractRanges(lostRanges).isEmpty();
-    }
 
     public static void writeExtent(ByteBuf output, LossExtent extent) {
         LocatorRanges.writeRanges(output.writeInt(extent.shardId).writeLong(extent.endPosition), extent.lostRanges);

@@ -155,6 +155,27 @@ class BackupDirectoryTest {
         assertThat(readBackup()).extracting(Item::key).containsExactly(ITEM.key());
     }
 
+    @Test
+    void keepsTombstonesAndHorizonsAndReadsAManifestWithoutThem() throws IOException {
+        var tombstone = new Item(ITEM.key().withSortKey(new byte[] {1}), ITEM.version(), null);
+        writeBackup(List.of(ITEM, tombstone), 1 << 20);
+        var directory = new BackupDirectory(path);
+        Manifest manifest = directory.readManifest();
+
+        assertThat(manifest.itemCount()).isOne();
+        assertThat(manifest.purgeHorizons()).containsExactly(50L);
+        assertThat(BackupBlocks.verifyBlocks(directory, manifest, _ -> {}).readBlock(0))
+                .contains(tombstone);
+
+        Files.writeString(
+                path.resolve("manifest.json"),
+                readManifestWithoutChecksum()
+                        .replace("\"format_version\" : 2", "\"format_version\" : 1")
+                        .replaceFirst(",\\s*\"purge_horizons\" : \\[ 50 ]", ""));
+        assertThat(directory.readManifest().purgeHorizons()).isEmpty();
+        assertThat(readBackup()).extracting(Item::key).containsExactly(ITEM.key());
+    }
+
     private void writeBackup(List<Item> items, int bufferBytes) throws IOException {
         try (BackupWriter writer = new BackupDirectory(path).createWriter()) {
             writeItems(writer, items, bufferBytes);

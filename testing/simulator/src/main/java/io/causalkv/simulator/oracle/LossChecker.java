@@ -1,6 +1,5 @@
 package io.causalkv.simulator.oracle;
 
-import java.util.stream.Stream;
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
@@ -13,6 +12,7 @@ import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Checks that the key of an acknowledged write which no disk holds is refused, even to a new session, and that no value returns after its tombstone is purged. That the other
@@ -57,7 +57,8 @@ public record LossChecker(SimulatedCluster cluster, WriteLedger ledger, Destroye
      * Exempts from the final check the writes that no disk holds in a shard that can lose writes, because the operator
      * accepts their loss. Returns whether there is one.
      */
-    public boolean excuseLostWrites(List<SimulatedNode> otherSources) { List<WriteRecord> writes = listLostWrites(otherSources).stream()
+    public boolean excuseLostWrites(List<SimulatedNode> otherSources) {
+        List<WriteRecord> writes = listLostWrites(otherSources).stream()
                 .filter(write -> destroyedCopies.canLoseWrites(
                         cluster.getShard(write.getKey()).id()))
                 .filter(write -> !isPurged(write) || hasExposedOlderRow(write))
@@ -119,7 +120,8 @@ public record LossChecker(SimulatedCluster cluster, WriteLedger ledger, Destroye
         }));
     }
 
-    private List<WriteRecord> listLostWrites(List<SimulatedNode> otherSources) { List<NodeCopies> disks = Stream.concat(cluster.getNodes().stream(), otherSources.stream())
+    private List<WriteRecord> listLostWrites(List<SimulatedNode> otherSources) {
+        List<NodeCopies> disks = Stream.concat(cluster.getNodes().stream(), otherSources.stream())
                 .filter(SimulatedNode::isRunning)
                 .map(NodeCopies::readCopies)
                 .toList();

@@ -125,21 +125,23 @@ public final class DiskLosses {
     }
 
     /** Starts some of the removed nodes with their volumes, and returns them. */
-public List<SimulatedNode> startRemovedNodes() {
- List<SimulatedNode> nodes = cluster.getMap().getProperties().deadNodeIds().stream()
-  .filter(nodeId -> cluster.getMap().getShards().stream().map(shard -> shard.findMember(nodeId)).noneMatch(member -> member != null && member.isParticipant()))
-  .filter(_ -> random.nextBoolean())
-  .mapToObj(cluster::getNode)
-  .toList();
- for (SimulatedNode node : nodes) {
-  environment.counters().incrementSum("operator.removed_sources");
-  node.remountVolume();
-  node.startNode();
- }
- return nodes;
-}
+    public List<SimulatedNode> startRemovedNodes() {
+        List<SimulatedNode> nodes = cluster.getMap().getProperties().deadNodeIds().stream()
+                .filter(nodeId -> cluster.getMap().getShards().stream()
+                        .map(shard -> shard.findMember(nodeId))
+                        .noneMatch(member -> member != null && member.isParticipant()))
+                .filter(_ -> random.nextBoolean())
+                .mapToObj(cluster::getNode)
+                .toList();
+        for (SimulatedNode node : nodes) {
+            environment.counters().incrementSum("operator.removed_sources");
+            node.remountVolume();
+            node.startNode();
+        }
+        return nodes;
+    }
 
-/** From now on, accepts every loss that a node reports in a shard that can need an operator. */
+    /** From now on, accepts every loss that a node reports in a shard that can need an operator. */
     public void startAcceptingLosses(List<SimulatedNode> otherSources) {
         new SimulatedOperator(cluster).startAcceptingLosses(otherSources, shardId -> {
             if (!destroyedCopies.canNeedOperator(shardId)) {

@@ -31,7 +31,7 @@ public final class SimulatedOperator {
     private final Environment environment;
     private final SeededRandom random;
     private final BitSet busyShardIds = new BitSet();
-private boolean hasRestartedNode;
+    private boolean hasRestartedNode;
 
     public SimulatedOperator(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -40,7 +40,7 @@ private boolean hasRestartedNode;
     }
 
     /** From now on, merges each shard that a node reports as lost, if {@code shardFilter} accepts it. */
-public void startAcceptingLosses(List<SimulatedNode> otherSources, IntPredicate shardFilter) {
+    public void startAcceptingLosses(List<SimulatedNode> otherSources, IntPredicate shardFilter) {
         environment
                 .events()
                 .scheduleRepeating(
@@ -84,7 +84,8 @@ public void startAcceptingLosses(List<SimulatedNode> otherSources, IntPredicate 
         Class<?> interrupted = random.drawChance(0.4) ? random.drawElement(INTERRUPTED_OPERATIONS) : Void.class;
         var _ = startMerge(
                         shardId,
-                        otherSources, (node, operation) -> !interrupted.isInstance(operation) || injectFault(node))
+                        otherSources,
+                        (node, operation) -> !interrupted.isInstance(operation) || injectFault(node))
                 .whenComplete((_, failure) -> {
                     environment
                             .counters()
@@ -95,19 +96,19 @@ public void startAcceptingLosses(List<SimulatedNode> otherSources, IntPredicate 
     }
 
     /** Returns whether a request still reaches {@code node}, which may crash around that time. */
-private boolean injectFault(SimulatedNode node) {
-if (!hasRestartedNode && random.drawChance(0.3)) {
- hasRestartedNode = true;
- environment.events().scheduleAfter(random.nextLong(3 * MAX_DELAY_MICROS), () -> {
-  environment.counters().incrementSum("operator.restarts_during_merges");
-  node.killNode();
-  node.startNode();
- });
-}
-return random.nextBoolean();
-}
+    private boolean injectFault(SimulatedNode node) {
+        if (!hasRestartedNode && random.drawChance(0.3)) {
+            hasRestartedNode = true;
+            environment.events().scheduleAfter(random.nextLong(3 * MAX_DELAY_MICROS), () -> {
+                environment.counters().incrementSum("operator.restarts_during_merges");
+                node.killNode();
+                node.startNode();
+            });
+        }
+        return random.nextBoolean();
+    }
 
-private void runStep(ShardMerge merge, CompletableFuture<ShardMerge> result) {
+    private void runStep(ShardMerge merge, CompletableFuture<ShardMerge> result) {
         var _ = merge.runStep()
                 .whenComplete((step, failure) -> environment
                         .events()
