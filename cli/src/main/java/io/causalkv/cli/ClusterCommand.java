@@ -12,5 +12,6 @@ import picocli.CommandLine.Command;
             ClusterHealCommand.class,
             ClusterStopCommand.class,
             ClusterConfigureCommand.class,
+            ClusterCreateCommand.class,
         })
 final class ClusterCommand {}

@@ -8,6 +8,7 @@ import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.MapExchange;
 import io.causalkv.protocol.node.PeerMonitor;
+import io.causalkv.protocol.recovery.CreationExchange;
 import io.causalkv.protocol.recovery.DiskVerifier;
 import io.causalkv.protocol.recovery.GapCloser;
 import io.causalkv.protocol.recovery.LossMonitor;
@@ -38,6 +39,7 @@ final class RecoveryCoordinator {
     private final ChangedPartitions changes;
     private final TransferSource transferSource;
     private final LossMonitor losses;
+    private final CreationExchange creations;
     private final ShardCreator creator;
     private final StreamCollector collector;
     private final AntiEntropy antiEntropy;
@@ -62,7 +64,8 @@ final class RecoveryCoordinator {
         changes = new ChangedPartitions(node, peers);
         transferSource = new TransferSource(node, peers, catchUp, changes);
         losses = new LossMonitor(node, peers);
-        creator = new ShardCreator(node, peers);
+        creations = new CreationExchange(node);
+        creator = new ShardCreator(node, peers, creations);
         collector = new StreamCollector(node, peers, losses, repair);
         antiEntropy = new AntiEntropy(node);
         merges = new MergeService(new SourceDescriber(node, peers, verifier, losses, repair, catchUp));
@@ -75,6 +78,14 @@ final class RecoveryCoordinator {
 
     LossMonitor getLosses() {
         return losses;
+    }
+
+    CreationExchange getCreations() {
+        return creations;
+    }
+
+    ShardCreator getCreator() {
+        return creator;
     }
 
     RangeRepair getRepair() {

@@ -10,6 +10,7 @@ import io.causalkv.protocol.outage.ContextCompactor;
 import io.causalkv.protocol.read.GetService;
 import io.causalkv.protocol.read.ReadAdmission;
 import io.causalkv.protocol.read.ScanService;
+import io.causalkv.protocol.recovery.CreationExchange;
 import io.causalkv.protocol.recovery.DiskVerifier;
 import io.causalkv.protocol.replication.Streams;
 import io.causalkv.protocol.request.AcceptedLossMarker;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestDispatcher {
     private final LocalNode node;
     private final MapExchange maps;
+    private final CreationExchange creations;
     private final FrontierTracker frontier;
     private final ContextCompactor compactor;
     private final ContextStamper stamper;
@@ -50,6 +52,7 @@ final class RequestDispatcher {
             PurgeHolds holds) {
         this.node = node;
         this.maps = maps;
+        creations = recovery.getCreations();
         this.frontier = frontier;
         this.compactor = compactor;
         DiskVerifier verifier = recovery.getVerifier();
@@ -64,7 +67,7 @@ final class RequestDispatcher {
     }
 
     void handleRequest(Request request, Consumer<Reply> onReply) {
-        Reply refusal = ContextValidator.validateRequest(node, request);
+        Reply refusal = ContextValidator.validateRequest(node, creations.getCreation(), request);
         if (refusal != null) {
             onReply.accept(refusal);
             return;

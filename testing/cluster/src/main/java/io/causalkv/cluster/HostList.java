@@ -2,6 +2,7 @@ package io.causalkv.cluster;
 
 import io.causalkv.core.map.Site;
 import io.causalkv.storage.io.TextFile;
+import io.causalkv.topology.HostNames;
 import io.causalkv.topology.NodeAddress;
 import io.causalkv.topology.Topology;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,6 +27,7 @@ public final class HostList {
     private final int basePort;
     private final Map<Site, List<NodeAddress>> addressesBySite = new HashMap<>();
     private final Map<String, NavigableSet<Integer>> firstPortsByHost = new HashMap<>();
+    private final Map<String, NavigableSet<String>> siteNamesByHost = new TreeMap<>();
 
     private HostList(Topology topology, int basePort) {
         this.topology = topology;
@@ -59,6 +62,15 @@ public final class HostList {
         return hosts;
     }
 
+    /** Describes each host that has nodes of several sites, other than a loopback address. */
+    public List<String> listWarnings() {
+        return siteNamesByHost.entrySet().stream()
+                .filter(entry -> entry.getValue().size() > 1 && !HostNames.isLoopback(entry.getKey()))
+                .map(entry -> "host %s has nodes of the sites %s, so it can hold both copies of an acknowledged write"
+                        .formatted(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+
     Topology getTopology() {
         return topology;
     }
@@ -73,7 +85,8 @@ public final class HostList {
             throw new IllegalArgumentException("expected SITE HOST[:PORT], found '%s'".formatted(line));
         }
         Site site = topology.getSite(matcher.group("site"));
-        String host = matcher.group(matcher.group("host") != null ? "host" : "ipv6");
+        String host = HostNames.normalizeNodeHost(matcher.group(matcher.group("host") != null ? "host" : "ipv6"));
+        siteNamesByHost.computeIfAbsent(host, _ -> new TreeSet<>()).add(site.name());
         NavigableSet<Integer> firstPorts = firstPortsByHost.computeIfAbsent(host, _ -> new TreeSet<>());
         int nextPort = firstPorts.isEmpty() ? basePort : firstPorts.last() + NodePorts.PORTS_PER_NODE;
         int port = matcher.group("port") == null ? nextPort : Integer.parseInt(matcher.group("port"));

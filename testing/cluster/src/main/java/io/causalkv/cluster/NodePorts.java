@@ -1,6 +1,7 @@
 package io.causalkv.cluster;
 
 import io.causalkv.server.emulation.FreePorts;
+import io.causalkv.topology.HostNames;
 import io.causalkv.topology.NodeAddress;
 import java.io.IOException;
 import java.util.Locale;
@@ -48,7 +49,7 @@ public final class NodePorts {
     /** Returns the address of a node whose native port is {@code port}. */
     public static NodeAddress createAddress(String host, int port) {
         checkRangeIsValid(port, 1);
-        return createAddress(host, port, 0);
+        return createAddress(HostNames.normalizeNodeHost(host), port, 0);
     }
 
     /** Returns the address of the node at {@code nodeOffset} in the range that starts at {@code basePort}. */

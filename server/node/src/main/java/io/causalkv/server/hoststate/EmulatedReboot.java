@@ -12,12 +12,15 @@ public final class EmulatedReboot {
 
     /** Removes all evidence that the machine of the stopped node has kept running. */
     public static void rebootMachine(NodeConfig config, ClusterMap map) throws IOException {
-        Path counterFile = Path.of(new FirstStartMarker(config, map).getFile() + "-batches");
+        Path counterFile = HostRecordFile.getCounterPath(new FirstStartMarker(config, map).getFile());
+        if (Files.exists(counterFile)) {
+            WriteStamp.invalidateStamps(counterFile);
+        }
         try (var volatileFile = new VolatileCounterFile(VolatileCounterFile.SHARED_MEMORY_DIRECTORY, counterFile)) {
             Path path = volatileFile.getPath();
             if (path != null) {
                 Files.deleteIfExists(path);
-                Files.deleteIfExists(Path.of(path + "-time"));
+                Files.deleteIfExists(HostRecordFile.getTimePath(path));
             }
         }
     }

@@ -9,6 +9,8 @@ import java.util.List;
  * If records are damaged, the host replays a {@link LogRecord.RecordsLost} in their place.
  */
 public interface DurableLog {
+    long UNKNOWN_DIGEST = 0;
+
     /**
      * Appends {@code records} and runs {@code onDurable} once they are fsynced. At most one batch is in flight. The
      * records are immutable, so another thread may encode them. While the disk is full or stalled the callback is
@@ -18,6 +20,12 @@ public interface DurableLog {
 
     /** Returns a number that each durable batch raises, and that no restart lowers. No batch may be in flight. */
     long getSequence();
+
+    /**
+     * Returns a digest of all that the log held when its sequence was {@code sequence}. It is {@link #UNKNOWN_DIGEST} after
+     * damage, and may be for a sequence before the last checkpoint or the last batch of this process. No batch may be in flight.
+     */
+    long findDigest(long sequence);
 
     /** Returns whether the records since the last checkpoint are large or old enough to warrant a new one. */
     boolean needsCheckpoint();

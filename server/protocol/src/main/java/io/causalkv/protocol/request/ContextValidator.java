@@ -5,6 +5,7 @@ import io.causalkv.core.Limits;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.message.ClusterCreation;
 import io.causalkv.protocol.node.LocalNode;
 import org.jspecify.annotations.Nullable;
 
@@ -18,18 +19,24 @@ public final class ContextValidator {
     private ContextValidator() {}
 
     /** Returns the refusal of {@code request}, or null if its context is valid or it has none. */
-    public static @Nullable Reply validateRequest(LocalNode node, Request request) {
-        Refusal refusal =
-                request instanceof Request.WithContext checked ? validateContext(node, checked.context()) : null;
+    public static @Nullable Reply validateRequest(LocalNode node, ClusterCreation creation, Request request) {
+        Refusal refusal = request instanceof Request.WithContext checked
+                ? validateContext(node, creation, checked.context())
+                : null;
         return refusal == null ? null : refusal.toReply(request);
     }
 
-    private static @Nullable Refusal validateContext(LocalNode node, Context context) {
+    private static @Nullable Refusal validateContext(LocalNode node, ClusterCreation creation, Context context) {
         if (context.getCapCount() > Limits.MAX_CONTEXT_CAPS || context.getDotCount() > Limits.MAX_CONTEXT_DOTS) {
             return Refusal.of(
                     ErrorCode.TOKEN_INVALID,
                     "the token has " + context.getCapCount() + " caps and " + context.getDotCount()
                             + " dots; the limits are " + Limits.MAX_CONTEXT_CAPS + " and " + Limits.MAX_CONTEXT_DOTS);
+        }
+        if (creation.isPrecededBy(context)) {
+            return Refusal.of(
+                    ErrorCode.FOREIGN_CLUSTER,
+                    "the token is from before this cluster was created, so its writes are not in it");
         }
         long aheadMicros =
                 Math.max(context.getMaxPosition(), context.getProvenance().getMaxPosition())

@@ -1,6 +1,7 @@
 package io.causalkv.protocol.state;
 
 import io.causalkv.core.map.LocatorRanges;
+import io.causalkv.protocol.message.ClusterCreation;
 import io.causalkv.protocol.message.DiskHistory;
 import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.MissingRows;
@@ -28,6 +29,9 @@ final class SnapshotBuilder {
             records.add(new DiskHistory(diskHistory.diskId(), originMicros, diskHistory.joins()));
         }
         records.add(diskHistory);
+        if (!state.getCreation().equals(ClusterCreation.UNKNOWN)) {
+            records.add(state.getCreation());
+        }
         if (state.mayLackRetainedRows()) {
             records.add(new LogRecord.StoreDamaged(LocatorRanges.EMPTY, 0));
         }

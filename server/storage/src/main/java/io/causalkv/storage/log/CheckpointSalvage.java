@@ -116,11 +116,11 @@ final class CheckpointSalvage {
                 }
                 try (var reader = new FrameReader(file, salt, window, blockReader)) {
                     if (reader.findFrame(offset) != null) {
-                        return new CheckpointFile.Header(salt, start, 0);
+                        return new CheckpointFile.Header(salt, start, 0, DigestChain.INITIAL_DIGEST);
                     }
                 }
             }
         }
-        return new CheckpointFile.Header(new SecureRandom().nextLong(), start, 0);
+        return new CheckpointFile.Header(new SecureRandom().nextLong(), start, 0, DigestChain.INITIAL_DIGEST);
     }
 }

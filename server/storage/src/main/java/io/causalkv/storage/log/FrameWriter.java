@@ -54,6 +54,11 @@ final class FrameWriter {
         return Frame.computeSize(output.writerIndex() - Frame.HEADER_BYTES);
     }
 
+    /** Returns the checksum of the frame that {@link #finishFrame} has completed. */
+    int getChecksum() {
+        return buffer.getInt(Frame.CHECKSUM_OFFSET);
+    }
+
     /** Writes the current frame at {@code offset}, and returns the offset that follows it. May be repeated. */
     long writeFrame(FileChannel channel, long offset, long salt, long frameNumber) throws IOException {
         return writeFully(channel, finishFrame(salt, frameNumber), offset);

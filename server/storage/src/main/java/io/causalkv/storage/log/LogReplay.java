@@ -20,11 +20,13 @@ final class LogReplay {
 
     private final Segments segments;
     private final ByteBuffer window;
+    private final DigestChain digests;
     private final Consumer<LogRecord> consumer;
     private long byteCount;
     private @Nullable LogPosition firstLoss;
 
-    LogReplay(Segments segments, ByteBuffer window, Consumer<LogRecord> consumer) {
+    LogReplay(Segments segments, ByteBuffer window, DigestChain digests, Consumer<LogRecord> consumer) {
+        this.digests = digests;
         this.segments = segments;
         this.window = window;
         this.consumer = consumer;
@@ -86,6 +88,9 @@ final class LogReplay {
                         return position;
                     }
                     frame.replayRecords(consumer);
+                    if (firstLoss == null) {
+                        digests.addFrame(frame.checksum());
+                    }
                     byteCount += frame.endOffset() - position.offset();
                     position = position.advancePosition(frame.endOffset(), segments.getSize(segmentIndex));
                 }

@@ -51,7 +51,7 @@ final class SimulatedLog implements DurableLog {
         loop.scheduleAfter(timing.drawDurationMicros(), () -> {
             batchInFlight = null;
             persistRecords(batch);
-            disk.sequence().incrementAndGet();
+            addDigest();
             onDurable.run();
         });
     }
@@ -61,7 +61,12 @@ final class SimulatedLog implements DurableLog {
         if (batchInFlight != null) {
             throw new IllegalStateException("getSequence was called with a batch in flight");
         }
-        return disk.sequence().get();
+        return disk.digests().size();
+    }
+
+    @Override
+    public long findDigest(long sequence) {
+        return sequence > 0 && sequence <= getSequence() ? disk.digests().get((int) sequence - 1) : UNKNOWN_DIGEST;
     }
 
     @Override
@@ -86,7 +91,9 @@ final class SimulatedLog implements DurableLog {
         if (batchInFlight != null) {
             int recordCount = environment.random().nextInt(batchInFlight.size() + 1);
             persistRecords(batchInFlight.subList(0, recordCount));
-            disk.sequence().addAndGet(recordCount == batchInFlight.size() ? 1 : 0);
+            if (recordCount == batchInFlight.size()) {
+                addDigest();
+            }
             environment.counters().incrementSum("disk.crashes_with_batch_in_flight");
         }
         if (commitInFlight != null && environment.random().nextBoolean()) {
@@ -108,6 +115,11 @@ final class SimulatedLog implements DurableLog {
             checkpointOpen = false;
             onDurable.run();
         });
+    }
+
+    /** A node uses one copy of its disk at a time, so the time identifies a batch and its predecessors. */
+    private void addDigest() {
+        disk.digests().add(environment.getNowMicros() + 1);
     }
 
     private void persistRecords(List<LogRecord> records) {

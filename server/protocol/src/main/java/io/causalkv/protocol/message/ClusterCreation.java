@@ -1,0 +1,57 @@
+package io.causalkv.protocol.message;
+
+import io.causalkv.core.context.Context;
+import io.causalkv.core.context.Provenance;
+import io.causalkv.core.context.Stamp;
+import io.causalkv.core.wire.Fields;
+import io.netty.buffer.ByteBuf;
+
+/**
+ * The earliest creation of a shard that a node knows of. A cluster that is created again from the same map keeps its id, so only
+ * this tells its tokens from those of its predecessor.
+ *
+ * @param founderId the node that created the shard. No stream of it was open before
+ * @param timeOriginMicros that node's time origin then
+ */
+public record ClusterCreation(int founderId, long timeOriginMicros) implements LogRecord {
+    /** That of a node that knows of none, as in a cluster that an earlier release has created. */
+    public static final ClusterCreation UNKNOWN = new ClusterCreation(0, 0);
+
+    /** Positions and time origins up to this are markers, not times. */
+    private static final long MAX_MARKER = Stamp.OLDEST.timeOriginMicros() + 1;
+    /** Nodes that start together choose time origins within this interval. */
+    private static final long MAX_ORIGIN_SPREAD_MICROS = 3_000_000;
+
+    public boolean isEarlierThan(ClusterCreation other) {
+        return !equals(UNKNOWN) && (other.equals(UNKNOWN) || timeOriginMicros < other.timeOriginMicros);
+    }
+
+    /** Returns whether {@code context}, or one that was merged into it, covers writes from before this creation. */
+    public boolean isPrecededBy(Context context) {
+        Provenance provenance = context.getProvenance();
+        if (provenance.operands().isEmpty() && !isPrecededBy(provenance.stamp(), context.getMaxPosition())) {
+            return false;
+        }
+        // A node that waits for the creation issues contexts too, but with no dot and no limit for the founder.
+        return context.listOperands().stream()
+                .anyMatch(operand -> isPrecededBy(operand.stamp(), operand.maxPosition())
+                        && (context.getDotCount() > 0 || operand.limits().getLimit(founderId) > MAX_MARKER));
+    }
+
+    /** The stamp decides if wall clocks that were behind have put this creation below the positions of the predecessor. */
+    private boolean isPrecededBy(Stamp stamp, long maxPosition) {
+        long originMicros = stamp.timeOriginMicros();
+        return originMicros < timeOriginMicros
+                && ((MAX_MARKER < maxPosition && maxPosition < timeOriginMicros)
+                        || (MAX_MARKER < originMicros && originMicros < timeOriginMicros - MAX_ORIGIN_SPREAD_MICROS));
+    }
+
+    static void writeCreation(ByteBuf output, ClusterCreation creation) {
+        Fields.writeVarLong(output, creation.founderId);
+        output.writeLong(creation.timeOriginMicros);
+    }
+
+    static ClusterCreation readCreation(ByteBuf input) {
+        return new ClusterCreation(Fields.readNodeId(input), input.readLong());
+    }
+}
