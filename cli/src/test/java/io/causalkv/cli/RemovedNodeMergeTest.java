@@ -18,6 +18,7 @@ import io.causalkv.server.admin.AdminClient;
 import io.causalkv.topology.TopologyReader;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
@@ -96,9 +97,11 @@ class RemovedNodeMergeTest {
 
     private static void waitForEntryCount(NodeInfo node, int expectedCount) throws IOException {
         try (var admin = AdminClient.connect("127.0.0.1", node.port(), TIMEOUT)) {
-            await().atMost(TIMEOUT)
-                    .until(() ->
-                            admin.fetchEntries(List.of(KEPT_KEY, DELETED_KEY)).size() == expectedCount);
+            await().atMost(TIMEOUT).until(() -> {
+                var keys = new HashSet<Key>();
+                admin.dumpEntries(entry -> keys.add(entry.key()));
+                return keys.size() == expectedCount;
+            });
         }
     }
 }
