@@ -38,7 +38,7 @@ public final class CausalKvCommand {
             SecurityCommand.class,
             GetCommand.class,
             PutCommand.class,
-            DeleteCommand.class,
+            DeleteCommand.class, BatchCommand.class,
             ScanCommand.class,
             ImportCommand.class,
             ImportsCommand.class,

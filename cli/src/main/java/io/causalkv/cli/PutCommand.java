@@ -48,11 +48,11 @@ final class PutCommand extends SessionCommand {
     Function<Session, Runnable> prepareRequest() throws IOException {
         Key key = KeyText.parseKey(keyText);
         byte[] value = readValue();
-        Expiration expiration = parseExpiration();
+        Expiration expiration = parseExpiration(timeToLiveSeconds);
         return session -> createWritePrinter(key, session.putValue(key, value, expiration));
     }
 
-    private Expiration parseExpiration() {
+    static Expiration parseExpiration(@Nullable Long timeToLiveSeconds) {
         if (timeToLiveSeconds == null) {
             return Expiration.NEVER;
         }

@@ -52,4 +52,7 @@ sealed interface Command {
 
     /** SESSION RUN, which has a session of its own. */
     record Run() implements Command {}
+
+/** EXEC, which runs a {@link Transaction}. */
+record Exec() implements Command {}
 }

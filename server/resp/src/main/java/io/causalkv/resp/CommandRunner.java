@@ -54,7 +54,22 @@ final class CommandRunner {
         Call call = input.removeCall();
         try {
             prepareConnection(call);
-            switch (call.command()) {
+Transaction transaction = client.findTransaction();
+if (transaction != null && !Transaction.isControlCall(call)) { slot.reserveMemory(estimateMemory(call)); slot.completeSlot(transaction.queueCall(call)); } else { startCall(call, slot); }
+} catch (RuntimeException e) {
+busy = false;
+if (!Transaction.isControlCall(call)) { abortTransaction(); }
+slot.completeSlot(RespErrors.createError(e, false));
+}
+if (client.isQuitting()) { input.discardInput(); }
+}
+
+private void abortTransaction() { Transaction transaction = client.findTransaction(); if (transaction != null) { transaction.abortTransaction(); } }
+
+private void startCall(Call call, ReplyQueue.Slot slot) {
+switch (call.command()) {
+case Command.Exec _ -> { Transaction transaction = client.endTransaction("EXEC"); slot.reserveMemory(transaction.getMemoryBytes());
+runInSession(true, Access.WRITE, slot, transaction::runCommands, UnaryOperator.identity(), UnaryOperator.identity()); }
                 case Command.Refused refused -> slot.completeSlot(refused.error());
                 case Command.Local local -> {
                     RespValue reply = local.handler().apply(client, call.arguments());
@@ -66,29 +81,23 @@ final class CommandRunner {
                 case Command.Import _ -> startImport(call, slot);
                 case Command.Run _ -> {
                     var run = SessionRun.parseCall(client, call.arguments());
-                    admitCall(call, run.hasWrite(), slot);
-                    slot.reserveMemory(run.countCopiedKeyBytes());
+                    slot.reserveMemory(estimateMemory(call) + run.countCopiedKeyBytes());
                     run.startCommands(slot);
                 }
                 case Command.InSession command -> {
-                    admitCall(call, command instanceof Command.Write, slot);
+                    slot.reserveMemory(estimateMemory(call));
                     startInSession(call, command, slot);
                 }
             }
-        } catch (RuntimeException e) {
-            busy = false;
-            slot.completeSlot(RespErrors.createError(e, false));
         }
-        if (client.isQuitting()) {
-            input.discardInput();
-        }
-    }
 
-    /** Applies the effects that a command has even if it fails, and checks the authentication. */
+/** Applies the effects that a command has even if it fails, and checks the authentication. */
     private void prepareConnection(Call call) {
         switch (call.name()) {
             case "SESSION|IMPORT" -> client.getSession().recordFailedImport(); // Undone by its success.
-            case "MULTI" -> client.setInTransaction(true);
+            case "MULTI" -> {
+// The writes that a pipeline has behind a refused MULTI must not run one by one.
+if (call.command() instanceof Command.Refused && client.isAuthenticated() && client.findTransaction() == null) { client.beginTransaction(); abortTransaction(); } }
             case "POST", "HOST:" -> {
                 // A web page can make a browser send HTTP to this port, with commands in the body.
                 client.beginQuitting();
@@ -104,12 +113,6 @@ final class CommandRunner {
         }
     }
 
-    private void admitCall(Call call, boolean writes, ReplyQueue.Slot slot) {
-        if (writes && client.isInTransaction()) {
-            throw Fields.createMalformed("not run, because it follows MULTI, which is not supported; send DISCARD");
-        }
-        slot.reserveMemory(estimateMemory(call));
-    }
 
     private void startImport(Call call, ReplyQueue.Slot slot) {
         slot.reserveMemory(estimateMemory(call));

@@ -94,17 +94,9 @@ final class ConnectionCommands {
         return RespValue.Status.OK;
     }
 
-    /** Runs EXEC or DISCARD. */
-    static RespValue endTransaction(ClientState client, List<byte[]> arguments) {
-        String name = Arguments.toName(arguments.getFirst());
-        if (!client.isInTransaction()) {
-            throw Fields.createMalformed(name + " without MULTI");
-        }
-        client.setInTransaction(false);
-        return name.equals("DISCARD")
-                ? RespValue.Status.OK
-                : RespValue.ofError("ERR EXEC is not supported: there are no transactions, and nothing was written");
-    }
+static RespValue runMulti(ClientState client, List<byte[]> arguments) { client.beginTransaction(); return RespValue.Status.OK; }
+
+static RespValue runDiscard(ClientState client, List<byte[]> arguments) { client.endTransaction("DISCARD"); return RespValue.Status.OK; }
 
     /** A cluster without security has only the default user, so that no client takes it for a secured one. */
     private static boolean authenticateUser(ClientState client, String user, byte[] password) {

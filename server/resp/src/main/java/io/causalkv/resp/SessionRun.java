@@ -1,5 +1,6 @@
 package io.causalkv.resp;
 
+import org.jspecify.annotations.Nullable;
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.core.wire.Fields;
 import io.causalkv.server.security.Principal;
@@ -24,7 +25,8 @@ final class SessionRun {
     private final SessionState session = new SessionState();
     private final List<Call> calls;
     private final List<RespValue> replies = new ArrayList<>();
-    private int startedCount;
+    private @Nullable Transaction transaction;
+private int startedCount;
     private boolean advancing;
 
     private SessionRun(ClientState client, byte[] token, List<Call> calls) {
@@ -34,7 +36,7 @@ final class SessionRun {
         principal = client.getPrincipal();
     }
 
-    /** Throws, before anything runs, if a count is invalid. */
+    /** Throws, before anything runs, if a count is invalid or a transaction has no end. */
     static SessionRun parseCall(ClientState client, List<byte[]> arguments) {
         var calls = new ArrayList<Call>();
         int countIndex = TOKEN_INDEX + 1;
@@ -50,12 +52,11 @@ final class SessionRun {
             calls.add(CommandTable.createCall(arguments.subList(countIndex + 1, endIndex)));
             countIndex = endIndex;
         }
-        return new SessionRun(client, arguments.get(TOKEN_INDEX), calls);
+        List<String> names = calls.stream().map(Call::name).toList();
+if (names.lastIndexOf("MULTI") > Math.max(names.lastIndexOf("EXEC"), names.lastIndexOf("DISCARD"))) { throw Fields.createMalformed("MULTI inside SESSION RUN needs an EXEC or DISCARD in the same SESSION RUN"); }
+return new SessionRun(client, arguments.get(TOKEN_INDEX), calls);
     }
 
-    boolean hasWrite() {
-        return calls.stream().anyMatch(call -> call.command() instanceof Command.Write);
-    }
 
     /** Returns the maximum of its commands, which run one at a time. */
     long countCopiedKeyBytes() {
@@ -111,6 +112,15 @@ final class SessionRun {
     }
 
     private void startCall(Call call, Execution execution) {
+if (transaction != null && !Transaction.isControlCall(call)) { execution.finishWith(transaction.queueCall(call)); return; }
+switch (call.command() instanceof Command.Refused ? "" : call.name()) {
+case "MULTI" -> { transaction = Transaction.beginTransaction(transaction); execution.finishWith(RespValue.Status.OK); }
+case "EXEC", "DISCARD" -> { Transaction ended = Transaction.requireOpen(transaction, call.name()); transaction = null;
+if (call.command() instanceof Command.Exec) { execution.reserveMemory(ended.getMemoryBytes()); ended.runCommands(execution); } else { execution.finishWith(RespValue.Status.OK); } }
+default -> startCommand(call, execution);
+} }
+
+private void startCommand(Call call, Execution execution) {
         switch (call.command()) {
             case Command.Refused refused -> execution.finishWith(refused.error());
             case Command.InSession command

@@ -1,5 +1,6 @@
 package io.causalkv.resp;
 
+import io.causalkv.core.Limits;
 import io.causalkv.client.model.Mutation;
 import io.causalkv.core.Key;
 import io.causalkv.core.map.FeatureLevels;
@@ -10,7 +11,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** The commands that write. The writes of one command are independent of each other, and are sent in parallel. */
+/** The commands that write. The fields of one hash are written atomically, and different keys independently. */
 final class WriteCommands {
     private WriteCommands() {}
 
@@ -60,20 +61,25 @@ final class WriteCommands {
     }
 
     static void runHmset(Execution execution, List<byte[]> arguments) {
-        applyMutations(execution, listFieldPuts(arguments), RespValue.Status.OK);
+        writeFields(execution, listFieldPuts(arguments), RespValue.Status.OK);
     }
 
     static void runHset(Execution execution, List<byte[]> arguments) {
         List<Mutation> puts = listFieldPuts(arguments);
-        applyMutations(execution, puts, new RespValue.Numeric(puts.size()));
+        writeFields(execution, puts, new RespValue.Numeric(puts.size()));
     }
 
     static void runHdel(Execution execution, List<byte[]> arguments) {
         List<Mutation> deletes = listDeletes(ReadCommands.listFieldKeys(arguments).stream());
-        applyMutations(execution, deletes, new RespValue.Numeric(deletes.size()));
+        writeFields(execution, deletes, new RespValue.Numeric(deletes.size()));
     }
 
-    private static List<Mutation> listFieldPuts(List<byte[]> arguments) {
+    /** Writes the fields independently if no batch can hold them, or if the cluster is below feature level 5. */
+private static void writeFields(Execution execution, List<Mutation> mutations, RespValue successReply) {
+if (FeatureLevels.hasLevel5(Objects.requireNonNull(execution.getEngine().getMap())) && Limits.fitsBatch(mutations.size(), Mutation.countBytes(mutations))) {
+MutationWriter.applyAtomically(execution, mutations, () -> execution.finishWith(successReply)); } else { applyMutations(execution, mutations, successReply); } }
+
+private static List<Mutation> listFieldPuts(List<byte[]> arguments) {
         return listPuts(arguments, 2, field -> RedisKeys.toFieldKey(arguments.get(1), field));
     }
 

@@ -74,7 +74,9 @@ final class RawClient implements AutoCloseable {
         return sender;
     }
 
-    void shutdownOutput() throws IOException {
+    boolean hasInput() throws IOException { return socket.getInputStream().available() > 0; }
+
+void shutdownOutput() throws IOException {
         socket.shutdownOutput();
     }
 

@@ -252,7 +252,7 @@ class RespCommandsTest {
         "SET k v NX,read-modify-write",
         "EXPIRE k 5,changing or keeping an expiry",
         "SET k v KEEPTTL,changing or keeping an expiry",
-        "MULTI,no transactions",
+        "WATCH k,cannot depend on a read",
         "KEYS *,HSCAN",
         "NOSUCH,unknown command",
         "GET,wrong number",
@@ -266,13 +266,6 @@ class RespCommandsTest {
         assertThat(client.runCommand("GET", "k")).isEqualTo("nil");
     }
 
-    @Test
-    void runsNothingOfAPipelinedTransaction() throws IOException {
-        List<String> replies = client.runPipeline(List.of("MULTI", "SET atomic 1", "EXEC", "GET atomic"));
-
-        assertThat(replies.subList(0, 3)).allMatch(reply -> reply.startsWith("-ERR"));
-        assertThat(replies.getLast()).isEqualTo("nil");
-    }
 
     @Test
     void acceptsTheLargestValueAndSkipsALargerOne() throws IOException {
