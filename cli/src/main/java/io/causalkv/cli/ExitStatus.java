@@ -17,7 +17,7 @@ public final class ExitStatus {
         return switch (code) {
             case KEY_TOO_LARGE,
                     VALUE_TOO_LARGE,
-                    FRAME_TOO_LARGE,
+                    FRAME_TOO_LARGE, BATCH_TOO_LARGE,
                     INVALID_REQUEST,
                     UNKNOWN_HOME,
                     UNKNOWN_KEYSPACE,
