@@ -1,30 +1,41 @@
 package io.causalkv.cli;
 
-import io.causalkv.client.model.Expiration;
-import io.causalkv.client.model.Mutation;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Parameters;
-import java.nio.charset.StandardCharsets;
-import io.causalkv.client.model.KeyText;
-import io.causalkv.core.Key;
-import java.util.function.Function;
-import picocli.CommandLine.Option;
 import io.causalkv.client.Session;
-import picocli.CommandLine.Command;
-import java.util.List;
+import io.causalkv.client.model.Expiration;
+import io.causalkv.client.model.KeyText;
+import io.causalkv.client.model.Mutation;
+import io.causalkv.core.Key;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 @Command(name = "batch", description = "Put and delete items of one partition atomically.")
 final class BatchCommand extends SessionCommand {
-    @Parameters(index = "0", paramLabel = "PARTITION", description = "KEYSPACE[@HOME]/PARTITION; %%XX stands for a byte.")
+    @Parameters(
+            index = "0",
+            paramLabel = "PARTITION",
+            description = "KEYSPACE[@HOME]/PARTITION; %%XX stands for a byte.")
     private String partitionText = "";
 
-    @Option(names = "--put", paramLabel = "SORT=VALUE", description = "Write the UTF-8 text VALUE under the sort key SORT, in which %%XX stands for a byte. Repeatable.")
+    @Option(
+            names = "--put",
+            paramLabel = "SORT=VALUE",
+            description =
+                    "Write the UTF-8 text VALUE under the sort key SORT, in which %%XX stands for a byte. Repeatable.")
     private List<String> puts = new ArrayList<>();
 
     @Option(names = "--delete", paramLabel = "SORT", description = "Delete the item with this sort key. Repeatable.")
     private List<String> deletes = new ArrayList<>();
 
-    @Option(names = "--ttl", paramLabel = "SECONDS", description = "Let the values expire after this time. Default: never.")
+    @Option(
+            names = "--ttl",
+            paramLabel = "SECONDS",
+            description = "Let the values expire after this time. Default: never.")
     private @Nullable Long timeToLiveSeconds;
 
     @Override
@@ -36,7 +47,8 @@ final class BatchCommand extends SessionCommand {
     Function<Session, Runnable> prepareRequest() {
         Key partition = KeyText.parseKey(partitionText);
         if (partition.getSortKey().length > 0) {
-            throw new IllegalArgumentException("PARTITION " + partitionText + " has a sort key; give it with --put or --delete");
+            throw new IllegalArgumentException(
+                    "PARTITION " + partitionText + " has a sort key; give it with --put or --delete");
         }
         Expiration expiration = PutCommand.parseExpiration(timeToLiveSeconds);
         var mutations = new ArrayList<Mutation>();
@@ -45,7 +57,8 @@ final class BatchCommand extends SessionCommand {
             if (fields.length < 2) {
                 throw new IllegalArgumentException("--put " + put + " is not of the form SORT=VALUE");
             }
-            mutations.add(new Mutation(parseItemKey(partition, fields[0]), fields[1].getBytes(StandardCharsets.UTF_8), expiration));
+            mutations.add(new Mutation(
+                    parseItemKey(partition, fields[0]), fields[1].getBytes(StandardCharsets.UTF_8), expiration));
         }
         deletes.forEach(sortKey -> mutations.add(new Mutation(parseItemKey(partition, sortKey), null)));
         if (mutations.isEmpty()) {

@@ -17,13 +17,15 @@ public final class ExitStatus {
         return switch (code) {
             case KEY_TOO_LARGE,
                     VALUE_TOO_LARGE,
-                    FRAME_TOO_LARGE, BATCH_TOO_LARGE,
+                    FRAME_TOO_LARGE,
+                    BATCH_TOO_LARGE,
                     INVALID_REQUEST,
                     UNKNOWN_HOME,
                     UNKNOWN_KEYSPACE,
                     TOKEN_INVALID,
                     FOREIGN_CLUSTER,
                     TOKEN_FROM_FUTURE,
+                    FEATURE_NOT_ENABLED,
                     UNSUPPORTED_VERSION -> BAD_INPUT;
             default -> FAILURE;
         };

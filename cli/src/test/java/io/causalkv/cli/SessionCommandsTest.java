@@ -137,19 +137,24 @@ class SessionCommandsTest {
         assertThat(directory.resolve("target")).isNotEmptyFile();
     }
 
-    @Test void writesABatchWithOneVersion() {
-runJson(0, "put", "orders/batch/old", "1");
-JsonNode version = runJson(0, "batch", "orders/batch", "--put", "a%3Db=c=d", "--delete", "old", "--ttl=600").get("version");
+    @Test
+    void writesABatchWithOneVersion() {
+        runJson(0, "put", "orders/batch/old", "1");
+        JsonNode version = runJson(0, "batch", "orders/batch", "--put", "a%3Db=c=d", "--delete", "old", "--ttl=600")
+                .get("version");
 
-JsonNode item = runJson(0, "get", "orders/batch/a=b");
-assertThat(item.get("value").asString()).isEqualTo("c=d");
-assertThat(item.hasNonNull("expires_at")).isTrue();
-assertThat(item.get("version")).isEqualTo(version);
-assertThat(runJson(0, "get", "orders/batch/old").get("version")).isEqualTo(version);
-assertThat(runJson(2, "batch", "orders/batch", "--put", "a=1", "--delete", "a").toString()).contains("two writes");
-}
+        JsonNode item = runJson(0, "get", "orders/batch/a=b");
+        assertThat(item.get("value").asString()).isEqualTo("c=d");
+        assertThat(item.hasNonNull("expires_at")).isTrue();
+        assertThat(item.get("version")).isEqualTo(version);
+        assertThat(runJson(0, "get", "orders/batch/old").get("version")).isEqualTo(version);
+        assertThat(runJson(2, "batch", "orders/batch", "--put", "a=1", "--delete", "a")
+                        .toString())
+                .contains("two writes");
+    }
 
-@Test void refusesATokenFileLinkCycle() throws IOException {
+    @Test
+    void refusesATokenFileLinkCycle() throws IOException {
         Files.createSymbolicLink(getTokenFile(), getTokenFile());
 
         assertThat(runJson(2, "get", "orders/absent").toString()).contains("symbolic links");

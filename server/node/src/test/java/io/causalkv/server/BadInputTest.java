@@ -70,9 +70,9 @@ class BadInputTest {
     @Test
     void rejectsOtherWireVersion() throws IOException {
         byte[] hello = encodeRequest(new Request.Hello(0, 1, 0, "", "", ""));
-expectRejection(hello, ErrorCode.UNSUPPORTED_VERSION);
-// The encoder only offers a higher version. The required one follows the length, the type and the id.
-expectRejection(ByteBuffer.wrap(hello).putShort(13, (short) 999).array(), ErrorCode.UNSUPPORTED_VERSION);
+        expectRejection(hello, ErrorCode.UNSUPPORTED_VERSION);
+        // The encoder only offers a higher version. The required one follows the length, the type and the id.
+        expectRejection(ByteBuffer.wrap(hello).putShort(13, (short) 999).array(), ErrorCode.UNSUPPORTED_VERSION);
     }
 
     @Test

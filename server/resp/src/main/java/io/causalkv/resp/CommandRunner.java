@@ -54,50 +54,79 @@ final class CommandRunner {
         Call call = input.removeCall();
         try {
             prepareConnection(call);
-Transaction transaction = client.findTransaction();
-if (transaction != null && !Transaction.isControlCall(call)) { slot.reserveMemory(estimateMemory(call)); slot.completeSlot(transaction.queueCall(call)); } else { startCall(call, slot); }
-} catch (RuntimeException e) {
-busy = false;
-if (!Transaction.isControlCall(call)) { abortTransaction(); }
-slot.completeSlot(RespErrors.createError(e, false));
-}
-if (client.isQuitting()) { input.discardInput(); }
-}
+            Transaction transaction = client.findTransaction();
+            if (transaction != null && !Transaction.isControlCall(call)) {
+                slot.reserveMemory(estimateMemory(call));
+                slot.completeSlot(transaction.queueCall(call));
+            } else {
+                startCall(call, slot);
+            }
+        } catch (RuntimeException e) {
+            busy = false;
+            if (!Transaction.isControlCall(call)) {
+                abortTransaction();
+            }
+            slot.completeSlot(RespErrors.createError(e, false));
+        }
+        if (client.isQuitting()) {
+            input.discardInput();
+        }
+    }
 
-private void abortTransaction() { Transaction transaction = client.findTransaction(); if (transaction != null) { transaction.abortTransaction(); } }
+    private void abortTransaction() {
+        Transaction transaction = client.findTransaction();
+        if (transaction != null) {
+            transaction.abortTransaction();
+        }
+    }
 
-private void startCall(Call call, ReplyQueue.Slot slot) {
-switch (call.command()) {
-case Command.Exec _ -> { Transaction transaction = client.endTransaction("EXEC"); slot.reserveMemory(transaction.getMemoryBytes());
-runInSession(true, Access.WRITE, slot, transaction::runCommands, UnaryOperator.identity(), UnaryOperator.identity()); }
-                case Command.Refused refused -> slot.completeSlot(refused.error());
-                case Command.Local local -> {
-                    RespValue reply = local.handler().apply(client, call.arguments());
-                    slot.setProtocolVersion(client.getProtocolVersion());
-                    // Only a command without an effect has a larger reply, which may therefore be refused.
-                    slot.reserveMemory(Math.max(0, reply.getByteCount() - MAX_UNCHARGED_REPLY_BYTES));
-                    slot.completeSlot(reply);
-                }
-                case Command.Import _ -> startImport(call, slot);
-                case Command.Run _ -> {
-                    var run = SessionRun.parseCall(client, call.arguments());
-                    slot.reserveMemory(estimateMemory(call) + run.countCopiedKeyBytes());
-                    run.startCommands(slot);
-                }
-                case Command.InSession command -> {
-                    slot.reserveMemory(estimateMemory(call));
-                    startInSession(call, command, slot);
-                }
+    private void startCall(Call call, ReplyQueue.Slot slot) {
+        switch (call.command()) {
+            case Command.Exec _ -> {
+                Transaction transaction = client.endTransaction("EXEC");
+                slot.reserveMemory(transaction.getMemoryBytes());
+                runInSession(
+                        true,
+                        Access.WRITE,
+                        slot,
+                        transaction::runCommands,
+                        UnaryOperator.identity(),
+                        UnaryOperator.identity());
+            }
+            case Command.Refused refused -> slot.completeSlot(refused.error());
+            case Command.Local local -> {
+                RespValue reply = local.handler().apply(client, call.arguments());
+                slot.setProtocolVersion(client.getProtocolVersion());
+                // Only a command without an effect has a larger reply, which may therefore be refused.
+                slot.reserveMemory(Math.max(0, reply.getByteCount() - MAX_UNCHARGED_REPLY_BYTES));
+                slot.completeSlot(reply);
+            }
+            case Command.Import _ -> startImport(call, slot);
+            case Command.Run _ -> {
+                var run = SessionRun.parseCall(client, call.arguments());
+                slot.reserveMemory(estimateMemory(call) + run.countCopiedKeyBytes());
+                run.startCommands(slot);
+            }
+            case Command.InSession command -> {
+                slot.reserveMemory(estimateMemory(call));
+                startInSession(call, command, slot);
             }
         }
+    }
 
-/** Applies the effects that a command has even if it fails, and checks the authentication. */
+    /** Applies the effects that a command has even if it fails, and checks the authentication. */
     private void prepareConnection(Call call) {
         switch (call.name()) {
             case "SESSION|IMPORT" -> client.getSession().recordFailedImport(); // Undone by its success.
             case "MULTI" -> {
-// The writes that a pipeline has behind a refused MULTI must not run one by one.
-if (call.command() instanceof Command.Refused && client.isAuthenticated() && client.findTransaction() == null) { client.beginTransaction(); abortTransaction(); } }
+                // The writes that a pipeline has behind a refused MULTI must not run one by one.
+                if (call.command() instanceof Command.Refused
+                        && client.isAuthenticated()
+                        && client.findTransaction() == null) {
+                    client.beginTransaction();
+                    abortTransaction();
+                }
+            }
             case "POST", "HOST:" -> {
                 // A web page can make a browser send HTTP to this port, with commands in the body.
                 client.beginQuitting();
@@ -112,7 +141,6 @@ if (call.command() instanceof Command.Refused && client.isAuthenticated() && cli
             client.getPrincipal().checkNotRevoked();
         }
     }
-
 
     private void startImport(Call call, ReplyQueue.Slot slot) {
         slot.reserveMemory(estimateMemory(call));

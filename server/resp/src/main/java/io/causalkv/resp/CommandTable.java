@@ -84,7 +84,9 @@ final class CommandTable {
         addLocal("SELECT", 2, ConnectionCommands::runSelect);
         addLocal("RESET", 1, ConnectionCommands::runReset);
         addLocal("QUIT", -1, ConnectionCommands::runQuit);
-        addLocal("MULTI", 1, ConnectionCommands::runMulti); addLocal("DISCARD", 1, ConnectionCommands::runDiscard); addCommand("EXEC", 1, Keys.NONE, new Command.Exec());
+        addLocal("MULTI", 1, ConnectionCommands::runMulti);
+        addLocal("DISCARD", 1, ConnectionCommands::runDiscard);
+        addCommand("EXEC", 1, Keys.NONE, new Command.Exec());
         addLocal("UNWATCH", 1, (_, _) -> RespValue.Status.OK);
         addLocal("CLIENT|ID", 2, (client, _) -> new RespValue.Numeric(client.getId()));
         addLocal("CLIENT|GETNAME", 2, (client, _) -> new RespValue.Bulk(client.getName()));
@@ -105,8 +107,7 @@ final class CommandTable {
                 "an atomic read-modify-write needs agreement between sites, and two sites could each apply theirs",
                 "INCR INCRBY INCRBYFLOAT DECR DECRBY APPEND SETNX MSETNX GETSET GETDEL SETRANGE SETBIT RENAME RENAMENX COPY HSETNX HINCRBY HINCRBYFLOAT HGETDEL");
         addRefusals("a transaction cannot depend on a read; MULTI takes only plain writes to one key", "WATCH");
-addRefusals(
-                "there are no scripts; MULTI makes writes to one key atomic", "EVAL EVALSHA SCRIPT FUNCTION FCALL");
+        addRefusals("there are no scripts; MULTI makes writes to one key atomic", "EVAL EVALSHA SCRIPT FUNCTION FCALL");
         addRefusals(ExpiryCommands.NEEDS_TRANSACTION, "EXPIRE PEXPIRE EXPIREAT PEXPIREAT GETEX");
         addRefusals("only the Java client and the command line set the expiry of a field", "HEXPIRE HSETEX HGETEX");
         addRefusals(

@@ -94,9 +94,15 @@ final class ConnectionCommands {
         return RespValue.Status.OK;
     }
 
-static RespValue runMulti(ClientState client, List<byte[]> arguments) { client.beginTransaction(); return RespValue.Status.OK; }
+    static RespValue runMulti(ClientState client, List<byte[]> arguments) {
+        client.beginTransaction();
+        return RespValue.Status.OK;
+    }
 
-static RespValue runDiscard(ClientState client, List<byte[]> arguments) { client.endTransaction("DISCARD"); return RespValue.Status.OK; }
+    static RespValue runDiscard(ClientState client, List<byte[]> arguments) {
+        client.endTransaction("DISCARD");
+        return RespValue.Status.OK;
+    }
 
     /** A cluster without security has only the default user, so that no client takes it for a secured one. */
     private static boolean authenticateUser(ClientState client, String user, byte[] password) {

@@ -1,6 +1,5 @@
 package io.causalkv.resp;
 
-import org.jspecify.annotations.Nullable;
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.core.wire.Fields;
 import io.causalkv.server.security.Principal;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One {@code SESSION RUN token count argument... [count argument...]...}. The reply is the new token and an array of
@@ -26,7 +26,7 @@ final class SessionRun {
     private final List<Call> calls;
     private final List<RespValue> replies = new ArrayList<>();
     private @Nullable Transaction transaction;
-private int startedCount;
+    private int startedCount;
     private boolean advancing;
 
     private SessionRun(ClientState client, byte[] token, List<Call> calls) {
@@ -53,10 +53,11 @@ private int startedCount;
             countIndex = endIndex;
         }
         List<String> names = calls.stream().map(Call::name).toList();
-if (names.lastIndexOf("MULTI") > Math.max(names.lastIndexOf("EXEC"), names.lastIndexOf("DISCARD"))) { throw Fields.createMalformed("MULTI inside SESSION RUN needs an EXEC or DISCARD in the same SESSION RUN"); }
-return new SessionRun(client, arguments.get(TOKEN_INDEX), calls);
+        if (names.lastIndexOf("MULTI") > Math.max(names.lastIndexOf("EXEC"), names.lastIndexOf("DISCARD"))) {
+            throw Fields.createMalformed("MULTI inside SESSION RUN needs an EXEC or DISCARD in the same SESSION RUN");
+        }
+        return new SessionRun(client, arguments.get(TOKEN_INDEX), calls);
     }
-
 
     /** Returns the maximum of its commands, which run one at a time. */
     long countCopiedKeyBytes() {
@@ -112,15 +113,30 @@ return new SessionRun(client, arguments.get(TOKEN_INDEX), calls);
     }
 
     private void startCall(Call call, Execution execution) {
-if (transaction != null && !Transaction.isControlCall(call)) { execution.finishWith(transaction.queueCall(call)); return; }
-switch (call.command() instanceof Command.Refused ? "" : call.name()) {
-case "MULTI" -> { transaction = Transaction.beginTransaction(transaction); execution.finishWith(RespValue.Status.OK); }
-case "EXEC", "DISCARD" -> { Transaction ended = Transaction.requireOpen(transaction, call.name()); transaction = null;
-if (call.command() instanceof Command.Exec) { execution.reserveMemory(ended.getMemoryBytes()); ended.runCommands(execution); } else { execution.finishWith(RespValue.Status.OK); } }
-default -> startCommand(call, execution);
-} }
+        if (transaction != null && !Transaction.isControlCall(call)) {
+            execution.finishWith(transaction.queueCall(call));
+            return;
+        }
+        switch (call.command() instanceof Command.Refused ? "" : call.name()) {
+            case "MULTI" -> {
+                transaction = Transaction.beginTransaction(transaction);
+                execution.finishWith(RespValue.Status.OK);
+            }
+            case "EXEC", "DISCARD" -> {
+                Transaction ended = Transaction.requireOpen(transaction, call.name());
+                transaction = null;
+                if (call.command() instanceof Command.Exec) {
+                    execution.reserveMemory(ended.getMemoryBytes());
+                    ended.runCommands(execution);
+                } else {
+                    execution.finishWith(RespValue.Status.OK);
+                }
+            }
+            default -> startCommand(call, execution);
+        }
+    }
 
-private void startCommand(Call call, Execution execution) {
+    private void startCommand(Call call, Execution execution) {
         switch (call.command()) {
             case Command.Refused refused -> execution.finishWith(refused.error());
             case Command.InSession command

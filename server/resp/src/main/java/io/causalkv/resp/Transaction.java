@@ -1,25 +1,27 @@
 package io.causalkv.resp;
 
 import io.causalkv.client.model.Mutation;
-import org.jspecify.annotations.Nullable;
-import io.causalkv.core.Limits;
-import io.causalkv.core.Key;
-import java.util.Objects;
-import io.causalkv.core.wire.Fields;
-import java.util.Map;
-import java.util.Set;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
-import java.util.List;
+import io.causalkv.core.Key;
+import io.causalkv.core.Limits;
+import io.causalkv.core.wire.Fields;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The commands between MULTI and EXEC, which must be plain writes to one key. EXEC runs each of them against a buffer of
  * mutations, and writes that buffer as one atomic batch. Any error discards all of them.
  */
 final class Transaction {
-    private static final Set<String> QUEUED_NAMES = Set.of("SET", "SETEX", "PSETEX", "MSET", "HSET", "HMSET", "HDEL", "DEL", "UNLINK");
+    private static final Set<String> QUEUED_NAMES =
+            Set.of("SET", "SETEX", "PSETEX", "MSET", "HSET", "HMSET", "HDEL", "DEL", "UNLINK");
     private static final Set<String> CONTROL_NAMES = Set.of("MULTI", "EXEC", "DISCARD", "WATCH", "RESET", "QUIT");
     private static final RespValue QUEUED = new RespValue.Status("QUEUED");
 
@@ -61,8 +63,9 @@ final class Transaction {
             return refused.error();
         }
         if (!QUEUED_NAMES.contains(call.name())) {
-            throw Fields.createMalformed(call.name().replace('|', ' ') + " is not supported after MULTI, which takes only plain"
-                    + " writes to one key; use a pipeline without a transaction");
+            throw Fields.createMalformed(
+                    call.name().replace('|', ' ') + " is not supported after MULTI, which takes only plain"
+                            + " writes to one key; use a pipeline without a transaction");
         }
         checkKeys(call);
         if (!aborted) {
@@ -70,7 +73,9 @@ final class Transaction {
             memoryBytes += CommandRunner.estimateMemory(call);
         }
         if (memoryBytes > Limits.MAX_FRAME_BYTES) {
-            throw new InvalidInputException(ErrorCode.BATCH_TOO_LARGE, "the queued commands exceed " + Limits.MAX_FRAME_BYTES + " bytes of memory");
+            throw new InvalidInputException(
+                    ErrorCode.BATCH_TOO_LARGE,
+                    "the queued commands exceed " + Limits.MAX_FRAME_BYTES + " bytes of memory");
         }
         return QUEUED;
     }
@@ -89,7 +94,10 @@ final class Transaction {
         } else if (calls.isEmpty()) {
             execution.finishWith(RespValue.ofArray(List.of()));
         } else if (replies.size() == calls.size()) {
-            MutationWriter.applyAtomically(execution, List.copyOf(mutationsByKey.values()), () -> execution.finishWith(RespValue.ofArray(replies)));
+            MutationWriter.applyAtomically(
+                    execution,
+                    List.copyOf(mutationsByKey.values()),
+                    () -> execution.finishWith(RespValue.ofArray(replies)));
         } else {
             Call call = calls.get(replies.size());
             Execution part = execution.createPart(this, reply -> handleReply(execution, reply));
@@ -101,7 +109,8 @@ final class Transaction {
     void addMutations(List<Mutation> mutations) {
         mutations.forEach(mutation -> mutationsByKey.put(mutation.key(), mutation));
         if (mutationsByKey.size() > Limits.MAX_BATCH_ITEMS) {
-            throw new InvalidInputException(ErrorCode.BATCH_TOO_LARGE, "the transaction writes more than " + Limits.MAX_BATCH_ITEMS + " items");
+            throw new InvalidInputException(
+                    ErrorCode.BATCH_TOO_LARGE, "the transaction writes more than " + Limits.MAX_BATCH_ITEMS + " items");
         }
     }
 
@@ -112,7 +121,8 @@ final class Transaction {
 
     private void handleReply(Execution execution, RespValue reply) {
         if (reply instanceof RespValue.ErrorReply error) {
-            execution.finishWith(new RespValue.ErrorReply("EXECABORT Transaction discarded because of: " + error.text(), error.code()));
+            execution.finishWith(new RespValue.ErrorReply(
+                    "EXECABORT Transaction discarded because of: " + error.text(), error.code()));
         } else {
             replies.add(reply);
             execution.submitStep(() -> runCommands(execution));
@@ -120,14 +130,17 @@ final class Transaction {
     }
 
     private void checkKeys(Call call) {
-        byte[] expectedKey = (calls.isEmpty() ? call : calls.getFirst()).arguments().get(1);
-        CommandTable.Keys keys = Objects.requireNonNull(CommandTable.findEntry(call.name())).keys();
+        byte[] expectedKey =
+                (calls.isEmpty() ? call : calls.getFirst()).arguments().get(1);
+        CommandTable.Keys keys =
+                Objects.requireNonNull(CommandTable.findEntry(call.name())).keys();
         int lastIndex = keys.lastIndex < 0 ? call.arguments().size() - 1 : keys.lastIndex;
         for (int index = keys.firstIndex; index <= lastIndex; index += keys.step) {
             byte[] key = call.arguments().get(index);
             if (!Arrays.equals(key, expectedKey)) {
-                throw Fields.createMalformed("a transaction can write only one key, but has " + RespErrors.quoteArgument(expectedKey)
-                        + " and " + RespErrors.quoteArgument(key) + "; use the fields of one hash, or a pipeline without a transaction");
+                throw Fields.createMalformed("a transaction can write only one key, but has "
+                        + RespErrors.quoteArgument(expectedKey) + " and " + RespErrors.quoteArgument(key)
+                        + "; use the fields of one hash, or a pipeline without a transaction");
             }
         }
     }

@@ -1,8 +1,8 @@
 package io.causalkv.resp;
 
-import io.causalkv.core.Limits;
 import io.causalkv.client.model.Mutation;
 import io.causalkv.core.Key;
+import io.causalkv.core.Limits;
 import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.wire.Fields;
 import java.util.LinkedHashMap;
@@ -75,11 +75,16 @@ final class WriteCommands {
     }
 
     /** Writes the fields independently if no batch can hold them, or if the cluster is below feature level 5. */
-private static void writeFields(Execution execution, List<Mutation> mutations, RespValue successReply) {
-if (FeatureLevels.hasLevel5(Objects.requireNonNull(execution.getEngine().getMap())) && Limits.fitsBatch(mutations.size(), Mutation.countBytes(mutations))) {
-MutationWriter.applyAtomically(execution, mutations, () -> execution.finishWith(successReply)); } else { applyMutations(execution, mutations, successReply); } }
+    private static void writeFields(Execution execution, List<Mutation> mutations, RespValue successReply) {
+        if (FeatureLevels.hasLevel5(Objects.requireNonNull(execution.getEngine().getMap()))
+                && Limits.fitsBatch(mutations.size(), Mutation.countBytes(mutations))) {
+            MutationWriter.applyAtomically(execution, mutations, () -> execution.finishWith(successReply));
+        } else {
+            applyMutations(execution, mutations, successReply);
+        }
+    }
 
-private static List<Mutation> listFieldPuts(List<byte[]> arguments) {
+    private static List<Mutation> listFieldPuts(List<byte[]> arguments) {
         return listPuts(arguments, 2, field -> RedisKeys.toFieldKey(arguments.get(1), field));
     }
 

@@ -74,9 +74,11 @@ final class RawClient implements AutoCloseable {
         return sender;
     }
 
-    boolean hasInput() throws IOException { return socket.getInputStream().available() > 0; }
+    boolean hasInput() throws IOException {
+        return socket.getInputStream().available() > 0;
+    }
 
-void shutdownOutput() throws IOException {
+    void shutdownOutput() throws IOException {
         socket.shutdownOutput();
     }
 

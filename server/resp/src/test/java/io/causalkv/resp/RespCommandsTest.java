@@ -266,7 +266,6 @@ class RespCommandsTest {
         assertThat(client.runCommand("GET", "k")).isEqualTo("nil");
     }
 
-
     @Test
     void acceptsTheLargestValueAndSkipsALargerOne() throws IOException {
         String largest = "x".repeat(Limits.MAX_VALUE_BYTES);

@@ -3,11 +3,8 @@ package io.causalkv.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.Limits;
-import io.lettuce.core.RedisClient;
-import io.lettuce.core.RedisURI;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -123,13 +120,14 @@ class SessionCommandsTest {
     @ValueSource(strings = {"EXEC", "DISCARD", "RESET"})
     void writesNothingBehindARefusedMultiHoweverLateItArrives(String end) throws IOException {
         assertThat(client.runLine("MULTI extra")).startsWith("-ERR");
-assertThat(client.runLine("SET queued 1")).isEqualTo("+QUEUED");
-assertThat(client.runLine("SESSION RUN  3 SET queued 1")).startsWith("-ERR").contains("not supported");
+        assertThat(client.runLine("SET queued 1")).isEqualTo("+QUEUED");
+        assertThat(client.runLine("SESSION RUN  3 SET queued 1"))
+                .startsWith("-ERR")
+                .contains("not supported");
         client.runLine(end);
         assertThat(client.runLine("SET unqueued 1")).isEqualTo("+OK");
         assertAbsent("queued");
     }
-
 
     /** Also reads in a session of its own, which is shown the newest versions of all others. */
     private void assertAbsent(String key) throws IOException {

@@ -1,20 +1,22 @@
 package io.causalkv.resp;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import java.util.stream.Stream;
-import io.lettuce.core.RedisClient;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import java.util.Map;
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.Set;
+
 import io.causalkv.core.Limits;
+import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+
 /** Atomic hash writes and MULTI, against node processes. Two spaces in a command are an empty argument. */
 class TransactionTest {
     @RegisterExtension
@@ -22,15 +24,18 @@ class TransactionTest {
 
     @Test
     void showsNoPartOfAnHsetAtAnotherSite() throws Exception {
-        try (var writer = new RawClient(CLUSTER.getPort("a")); var reader = new RawClient(CLUSTER.getPort("d"))) {
+        try (var writer = new RawClient(CLUSTER.getPort("a"));
+                var reader = new RawClient(CLUSTER.getPort("d"))) {
             writer.runLine("SESSION RESET");
             for (int round = 0; round < 30; round++) {
                 writer.sendText(RawClient.encodeCommand(createHset("atomic-order", 100, round)));
                 Set<String> values;
                 do {
                     reader.runLine("SESSION RESET");
-                    String reply = reader.runLine(round % 2 == 0 ? "HMGET atomic-order f0 f50 f99" : "HVALS atomic-order");
-                    values = new HashSet<>(List.of(reply.substring(1, reply.length() - 1).split(", ", -1)));
+                    String reply =
+                            reader.runLine(round % 2 == 0 ? "HMGET atomic-order f0 f50 f99" : "HVALS atomic-order");
+                    values = new HashSet<>(
+                            List.of(reply.substring(1, reply.length() - 1).split(", ", -1)));
                     assertThat(values).hasSize(1);
                     assertThat(reply).startsWith("[");
                 } while (!values.contains(Integer.toString(round)) && !writer.hasInput());
@@ -54,11 +59,18 @@ class TransactionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"SET other 1,only one key", "MSET aborted 1 other 1,only one key", "DEL aborted other,only one key",
-        "GET aborted,only plain writes", "INCR aborted,read-modify-write", "SET aborted 1 EX 0,invalid expire time"})
+    @CsvSource({
+        "SET other 1,only one key",
+        "MSET aborted 1 other 1,only one key",
+        "DEL aborted other,only one key",
+        "GET aborted,only plain writes",
+        "INCR aborted,read-modify-write",
+        "SET aborted 1 EX 0,invalid expire time"
+    })
     void writesNothingOfATransactionWithAnError(String command, String expectedError) throws IOException {
         try (var client = new RawClient(CLUSTER.getPort("a"))) {
-            List<String> replies = client.runPipeline(List.of("MULTI", "HSET aborted a 1", command, "HSET aborted b 1", "EXEC", "EXISTS aborted"));
+            List<String> replies = client.runPipeline(
+                    List.of("MULTI", "HSET aborted a 1", command, "HSET aborted b 1", "EXEC", "EXISTS aborted"));
 
             assertThat(replies).anyMatch(reply -> reply.contains(expectedError)).endsWith(":0");
             assertThat(replies.get(4)).startsWith("-EXECABORT");
@@ -68,8 +80,10 @@ class TransactionTest {
     @Test
     void runsATransactionInsideSessionRunOnlyIfItEnds() throws IOException {
         try (var client = new RawClient(CLUSTER.getPort("a"))) {
-            assertThat(client.runLine("SESSION RUN  4 HSET nested x 1 1 MULTI 4 HSET nested y 1")).contains("needs an EXEC");
-            assertThat(client.runLine("SESSION RUN  1 MULTI 6 HSET nested a 1 b 2 3 HDEL nested a 1 EXEC 2 HGETALL nested"))
+            assertThat(client.runLine("SESSION RUN  4 HSET nested x 1 1 MULTI 4 HSET nested y 1"))
+                    .contains("needs an EXEC");
+            assertThat(client.runLine(
+                            "SESSION RUN  1 MULTI 6 HSET nested a 1 b 2 3 HDEL nested a 1 EXEC 2 HGETALL nested"))
                     .endsWith("[+OK, +QUEUED, +QUEUED, [:2, :1], [b, 2]]]");
         }
     }
@@ -89,6 +103,11 @@ class TransactionTest {
     }
 
     private static String[] createHset(String key, int fieldCount, int value) {
-        return Stream.concat(Stream.of("HSET", key), IntStream.range(0, fieldCount).boxed().flatMap(index -> Stream.of("f" + index, Integer.toString(value)))).toArray(String[]::new);
+        return Stream.concat(
+                        Stream.of("HSET", key),
+                        IntStream.range(0, fieldCount)
+                                .boxed()
+                                .flatMap(index -> Stream.of("f" + index, Integer.toString(value))))
+                .toArray(String[]::new);
     }
 }
