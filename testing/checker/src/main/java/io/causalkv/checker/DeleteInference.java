@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  * Finds a delete that a "not found" with no version has certainly observed. If the reader already knew a value of the
  * key, the explanation is a newer delete that had begun. The oldest of those is in the causal past of every explanation
  * if it is the only one, or if its session wrote the others after it. Choosing among concurrent deletes is NP-hard, so
- * then the read inherits nothing.
+ * then the read inherits nothing. A put with a time to live counts as a delete that begins when that time has passed.
  */
 final class DeleteInference {
     private final Rows rows;
@@ -83,7 +83,7 @@ final class DeleteInference {
             int next = NONE;
             for (int write = writes.getEnd(key) - 1; write >= start; write--) {
                 int row = writes.getRow(write);
-                if (rows.getType(row) == RowType.DELETE && rows.getOutcome(row) != Outcome.REJECTED) {
+                if (rows.getRemovalMicros(row) != Long.MAX_VALUE && rows.getOutcome(row) != Outcome.REJECTED) {
                     boolean continuesRun = next != NONE && rows.getSession(writes.getRow(next)) == rows.getSession(row);
                     lastDeletes[write - start] = continuesRun ? lastDeletes[next - start] : write;
                     next = write;
@@ -94,7 +94,7 @@ final class DeleteInference {
 
         int findObservedDelete(int knownValue, long endMicros) {
             int oldest = nextDeletes[knownValue - start];
-            if (oldest == NONE || rows.getStartMicros(writes.getRow(oldest)) > endMicros) {
+            if (oldest == NONE || rows.getRemovalMicros(writes.getRow(oldest)) > endMicros) {
                 return NONE;
             }
             int newest = writes.findFirstAfterDeletes(key, endMicros) - 1;

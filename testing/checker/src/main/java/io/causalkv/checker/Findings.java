@@ -50,7 +50,14 @@ final class Findings {
         String outcome = rows.getOutcome(row).name().toLowerCase(Locale.ROOT);
         String action = switch (rows.getType(row)) {
             case PRELOAD -> "preload %s, %s".formatted(key, version);
-            case PUT -> "put %s, %s: %s".formatted(key, version, outcome);
+            case PUT ->
+                "put %s, %s%s: %s"
+                        .formatted(
+                                key,
+                                version,
+                                rows.getTimeToLiveMicros(row) == 0 ? "" : ", ttl_us=" + rows.getTimeToLiveMicros(row),
+                                outcome);
+            case TIME_TO_LIVE -> "time to live";
             case DELETE -> "delete %s, %s: %s".formatted(key, version, outcome);
             case READ_VALUE -> "read %s: %s".formatted(key, version);
             case READ_TOMBSTONE -> "read %s: not found, %s".formatted(key, version);

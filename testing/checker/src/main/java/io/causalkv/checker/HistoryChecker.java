@@ -45,6 +45,7 @@ public final class HistoryChecker {
                 reportStaleRead(order, suspects, suspect, findings);
             }
         }
+        new ExpiryChecker(rows, writes, sources, order, findings).checkReads();
         if (size.replicaItemCount > 0) {
             new ReplicaChecker(rows, writes, sources, findings).checkReplicas();
         }

@@ -105,7 +105,7 @@ final class Sources {
 
     private int resolveSource(int row) {
         return switch (rows.getType(row)) {
-            case PRELOAD, PUT, DELETE, READ_ABSENT, READ_REFUSED -> NONE;
+            case PRELOAD, PUT, TIME_TO_LIVE, DELETE, READ_ABSENT, READ_REFUSED -> NONE;
             case READ_VALUE, READ_TOMBSTONE -> markEffective(resolveVersion(row));
             case REPLICA_VALUE, REPLICA_TOMBSTONE -> resolveVersion(row);
             case EXPORT, IMPORT -> resolveToken(row);
@@ -140,7 +140,14 @@ final class Sources {
             findings.addViolation(ViolationType.REJECTED_WRITE_READ, row, "a rejected write appeared", () -> chain);
             return NONE;
         }
-        if (rows.getType(writeRow).hasValue() != rows.getType(row).hasValue()
+        if (!rows.getType(row).hasValue() && rows.getTimeToLiveMicros(writeRow) > 0) {
+            if (rows.getType(row).isRead()
+                    && rows.getEndMicros(row) + clockErrorMicros < rows.getRemovalMicros(writeRow)) {
+                int[] chain = {writeRow, row};
+                findings.addViolation(
+                        ViolationType.EARLY_EXPIRY, row, "a value expired within its time to live", () -> chain);
+            }
+        } else if (rows.getType(writeRow).hasValue() != rows.getType(row).hasValue()
                 || rows.getValueHash(writeRow) != rows.getValueHash(row)) {
             int[] chain = {writeRow, row};
             findings.addViolation(

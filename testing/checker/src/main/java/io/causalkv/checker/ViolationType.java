@@ -16,6 +16,10 @@ public enum ViolationType {
     VERSION_ORDER,
     /** A read returned a version, or "not found", although a newer write of its key is in its causal past. */
     STALE_READ,
+    /** A read found a version expired before its time to live had passed. */
+    EARLY_EXPIRY,
+    /** A read returned a value although a read in its causal past had found it expired. */
+    EXPIRED_VALUE_READ,
     /** No replica ends with a version as new as one that was acknowledged or read. */
     LOST_WRITE,
     /** The replicas of a key end with different contents. */

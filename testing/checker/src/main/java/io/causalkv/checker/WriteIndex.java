@@ -21,7 +21,7 @@ final class WriteIndex {
     private final long[] timestamps;
     private final long[] versionIds;
 
-    /** For each write, the earliest start of a possibly effective delete of its key that is at least as new. */
+    /** For each write, the earliest start of a possibly effective delete of its key that is at least as new. An expiry counts as one. */
     private final long[] earliestDeleteStarts;
 
     private final int[] newestPreloads;
@@ -145,9 +145,8 @@ final class WriteIndex {
         for (int write = getEnd(key) - 1; write >= getStart(key); write--) {
             int row = writeRows[write];
             if (!isRejected(write)) {
-                if (rows.getType(row) == RowType.DELETE) {
-                    earliestDeleteStart = Math.min(earliestDeleteStart, rows.getStartMicros(row));
-                } else if (rows.getType(row) == RowType.PRELOAD && newestPreloads[key] == NONE) {
+                earliestDeleteStart = Math.min(earliestDeleteStart, rows.getRemovalMicros(row));
+                if (rows.getType(row) == RowType.PRELOAD && newestPreloads[key] == NONE) {
                     newestPreloads[key] = write;
                 }
                 if (write + 1 < getEnd(key) && compareVersion(write + 1, timestamps[write], versionIds[write]) == 0) {

@@ -92,6 +92,9 @@ public final class JsonLinesReader {
         if (type.equals("header") == hasHeader) {
             throw new IllegalArgumentException("the first line, and no other, must have the type 'header'");
         }
+        if ((type.equals("put") || type.equals("batch")) && line.hasField("ttl_us")) {
+            recorder.recordTimeToLive(line.takeLong("ttl_us"));
+        }
         switch (type) {
             case "header" -> readHeader(line);
             case "preload" ->

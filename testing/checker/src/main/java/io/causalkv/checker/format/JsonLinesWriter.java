@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.stream.IntStream;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
@@ -46,6 +47,9 @@ public final class JsonLinesWriter {
             return;
         }
         switch (rows.getType(row)) {
+            case TIME_TO_LIVE -> {
+                return; // It is a field of the next line.
+            }
             case PRELOAD -> {
                 beginLine("preload");
                 writeItem(row);
@@ -57,6 +61,11 @@ public final class JsonLinesWriter {
                     beginOperation(getWriteType(row), row);
                     writeItem(row);
                 }
+                IntStream.rangeClosed(rows.findOperationStart(row), row)
+                        .mapToLong(rows::getTimeToLiveMicros)
+                        .filter(micros -> micros > 0)
+                        .findFirst()
+                        .ifPresent(micros -> json.writeNumberProperty("ttl_us", micros));
                 json.writeStringProperty("outcome", rows.getOutcome(row).name().toLowerCase(Locale.ROOT));
             }
             case READ_VALUE, READ_TOMBSTONE, READ_ABSENT, READ_REFUSED -> writeReads(rows.findOperationStart(row), row);

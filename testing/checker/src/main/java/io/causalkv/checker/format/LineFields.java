@@ -16,6 +16,10 @@ final class LineFields {
         object = objectNode;
     }
 
+    boolean hasField(String field) {
+        return object.has(field);
+    }
+
     /** Takes a string or an integer, as text. */
     String takeName(String field) {
         JsonNode value = takeRequired(field);

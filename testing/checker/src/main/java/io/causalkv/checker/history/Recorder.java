@@ -63,6 +63,13 @@ public final class Recorder {
         return this;
     }
 
+    /** Declares that the puts of the current operation may expire from {@code timeToLiveMicros} after its start. Call it before them. */
+    public Recorder recordTimeToLive(long timeToLiveMicros) {
+        checkRange("time to live", timeToLiveMicros, 1, Long.MAX_VALUE / 2);
+        appendRow(RowType.TIME_TO_LIVE.ordinal(), 0, 0, timeToLiveMicros, 0, 0);
+        return this;
+    }
+
     /** Declares that the writes of the current operation are one atomic batch. */
     public Recorder beginBatch() {
         inBatch = true;

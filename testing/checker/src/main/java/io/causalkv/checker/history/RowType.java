@@ -13,7 +13,9 @@ public enum RowType {
     EXPORT,
     IMPORT,
     REPLICA_VALUE,
-    REPLICA_TOMBSTONE;
+    REPLICA_TOMBSTONE,
+    /** The time to live, in the timestamp field, of the puts of the next operation. */
+    TIME_TO_LIVE;
 
     public boolean isWrite() {
         return this == PUT || this == DELETE;
@@ -37,7 +39,7 @@ public enum RowType {
     }
 
     public boolean hasSession() {
-        return this != PRELOAD && !isReplicaItem();
+        return this != PRELOAD && this != TIME_TO_LIVE && !isReplicaItem();
     }
 
     /** Returns whether the row writes or returns a value, and so has a value hash. */

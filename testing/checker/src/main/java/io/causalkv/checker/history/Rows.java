@@ -147,6 +147,20 @@ public final class Rows {
         return getInt(row, RowLayout.VALUE_HASH);
     }
 
+    /** Returns the time to live of a put, or 0 if it has none. */
+    public long getTimeToLiveMicros(int row) {
+        int previousRow = getType(row) == RowType.PUT ? findOperationStart(row) - 1 : -1;
+        return previousRow >= 0 && getType(previousRow) == RowType.TIME_TO_LIVE ? getTimestamp(previousRow) : 0;
+    }
+
+    /** Returns the earliest time at which a write can make its key absent, or {@code Long.MAX_VALUE} for a permanent value. */
+    public long getRemovalMicros(int row) {
+        long timeToLiveMicros = getTimeToLiveMicros(row);
+        return timeToLiveMicros > 0 || getType(row) == RowType.DELETE
+                ? getStartMicros(row) + timeToLiveMicros
+                : Long.MAX_VALUE;
+    }
+
     /** Returns the token of an export or an import. */
     public long getTokenId(int row) {
         return getVersionId(row);
