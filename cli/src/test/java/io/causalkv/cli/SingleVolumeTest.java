@@ -33,16 +33,29 @@ class SingleVolumeTest {
     @BeforeEach
     void createClusterAndWriteKey() throws IOException {
         basePort = NodePorts.findFreeRange(SITES.size());
-        Path hosts = Files.write(directory.resolve("hosts"), SITES.stream().map(site -> site + " 127.0.0.1").toList());
-        CommandResult.runCommand("cluster", "configure", "--single-volume", "--hosts=" + hosts,
+        Path hosts = Files.write(
+                directory.resolve("hosts"),
+                SITES.stream().map(site -> site + " 127.0.0.1").toList());
+        CommandResult.runCommand(
+                "cluster",
+                "configure",
+                "--single-volume",
+                "--hosts=" + hosts,
                 "--topology=" + TopologyOptions.getBundledWorkloadFile("three-sites.yaml"),
-                "--directory=" + directory.resolve("config"), "--data-directory=" + directory.resolve("data"),
-                "--base-port=" + basePort, "--listen-address=127.0.0.1", "--storage-memory=32m", "--insecure");
+                "--directory=" + directory.resolve("config"),
+                "--data-directory=" + directory.resolve("data"),
+                "--base-port=" + basePort,
+                "--listen-address=127.0.0.1",
+                "--storage-memory=32m",
+                "--insecure");
         startNodes(SITES.subList(0, 2), false);
         assertThat(runCommand("cluster", "create").errors()).contains("all nodes must run", "site3/0");
         startNodes(SITES.subList(2, 3), false);
         assertThat(runCommand("cluster", "create").output()).contains("Created");
-        await().atMost(TIMEOUT).until(() -> runCommand("put", "carts/alice", "book", getTokenOption()).exitStatus() == 0);
+        await().atMost(TIMEOUT)
+                .until(() -> runCommand("put", "carts/alice", "book", getTokenOption())
+                                .exitStatus()
+                        == 0);
         assertThat(runCommand("cluster", "create").output()).contains("exists already");
         stopNodes();
     }
@@ -57,7 +70,8 @@ class SingleVolumeTest {
     void waitsForAnOperatorAfterAllVolumesAreLostAndThenRefusesOldTokens() throws IOException {
         Files.move(directory.resolve("data"), directory.resolve("lost"));
         startNodes(SITES, false);
-        assertThat(runCommand("get", "carts/alice", "--timeout-ms=4000").errors()).containsAnyOf("RECOVERING", "UNAVAILABLE");
+        assertThat(runCommand("get", "carts/alice", "--timeout-ms=4000").errors())
+                .containsAnyOf("RECOVERING", "UNAVAILABLE");
 
         assertThat(runCommand("cluster", "create").output()).contains("Created");
 
@@ -71,12 +85,15 @@ class SingleVolumeTest {
         startNodes(SITES, false);
 
         awaitRefusal("have started without their data");
-        await().atMost(TIMEOUT).until(() -> runCommand("cluster", "create").errors().contains("has lost shards"));
+        await().atMost(TIMEOUT)
+                .until(() -> runCommand("cluster", "create").errors().contains("has lost shards"));
     }
 
     private void awaitRefusal(String expectedCause) {
-        await().atMost(TIMEOUT).untilAsserted(() ->
-                assertThat(runCommand("get", "carts/alice", "--timeout-ms=1000", getTokenOption()).errors()).contains(expectedCause));
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(runCommand("get", "carts/alice", "--timeout-ms=1000", getTokenOption())
+                                .errors())
+                        .contains(expectedCause));
     }
 
     private void startNodes(List<String> sites, boolean isRestored) throws IOException {
@@ -91,6 +108,7 @@ class SingleVolumeTest {
     }
 
     private CommandResult runCommand(String... arguments) {
-        return CommandResult.runCommand(Stream.concat(Stream.of(arguments), Stream.of("--seed=127.0.0.1:" + basePort)).toArray(String[]::new));
+        return CommandResult.runCommand(Stream.concat(Stream.of(arguments), Stream.of("--seed=127.0.0.1:" + basePort))
+                .toArray(String[]::new));
     }
 }
