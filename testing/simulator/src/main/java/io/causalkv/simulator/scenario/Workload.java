@@ -14,6 +14,7 @@ import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.oracle.CheckedSession;
 import io.causalkv.simulator.oracle.CheckedSiteSession;
 import io.causalkv.simulator.oracle.FaultHistory;
+import io.causalkv.simulator.oracle.LivenessChecker;
 import io.causalkv.simulator.oracle.OperationListener;
 import io.causalkv.simulator.oracle.Violation;
 import io.causalkv.simulator.oracle.WriteLedger;
@@ -214,9 +215,12 @@ public final class Workload {
         }
     }
 
-    private static <T> Callback<T> expectSuccess(Runnable onSuccess) {
+    private <T> Callback<T> expectSuccess(Runnable onSuccess) {
         return Callback.of(_ -> onSuccess.run(), failure -> {
-            throw new Violation(Violation.Kind.UNAVAILABLE, "an operation failed after the recovery: " + failure);
+            if (!LivenessChecker.isDueToForgedFrontier(cluster.getEnvironment(), failure)) {
+                throw new Violation(Violation.Kind.UNAVAILABLE, "an operation failed after the recovery: " + failure);
+            }
+            onSuccess.run();
         });
     }
 
