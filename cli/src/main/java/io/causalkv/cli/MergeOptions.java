@@ -1,9 +1,9 @@
 package io.causalkv.cli;
 
 import io.causalkv.client.model.Address;
-import io.causalkv.protocol.merge.MergeSource;
 import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.admin.LostShards;
+import io.causalkv.server.admin.MergeSource;
 import io.causalkv.server.admin.NodeSource;
 import java.io.IOException;
 import java.util.ArrayList;

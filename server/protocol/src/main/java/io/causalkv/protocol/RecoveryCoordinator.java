@@ -5,9 +5,11 @@ import io.causalkv.protocol.frontier.FrontierTracker;
 import io.causalkv.protocol.merge.MergeService;
 import io.causalkv.protocol.merge.SourceDescriber;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.message.TransferEnd;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.MapExchange;
 import io.causalkv.protocol.node.PeerMonitor;
+import io.causalkv.protocol.recovery.AcceptanceFence;
 import io.causalkv.protocol.recovery.CreationExchange;
 import io.causalkv.protocol.recovery.DiskVerifier;
 import io.causalkv.protocol.recovery.GapCloser;
@@ -125,7 +127,13 @@ final class RecoveryCoordinator {
                 transferSource.handleRequest(replica, senderId, request, repair.getPendingRanges(replica));
             case PeerMessage.DigestRequest request -> antiEntropy.handleRequest(replica, senderId, request);
             case PeerMessage.DigestReply reply -> antiEntropy.handleReply(replica, reply);
-            case PeerMessage.TransferChunk chunk -> catchUp.handleChunk(senderId, chunk);
+            case PeerMessage.TransferChunk chunk -> {
+                TransferEnd end = chunk.end();
+                if (end != null) {
+                    AcceptanceFence.checkAcceptance(node, replica, end.loss());
+                }
+                catchUp.handleChunk(senderId, chunk);
+            }
             case PeerMessage.TransferAcknowledge acknowledge -> {
                 transferSource.handleAcknowledgment(senderId, acknowledge);
                 catchUp.handleReceipt(acknowledge);

@@ -4,7 +4,6 @@ import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.protocol.ShardCondition;
-import io.causalkv.protocol.merge.MergeSource;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -6,7 +6,9 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.protocol.ShardCondition;
 import io.causalkv.protocol.merge.MergeException;
+import io.causalkv.protocol.merge.Round;
 import io.causalkv.protocol.merge.ShardMerge;
+import io.causalkv.protocol.message.MergeReply;
 import io.causalkv.topology.placement.PlacementReport;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -22,6 +25,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the merges of one command, over one connection to each member. */
@@ -44,7 +48,7 @@ final class MergeRunner implements AutoCloseable {
     LostShards.Result mergeShards(List<Integer> shardIds) throws IOException {
         // No shard is accepted unless all can be, and a restart during the merge of one stops that of the next.
         for (int shardId : shardIds) {
-            awaitResult(createMerge(shardId).runStep());
+            runRound(shardId, createMerge(shardId).beginStep());
         }
         var lossyShardIds = new TreeSet<Integer>();
         NodeSet unreadNodeIds = NodeSet.EMPTY;
@@ -52,7 +56,7 @@ final class MergeRunner implements AutoCloseable {
             boolean isFinished = false;
             for (int mapCount = 1; !isFinished; mapCount++) {
                 ShardMerge merge = createMerge(shardId);
-                isFinished = runMerge(merge);
+                isFinished = runMerge(shardId, merge);
                 if (merge.mayHaveLostWrites()) {
                     lossyShardIds.add(shardId);
                     unreadNodeIds = unreadNodeIds.uniteWith(merge.getUnreadNodeIds());
@@ -95,9 +99,15 @@ final class MergeRunner implements AutoCloseable {
                 map,
                 shardId,
                 ThreadLocalRandom.current().nextLong(),
-                this::connectToMember,
-                options.sources(),
+                listSources(shardId).stream().map(MergeSource::getName).toList(),
                 maxBatchRowCount);
+    }
+
+    private List<MergeSource> listSources(int shardId) {
+        return Stream.concat(
+                        ShardMerge.listMemberIds(map, shardId).stream().map(this::connectToMember),
+                        options.sources().stream())
+                .toList();
     }
 
     private NodeSource connectToMember(int nodeId) {
@@ -107,12 +117,12 @@ final class MergeRunner implements AutoCloseable {
     }
 
     /** Returns false if the map has changed. */
-    private boolean runMerge(ShardMerge merge) throws IOException {
+    private boolean runMerge(int shardId, ShardMerge merge) throws IOException {
         try {
             while (true) {
                 long startNanos = System.nanoTime();
                 long previousCount = merge.getFilledKeyCount();
-                ShardMerge.Step step = awaitResult(merge.runStep());
+                ShardMerge.Step step = runRound(shardId, merge.beginStep());
                 long keyCount = merge.getFilledKeyCount() - previousCount;
                 filledKeyCount += keyCount;
                 options.onProgress().accept(filledKeyCount);
@@ -127,7 +137,10 @@ final class MergeRunner implements AutoCloseable {
                 }
             }
         } finally {
-            merge.closeSources().join();
+            sendRequests(shardId, merge.closeSources())
+                    .values()
+                    .forEach(reply ->
+                            reply.exceptionally(_ -> MergeReply.Status.DONE).join());
         }
     }
 
@@ -147,9 +160,22 @@ final class MergeRunner implements AutoCloseable {
         }
     }
 
-    private static <T> T awaitResult(CompletableFuture<T> result) throws IOException {
+    private Map<Integer, CompletableFuture<MergeReply>> sendRequests(int shardId, Round<?> round) {
+        List<MergeSource> sources = listSources(shardId);
+        var replies = new TreeMap<Integer, CompletableFuture<MergeReply>>();
+        round.requestsBySourceIndex()
+                .forEach((index, request) ->
+                        replies.put(index, sources.get(index).sendRequest(request)));
+        return replies;
+    }
+
+    private ShardMerge.Step runRound(int shardId, Round<ShardMerge.Step> round) throws IOException {
         try {
-            return result.join();
+            var replies = new TreeMap<Integer, MergeReply>();
+            sendRequests(shardId, round).forEach((index, reply) -> replies.put(index, reply.join()));
+            return round.replyHandler().apply(replies);
+        } catch (MergeException e) {
+            throw createFailure(String.valueOf(e.getMessage()), e);
         } catch (CompletionException e) {
             if (e.getCause() instanceof MergeException failure) {
                 throw createFailure(String.valueOf(failure.getMessage()), failure);

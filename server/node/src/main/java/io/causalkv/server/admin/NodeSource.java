@@ -2,7 +2,6 @@ package io.causalkv.server.admin;
 
 import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.protocol.merge.MergeException;
-import io.causalkv.protocol.merge.MergeSource;
 import io.causalkv.protocol.message.MergeCodec;
 import io.causalkv.protocol.message.MergeReply;
 import io.causalkv.protocol.message.MergeRequest;

@@ -10,7 +10,7 @@ import io.causalkv.protocol.model.SourceRow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** One pass over the opened sources of a shard, which sends each member the rows that it lacks. */
@@ -68,16 +68,16 @@ final class FillPass {
     }
 
     /** Sends one batch or reads one round of pages. The result is false if a member is busy. */
-    CompletableFuture<Boolean> runStep() {
+    Round<Boolean> beginStep() {
         collectBatch();
         if (batch.isEmpty()) {
             return group.sendRequests(index -> queues.needsPage(index) ? new MergeRequest.Read() : null)
-                    .thenApply(replies -> {
+                    .mapResult(replies -> {
                         addPages(replies);
                         return true;
                     });
         }
-        return group.changeMembers(this::createFill).thenApply(status -> {
+        return group.changeMembers(this::createFill).mapResult(status -> {
             if (status == MergeReply.Status.OUTDATED) {
                 markOutdated();
             } else if (status == MergeReply.Status.DONE) {
@@ -131,8 +131,8 @@ final class FillPass {
                         gaps.listOriginGaps());
     }
 
-    private void addPages(List<MergeReply> replies) {
-        for (int index = 0; index < replies.size(); index++) {
+    private void addPages(SortedMap<Integer, MergeReply> replies) {
+        for (int index : replies.keySet()) {
             if (replies.get(index) instanceof MergeReply.Page page) {
                 queues.addPage(index, page.rows());
                 // No origin would ever close a gap that only a former member knows.

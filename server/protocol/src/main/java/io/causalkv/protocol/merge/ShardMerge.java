@@ -10,15 +10,13 @@ import io.causalkv.protocol.message.MergeRequest;
 import io.causalkv.protocol.message.SourceState;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The operator's procedure for one lost shard, as a sequence of steps with no thread or clock of its own.
+ * The operator's procedure for one lost shard, as a sequence of steps with no I/O, thread or clock of its own.
  *
  * <ol>
  *   <li><b>Merge and fill.</b> A {@link FillPass} sends each member its differences from the {@link KeyMerge} of all sources.
@@ -53,7 +51,7 @@ public final class ShardMerge {
     private final int shardId;
     private final SourceGroup group;
     private final int maxBatchRowCount;
-    private Supplier<CompletableFuture<Step>> nextStep = this::inspectSources;
+    private Supplier<Round<Step>> nextStep = this::inspectSources;
     private List<SourceState> initialStates = List.of();
     private @Nullable MergePlan acceptedPlan;
     private boolean mayHaveLostWrites;
@@ -66,24 +64,14 @@ public final class ShardMerge {
      * Creates the merge of {@code shardId}.
      *
      * @param runId differs from that of any other merge
-     * @param memberByNodeId reaches the members of the shard
-     * @param otherSources removed nodes, salvaged volumes and backups
+     * @param sourceNames those of {@link #listMemberIds}, and then those of removed nodes, salvaged volumes and backups
      */
-    public ShardMerge(
-            ClusterMap map,
-            int shardId,
-            long runId,
-            IntFunction<MergeSource> memberByNodeId,
-            List<MergeSource> otherSources,
-            int maxBatchRowCount) {
+    public ShardMerge(ClusterMap map, int shardId, long runId, List<String> sourceNames, int maxBatchRowCount) {
         this.map = map;
         this.shardId = shardId;
         this.maxBatchRowCount = maxBatchRowCount;
-        List<MergeSource> members = map.getShards().get(shardId).members().stream()
-                .filter(Member::isParticipant)
-                .map(member -> memberByNodeId.apply(member.nodeId()))
-                .toList();
-        if (members.isEmpty()) {
+        int memberCount = listMemberIds(map, shardId).size();
+        if (memberCount == 0) {
             throw new MergeException(
                     "shard " + shardId + " has no member that is not dead; see 'causalkv topology status'");
         }
@@ -92,24 +80,28 @@ public final class ShardMerge {
                         id -> id != Shard.NO_PARENT,
                         id -> map.getShards().get(id).parentId())
                 .toList();
-        group = new SourceGroup(
-                shardIds,
-                runId,
-                Stream.concat(members.stream(), otherSources.stream()).toList(),
-                members.size());
+        group = new SourceGroup(shardIds, runId, sourceNames, memberCount);
     }
 
-    /** Runs one round of requests. The result fails with a {@link MergeException}, or with the failure of a source. */
-    public CompletableFuture<Step> runStep() {
-        return nextStep.get().thenApply(step -> {
+    /** Returns the nodes that must take part. */
+    public static List<Integer> listMemberIds(ClusterMap map, int shardId) {
+        return map.getShards().get(shardId).members().stream()
+                .filter(Member::isParticipant)
+                .map(Member::nodeId)
+                .toList();
+    }
+
+    /** Returns the next round of requests. Its handler throws {@link MergeException} if the merge cannot go on. */
+    public Round<Step> beginStep() {
+        return nextStep.get().mapResult(step -> {
             waitCount = step == Step.WAIT ? waitCount + 1 : 0;
             return step;
         });
     }
 
     /** Lets the sources release their cursors. One that is not reached does so after its lease. */
-    public CompletableFuture<?> closeSources() {
-        return group.sendRequests(_ -> new MergeRequest.Close()).exceptionally(_ -> List.of());
+    public Round<?> closeSources() {
+        return group.sendRequests(_ -> new MergeRequest.Close());
     }
 
     public long getFilledKeyCount() {
@@ -126,8 +118,8 @@ public final class ShardMerge {
         return acceptedPlan == null ? NodeSet.EMPTY : acceptedPlan.findUnreadNodeIds();
     }
 
-    private CompletableFuture<Step> inspectSources() {
-        return fetchPlan(new MergeRequest.Describe()).thenApply(plan -> {
+    private Round<Step> inspectSources() {
+        return fetchPlan(new MergeRequest.Describe()).mapResult(plan -> {
             OptionalInt unreadyIndex = plan.findUnreadyMember();
             if (unreadyIndex.isEmpty() && !plan.isLost() && (acceptedPlan != null || !isCopying(plan))) {
                 return plan.hasPassedAcceptance()
@@ -136,8 +128,7 @@ public final class ShardMerge {
             } else if (plan.hasNewerMap()) {
                 return Step.MAP_CHANGED;
             } else if (unreadyIndex.isPresent()) {
-                return waitOrFail(
-                        group.sources().get(unreadyIndex.getAsInt()).getName() + " has not heard from its peers");
+                return waitOrFail(group.sourceNames().get(unreadyIndex.getAsInt()) + " has not heard from its peers");
             } else if (isCopying(plan) || (acceptedPlan != null && waitCount < MAX_CONFIRMATION_WAIT_COUNT)) {
                 return Step.WAIT;
             } else if (++passCount > MAX_PASS_COUNT) {
@@ -157,8 +148,8 @@ public final class ShardMerge {
                 && waitCount < MAX_STALLED_COPY_WAIT_COUNT;
     }
 
-    private CompletableFuture<Step> openSources(MergePlan plan) {
-        return fetchPlan(new MergeRequest.Open(plan.getRanges())).thenApply(opened -> {
+    private Round<Step> openSources(MergePlan plan) {
+        return fetchPlan(new MergeRequest.Open(plan.getRanges())).mapResult(opened -> {
             if (opened.hasNewerMap() || opened.findUnreadyMember().isPresent()) {
                 return continueWith(this::inspectSources);
             }
@@ -168,7 +159,7 @@ public final class ShardMerge {
         });
     }
 
-    private CompletableFuture<Step> fillMembers(MergePlan plan, FillPass pass) {
+    private Round<Step> fillMembers(MergePlan plan, FillPass pass) {
         if (pass.awaitsRelease()) {
             return prepareAcceptance(plan, _ -> {
                 pass.releaseUndecidedRows();
@@ -177,20 +168,19 @@ public final class ShardMerge {
         }
         if (pass.isFinished()) {
             return pass.isOutdated()
-                    ? CompletableFuture.completedFuture(continueWith(this::inspectSources))
+                    ? Round.createEmpty(continueWith(this::inspectSources))
                     : prepareAcceptance(plan, timeMicros -> commitAcceptance(plan, timeMicros));
         }
         long previousCount = pass.getFilledKeyCount();
-        return pass.runStep().thenApply(hasProgressed -> {
+        return pass.beginStep().mapResult(hasProgressed -> {
             filledKeyCount += pass.getFilledKeyCount() - previousCount;
             return hasProgressed ? Step.CONTINUE : waitOrFail("the disk of a member is full or stalled");
         });
     }
 
     /** Asks for the time again, because the fill may have advanced it. */
-    private CompletableFuture<Step> prepareAcceptance(
-            MergePlan plan, LongFunction<CompletableFuture<Step>> onPrepared) {
-        return fetchPlan(new MergeRequest.Describe()).thenApply(current -> {
+    private Round<Step> prepareAcceptance(MergePlan plan, LongFunction<Round<Step>> onPrepared) {
+        return fetchPlan(new MergeRequest.Describe()).mapResult(current -> {
             if (current.findUnreadyMember().isPresent()
                     || !current.isLost()
                     || !current.getRanges().subtractRanges(plan.getRanges()).isEmpty()) {
@@ -198,7 +188,7 @@ public final class ShardMerge {
             }
             long timeMicros = current.computeAcceptanceMicros();
             return continueWith(() -> group.changeMembers(_ -> new MergeRequest.Prepare(timeMicros))
-                    .thenApply(status -> switch (status) {
+                    .mapResult(status -> switch (status) {
                         case DONE -> continueWith(() -> onPrepared.apply(timeMicros));
                         case BUSY -> waitOrFail("a member cannot save its host record");
                         case OUTDATED -> continueWith(this::inspectSources);
@@ -206,22 +196,22 @@ public final class ShardMerge {
         });
     }
 
-    private CompletableFuture<Step> commitAcceptance(MergePlan plan, long timeMicros) {
+    private Round<Step> commitAcceptance(MergePlan plan, long timeMicros) {
         LocatorRanges lostRanges = plan.findLostRanges();
         acceptedPlan = plan;
         mayHaveLostWrites |= !lostRanges.isEmpty();
         return group.changeMembers(index -> new MergeRequest.Commit(
                         timeMicros, plan.states().get(index).getMember().missingParts(), lostRanges))
-                .thenApply(_ -> continueWith(this::inspectSources));
+                .mapResult(_ -> continueWith(this::inspectSources));
     }
 
     /** A source that has restarted may have another disk, and the operator has not agreed to that loss. */
-    private CompletableFuture<MergePlan> fetchPlan(MergeRequest.Operation operation) {
-        return group.fetchStates(operation).thenApply(states -> {
+    private Round<MergePlan> fetchPlan(MergeRequest.Operation operation) {
+        return group.fetchStates(operation).mapResult(states -> {
             initialStates = initialStates.isEmpty() ? states : initialStates;
             for (int index = 0; index < states.size(); index++) {
                 if (states.get(index).incarnation() != initialStates.get(index).incarnation()) {
-                    throw createFailure(group.sources().get(index).getName()
+                    throw createFailure(group.sourceNames().get(index)
                             + " has restarted during this command, and may have lost further writes");
                 }
             }
@@ -229,7 +219,7 @@ public final class ShardMerge {
         });
     }
 
-    private Step continueWith(Supplier<CompletableFuture<Step>> step) {
+    private Step continueWith(Supplier<Round<Step>> step) {
         nextStep = step;
         return Step.CONTINUE;
     }

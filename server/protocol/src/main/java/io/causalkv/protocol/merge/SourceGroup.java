@@ -3,45 +3,43 @@ package io.causalkv.protocol.merge;
 import io.causalkv.protocol.message.MergeReply;
 import io.causalkv.protocol.message.MergeRequest;
 import io.causalkv.protocol.message.SourceState;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the requests of one run to the sources of a shard.
+ * Addresses the requests of one run to the sources of a shard.
  *
- * @param sources the members, and then the other sources
+ * @param sourceNames those of the members, and then those of the other sources
  */
-record SourceGroup(List<Integer> shardIds, long runId, List<MergeSource> sources, int memberCount) {
-    /** Returns a reply for each index. It is DONE where {@code operationByIndex} gives null. */
-    CompletableFuture<List<MergeReply>> sendRequests(IntFunction<MergeRequest.@Nullable Operation> operationByIndex) {
-        var replies = new ArrayList<CompletableFuture<MergeReply>>();
-        for (int index = 0; index < sources.size(); index++) {
+record SourceGroup(List<Integer> shardIds, long runId, List<String> sourceNames, int memberCount) {
+    /** Omits the sources for which {@code operationByIndex} gives null. */
+    Round<SortedMap<Integer, MergeReply>> sendRequests(IntFunction<MergeRequest.@Nullable Operation> operationByIndex) {
+        var requests = new TreeMap<Integer, MergeRequest>();
+        for (int index = 0; index < sourceNames.size(); index++) {
             MergeRequest.Operation operation = operationByIndex.apply(index);
-            replies.add(
-                    operation == null
-                            ? CompletableFuture.completedFuture(MergeReply.Status.DONE)
-                            : sources.get(index).sendRequest(new MergeRequest(shardIds, runId, operation)));
+            if (operation != null) {
+                requests.put(index, new MergeRequest(shardIds, runId, operation));
+            }
         }
-        return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> replies.stream().map(CompletableFuture::join).toList());
+        return new Round<>(requests, replies -> replies);
     }
 
-    /** Returns the worst status among the members' replies. */
-    CompletableFuture<MergeReply.Status> changeMembers(IntFunction<MergeRequest.@Nullable Operation> operationByIndex) {
+    /** The result is the worst status among the members' replies. */
+    Round<MergeReply.Status> changeMembers(IntFunction<MergeRequest.@Nullable Operation> operationByIndex) {
         return sendRequests(index -> index < memberCount ? operationByIndex.apply(index) : null)
-                .thenApply(replies -> replies.stream()
+                .mapResult(replies -> replies.values().stream()
                         .map(MergeReply.Status.class::cast)
                         .max(Comparator.naturalOrder())
                         .orElseThrow());
     }
 
-    CompletableFuture<List<SourceState>> fetchStates(MergeRequest.Operation operation) {
+    Round<List<SourceState>> fetchStates(MergeRequest.Operation operation) {
         return sendRequests(_ -> operation)
-                .thenApply(replies -> replies.stream()
+                .mapResult(replies -> replies.values().stream()
                         .map(reply -> ((MergeReply.State) reply).state())
                         .toList());
     }

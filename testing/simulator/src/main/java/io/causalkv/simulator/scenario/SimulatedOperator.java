@@ -5,7 +5,7 @@ import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 
 import io.causalkv.protocol.ShardCondition;
 import io.causalkv.protocol.merge.MergeException;
-import io.causalkv.protocol.merge.MergeSource;
+import io.causalkv.protocol.merge.Round;
 import io.causalkv.protocol.merge.ShardMerge;
 import io.causalkv.protocol.message.MergeCodec;
 import io.causalkv.protocol.message.MergeReply;
@@ -16,9 +16,12 @@ import io.causalkv.simulator.runtime.Environment;
 import io.causalkv.simulator.runtime.SeededRandom;
 import java.util.BitSet;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /** Runs the production {@link ShardMerge} as {@code accept-loss} does, with delayed requests and with interruptions. */
 public final class SimulatedOperator {
@@ -32,6 +35,12 @@ public final class SimulatedOperator {
     private final SeededRandom random;
     private final BitSet busyShardIds = new BitSet();
     private boolean hasRestartedNode;
+
+    private record Command(
+            ShardMerge merge,
+            List<SimulatedNode> nodes,
+            BiPredicate<SimulatedNode, MergeRequest.Operation> isDelivered,
+            CompletableFuture<ShardMerge> result) {}
 
     public SimulatedOperator(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -65,18 +74,20 @@ public final class SimulatedOperator {
             int shardId,
             List<SimulatedNode> otherSources,
             BiPredicate<SimulatedNode, MergeRequest.Operation> isDelivered) {
+        List<SimulatedNode> nodes = Stream.concat(
+                        ShardMerge.listMemberIds(cluster.getMap(), shardId).stream()
+                                .map(cluster::getNode),
+                        otherSources.stream())
+                .toList();
         var merge = new ShardMerge(
                 cluster.getMap(),
                 shardId,
                 random.nextLong(),
-                nodeId -> createSource(cluster.getNode(nodeId), isDelivered),
-                otherSources.stream()
-                        .map(node -> createSource(node, isDelivered))
-                        .toList(),
+                nodes.stream().map(SimulatedNode::toString).toList(),
                 random.drawOne(3, Integer.MAX_VALUE));
-        var result = new CompletableFuture<ShardMerge>();
-        runStep(merge, result);
-        return result;
+        var command = new Command(merge, nodes, isDelivered, new CompletableFuture<>());
+        runStep(command);
+        return command.result;
     }
 
     private void startUnreliableMerge(int shardId, List<SimulatedNode> otherSources) {
@@ -108,63 +119,61 @@ public final class SimulatedOperator {
         return random.nextBoolean();
     }
 
-    private void runStep(ShardMerge merge, CompletableFuture<ShardMerge> result) {
-        var _ = merge.runStep()
-                .whenComplete((step, failure) -> environment
-                        .events()
-                        .scheduleAfter(step == ShardMerge.Step.WAIT ? ShardMerge.POLL_INTERVAL_MICROS : 0, () -> {
-                            if (failure != null && !(failure.getCause() instanceof MergeException)) {
-                                throw new IllegalStateException("a step of the merge has failed", failure);
-                            } else if (failure != null || step == ShardMerge.Step.MAP_CHANGED) {
-                                result.completeExceptionally(
-                                        failure != null ? failure : new MergeException("the map has changed"));
-                            } else if (step == ShardMerge.Step.FINISHED) {
-                                var _ = merge.closeSources();
-                                result.complete(merge);
-                            } else {
-                                runStep(merge, result);
-                            }
-                        }));
-    }
-
-    private MergeSource createSource(
-            SimulatedNode node, BiPredicate<SimulatedNode, MergeRequest.Operation> isDelivered) {
-        return new MergeSource() {
-            @Override
-            public String getName() {
-                return node.toString();
-            }
-
-            @Override
-            public CompletableFuture<MergeReply> sendRequest(MergeRequest request) {
-                var reply = new CompletableFuture<MergeReply>();
-                boolean isSent = node.isRunning() && isDelivered.test(node, request.operation());
-                if (isSent) {
+    private void runStep(Command command) {
+        runRound(command, command.merge.beginStep(), step -> {
+            switch (step) {
+                case CONTINUE, WAIT ->
                     environment
                             .events()
                             .scheduleAfter(
-                                    random.drawBetween(1, MAX_DELAY_MICROS),
-                                    () -> deliverRequest(node, request, reply));
-                }
-                environment
-                        .events()
-                        .scheduleAfter(
-                                isSent ? TIMEOUT_MICROS : 0,
-                                () -> reply.completeExceptionally(new MergeException(node + " does not answer")));
-                return reply;
+                                    step == ShardMerge.Step.WAIT ? ShardMerge.POLL_INTERVAL_MICROS : 0,
+                                    () -> runStep(command));
+                case MAP_CHANGED -> command.result.completeExceptionally(new MergeException("the map has changed"));
+                case FINISHED ->
+                    runRound(command, command.merge.closeSources(), _ -> command.result.complete(command.merge));
             }
-        };
+        });
     }
 
-    private void deliverRequest(SimulatedNode node, MergeRequest request, CompletableFuture<MergeReply> reply) {
-        environment.traceOperation(() -> node + " <- operator " + request);
-        node.runAction(protocol -> protocol.getMergeService()
-                .handleRequest(
-                        MergeCodec.decodeRequest(MergeCodec.encodeRequest(request)),
-                        result -> environment
-                                .events()
-                                .scheduleAfter(
-                                        random.drawBetween(1, MAX_DELAY_MICROS),
-                                        () -> reply.complete(MergeCodec.decodeReply(MergeCodec.encodeReply(result))))));
+    private <T> void runRound(Command command, Round<T> round, Consumer<T> onResult) {
+        var replies = new TreeMap<Integer, MergeReply>();
+        Runnable finishIfComplete = () -> {
+            try {
+                if (replies.size() == round.requestsBySourceIndex().size() && !command.result.isDone()) {
+                    onResult.accept(round.replyHandler().apply(replies));
+                }
+            } catch (MergeException e) {
+                command.result.completeExceptionally(e);
+            }
+        };
+        round.requestsBySourceIndex().forEach((index, request) -> {
+            SimulatedNode node = command.nodes.get(index);
+            boolean isSent = node.isRunning() && command.isDelivered.test(node, request.operation());
+            if (isSent) {
+                sendRequest(node, request, reply -> {
+                    replies.put(index, reply);
+                    finishIfComplete.run();
+                });
+            }
+            environment.events().scheduleAfter(isSent ? TIMEOUT_MICROS : 0, () -> {
+                if (!replies.containsKey(index)) {
+                    command.result.completeExceptionally(new MergeException(node + " does not answer"));
+                }
+            });
+        });
+        finishIfComplete.run();
+    }
+
+    private void sendRequest(SimulatedNode node, MergeRequest request, Consumer<MergeReply> onReply) {
+        environment.traceOperation(() -> "the operator sends " + node + " " + request);
+        MergeRequest decoded = MergeCodec.decodeRequest(MergeCodec.encodeRequest(request));
+        Consumer<MergeReply> sendReply =
+                reply -> runAfterDelay(() -> onReply.accept(MergeCodec.decodeReply(MergeCodec.encodeReply(reply))));
+        runAfterDelay(
+                () -> node.runAction(protocol -> protocol.getMergeService().handleRequest(decoded, sendReply)));
+    }
+
+    private void runAfterDelay(Runnable action) {
+        environment.events().scheduleAfter(random.drawBetween(1, MAX_DELAY_MICROS), action);
     }
 }

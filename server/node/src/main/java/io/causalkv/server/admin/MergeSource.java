@@ -1,4 +1,4 @@
-package io.causalkv.protocol.merge;
+package io.causalkv.server.admin;
 
 import io.causalkv.protocol.message.MergeReply;
 import io.causalkv.protocol.message.MergeRequest;
