@@ -43,7 +43,9 @@ O and C have the same state and inputs. If they write in 1, they assign the same
 - **Cost:** 7 bytes in a request, reply and token one day after the time origin, and 2 to 10 more beside dots or an open gap. About 70 more after a merge of different stamps, until the next reply. In 500 seeds of the default mix, the median token grew from 39 to 44 bytes.
   Each request copies its context twice; the speed was not measured. A merge of over 16 stamps, or one that a token cannot hold, is refused every shard with an open gap.
 - **Tests:** `RestartGapTest.refusesMergedTokenWhoseFrontierNoRunningNodeKnows`, `servesMergedTokensFromBeforeDuringAndAfterTheRebootOfAnIntactDisk`, `ProvenanceTest`.
-- **Not covered:** clients and nodes of earlier releases drop the stamp, and merge as before.
+- **Clients of c407f588** drop the stamp, and merge as before. From feature level 5 a missing stamp counts as the oldest one, so their sessions, and the readers of their writes, are refused the shards with an open gap that they have passed (`UndetectedImageTest`).
+  That first failed six tests. Two showed that nodes issued contexts without a stamp too: the past of a site on a stalled log, and by reading also exchanged tokens and covering frontiers. Those have one now, and the feature level keeps the rule from a cluster with older nodes.
+  The other four had sent a bare frontier as a token.
 
 These were compared on paper only:
 

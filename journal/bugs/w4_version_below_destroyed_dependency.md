@@ -11,4 +11,4 @@
 ## What remains
 
 - The second write still has the lower version, and no design can prevent that. Let the lost hosts have been ahead by 1 h in one execution and by any larger amount in another. The survivors have the same
-  state and inputs in both, and choose the same version. `accept-loss` removes the first write from every causal past, and the fix keeps it from returning.
+  state and inputs in both, and choose the same version. `accept-loss` removes the first write from every causal past, and the fix keeps it from returning. No read is wrong, so the fault model states it, and the test asserts the reads.

@@ -2,7 +2,7 @@
 
 - **Found by:** an independent tester (a model), on node processes.
 - **Symptom:** site C is cut off. A and B acknowledge a write w, and are wiped. A new session at C reads the older value, although the manual said that such a shard refuses its keys.
-- **Status:** no fix is possible. The manual now says when the refusal begins.
+- **Status:** no fix is possible. It breaks no promise, and the fault model says when the refusal begins. `CutOffSurvivorTest` asserts that.
 
 C and the new session have the same state and inputs in these executions:
 
