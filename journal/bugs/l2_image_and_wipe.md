@@ -16,17 +16,39 @@
 
 Without a reboot it is [detected](w2_old_disk_merged_token.md#what-the-evidence-detects), and the loss is reported (`MachineImageTest.reportsALossIfOneHolderIsWipedAndTheOtherIsRestoredWithoutAReboot`).
 
-With a reboot it is open. Both copies of the write are gone, and the nodes have the same state and inputs as after a power loss in which one disk failed. Only the writer's token differs. A tester (a model) reported the same if the other holder is dead: `replace-node` then needs no `--force`. There are two options:
+With a reboot, both copies of the write are gone, and the nodes have the same state and inputs as after a power loss in which one disk failed. The same holds if the other holder is dead and replaced.
+Only the tokens of the lost period differ, so only their sessions can be refused.
 
-| option | cost |
+| option | result |
 | --- | --- |
-| count the rebooted replica as a second lost copy | Exact. But whenever a peer reboots while a disk is replaced, or a dead node is removed after a power loss, the shard refuses all reads until `accept-loss` |
-| keep the skipped positions in the gap table for good, and refuse the tokens that name them | Refuses nobody else, but misses merged tokens. Open ranges now hold back purges, topology changes, the cache and the site's session, so it needs a new kind of range |
+| count the rebooted replica as a second lost copy (on paper) | Exact. But whenever a peer reboots while a disk is replaced, the shard refuses all reads until `accept-loss` |
+| compare the result's version with the dots of the token (on paper) | Needs no state, but a concurrent newer version can have a lower position, and other nodes replace the dot |
+| let such a token make the shard report a loss (on paper) | Any client could stop a shard |
+| refuse such a token every operation (on paper) | Every session of the lost period has such limits, whatever shards it uses |
+| **skipped ranges** | chosen |
 
-The second was built, and not adopted. The gap table kept the last 16 ranges that an origin had skipped while a member had no data, and a token with a dot or limit in one got `DATA_LOST`.
-The script no longer reproduced (1 run). But seed 1071, one of 300 of `VOLUME_FAULTS`, then refused a session after the recovery, and all 8 cases of a scripted simulator test got a value instead of a refusal. Neither was traced.
+A member that restarts beside one without its data always opens a gap with unverified limits. Each replica that has the gap and sees the lost copy publishes a skipped range for both members' streams (`SkippedRanges`).
+The gap table keeps the latest 256, and they hold back nothing. No node issues a limit inside one, so a token that has such a limit, or lists a write there, is from a lost period.
+Each reply gives it a shard dot, and its reads of that shard get `DATA_LOST` unless the version is newer (`LostWriteCheck`). The dot does not pass to the readers of its writes once the gap has closed.
 
-Two variants were compared on paper only:
+### What failed
 
-- Count the rebooted replica only if the third member had stopped earlier. That misses an image from the moment of that stop, and a shutdown of one node after another, with one failed disk, would need `accept-loss`.
-- Refuse a token only if its stamp precedes the range, since truncated frontiers have limits inside a closed one. It also needs a range for the wiped member's stream, and a new format of the gap table.
+An earlier attempt had two failures that nobody traced, and its code was not kept. These causes are inferred, from reading and from the same symptoms in this design:
+
+- *Scripted cases got a value.* If all members answer, and always if a frontier is above the disk, the stream resumed with no gap at all.
+- *A session was refused after the recovery* (`VOLUME_FAULTS`). Two seeds showed that here for ranges that were recorded although the shard had reported its loss. Such a shard now records none for the lost member.
+
+The first version refused intact sessions in 5 of 600 seeds of `VOLUME_FAULTS` and 4 of 600 of `REPEATED_DAMAGE`. A wrong shard dot used to end with its gap, and now it lasted:
+
+| wrong guess | execution | rule |
+| --- | --- | --- |
+| a gap's `maxLimit` bounds every fence | Only a wiped and an unanswered member knew the fence | A member with a higher promise republishes the range without limits, and that version wins |
+| the shard dot of a gap proves a limit inside it | A false mark of a rollback gives it to every session | A limit adds a dot of its own |
+| `held` is the origin's last entry | It differs between replicas | The range starts at `maxLimit` |
+| the frontier never passes an intact disk | A suspended replica bounded nothing, and reported its own stream as flowing for a second | It reports it as stalled |
+
+A forged frontier (`ADVERSARIAL_FRONTIER`) gives the same tokens as an image, so the oracle accepts this refusal there.
+
+- **Cost:** the stamp of every token keeps the end of the latest range. The client's cache misses for a session with a shard dot or with another stamp. Neither was measured.
+- **Not covered:** a token whose lost dots were merged into a shard dot before any node knew the range; a token with only limits, if the image was fenced in its lost period; lost writes above the gap, after a restart with clocks behind; a hit in the cache of a client of 448517e1.
+- **Tests:** `ImageAndLostDiskTest`, `GapTableTest`.

@@ -43,7 +43,8 @@ class CutOffSurvivorTest {
         assertRefused(reader.checked.getState().getContext(), ErrorCode.REPLICA_BEHIND);
         assertThat(cluster.sendGet(2, KEY, Context.EMPTY, Request.ReadMode.LATEST))
                 .as("P3 requires this answer if nodes 0 and 1 are only down")
-                .isInstanceOfSatisfying(Reply.Value.class, value -> assertThat(value.version()).isEqualTo(olderVersion));
+                .isInstanceOfSatisfying(
+                        Reply.Value.class, value -> assertThat(value.version()).isEqualTo(olderVersion));
 
         cluster.runFor(8 * SECOND);
         assertRefused(Context.EMPTY, ErrorCode.RECOVERING);
@@ -51,6 +52,8 @@ class CutOffSurvivorTest {
 
     private void assertRefused(Context token, ErrorCode expectedCode) {
         assertThat(cluster.sendGet(2, KEY, token, Request.ReadMode.LATEST))
-                .isInstanceOfSatisfying(Reply.Failure.class, failure -> assertThat(failure.code()).isEqualTo(expectedCode));
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(expectedCode));
     }
 }

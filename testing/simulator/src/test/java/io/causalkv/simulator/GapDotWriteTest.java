@@ -24,7 +24,9 @@ final class GapDotWriteTest {
         cluster.runFor(8 * SECOND);
         cluster.openSession(3).putValue(key);
         cluster.runFor(2 * SECOND);
-        Context context = ((Reply.Value) cluster.sendGet(3, key, Context.EMPTY, Request.ReadMode.LATEST)).context();
+        // Without the cap of node 0, as if an image had lost this period.
+        Context context = cluster.stampContext(
+                3, Context.of(0, cluster.getDiagnostics(3).frontier().getTimestamp()));
         cluster.injectFault(NodeAction.KILL, 60 * SECOND, 1);
         cluster.injectFault(NodeAction.WIPE, SECOND, 2);
         cluster.runFor(9 * SECOND);

@@ -11,6 +11,7 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.model.GapTable;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class LostWriteCheck {
     private LostWriteCheck() {}
 
-    /** Returns the shard dot of each skipped range on which {@code context} depends. */
+    /** Returns a shard dot for each skipped range on which {@code context} depends. */
     static List<Dot> listLostDots(Context context, GapTable gaps, ClusterMap map) {
         List<GapTable.OriginRange> skipped = gaps.getSkippedRanges();
         if (skipped.isEmpty()) {
@@ -33,8 +34,7 @@ final class LostWriteCheck {
                 || gaps.getUnverifiedLimits().mayContainLimit(context);
         return mayDependOnRange
                 ? skipped.stream()
-                        .filter(entry -> dependsOnRange(context, entry.origin(), entry.range(), map))
-                        .map(entry -> entry.range().toShardDot(entry.origin()))
+                        .flatMap(entry -> Stream.ofNullable(findLostDot(context, entry.origin(), entry.range(), map)))
                         .toList()
                 : List.of();
     }
@@ -68,21 +68,26 @@ final class LostWriteCheck {
         };
     }
 
-    private static boolean dependsOnRange(Context context, int origin, GapTable.Range range, ClusterMap map) {
+    /** A limit and its dot stop being evidence if a fence turns out to explain such limits. */
+    private static @Nullable Dot findLostDot(Context context, int origin, GapTable.Range range, ClusterMap map) {
         for (int index = 0; index < context.getDotCount(); index++) {
             Dot dot = context.getDot(index);
             if (dot.origin() == origin
                     && range.start() < dot.position()
                     && dot.position() < range.end()
                     && (dot.isShardDot()
-                            ? dot.equals(range.toShardDot(origin))
+                            ? dot.equals(range.toListedWriteDot(origin))
                             : isInShard(dot.locator(), range.shardId(), map))) {
-                return true;
+                return range.toListedWriteDot(origin);
             }
         }
-        return range.isUnverified(context.getLimit(origin))
+        boolean hasLimit = range.isUnverified(context.getLimit(origin))
+                || (context.getDotCount() > 0
+                        && range.maxLimit() < range.end()
+                        && context.listsDot(range.toLimitDot(origin)))
                 || context.getProvenance().operands().stream()
                         .anyMatch(operand -> range.isUnverified(operand.limits().getLimit(origin)));
+        return hasLimit ? range.toLimitDot(origin) : null;
     }
 
     private static boolean isInShard(long locator, int shardId, ClusterMap map) {
