@@ -15,10 +15,11 @@ A session has a start time, which a merge lowers. It gets `DATA_LOST` for a resu
 | | **beside the version floor** | Chosen |
 | who compares | the node, with the time in each request | Rejected on paper. Each get grows, and a cached reply would still need the time of the loss |
 | | **the client, with the time of the loss in an affected reply** | Chosen. No other message changes, and one cached reply serves old and new sessions. Clients of 448517e1 get the older value, as before |
-| the token's format | a new version, with about 5 bytes more | Rejected on paper. Clients and nodes of 448517e1 would refuse every new token during an upgrade |
-| | **a negative version floor, 10 bytes** | Chosen. They ignore it, and drop it when they export the session again |
+| the token's format | only a new version | Rejected on paper. Clients and nodes of 448517e1 would refuse every new token during an upgrade |
+| | only a negative version floor, 10 bytes | Built first. They ignore it. But an indeterminate write needs the same field, so one timeout made a session older than every loss, for good |
+| | **that at feature level 4, and a new version with 6 bytes at level 5** | Chosen |
 | when a session starts | when it is opened | Rejected on paper. A session that had only been refused during the loss would stay refused |
 | | **at the request of its first success** | Chosen |
 
-A token without a start time counts as older than every loss. So does one that records an indeterminate write, which needs the same field. Both err toward a refusal.
+A token without a start time counts as older than every loss.
 A scan cannot know which keys are missing, so an old session is refused every scan of the range. A key that is deleted again is refused once its tombstone is purged.

@@ -154,7 +154,10 @@ public final class ClientBuilder {
                     tokenKeys == null && sslContexts.get() != null ? loadTokenKeys(threads) : null;
             List<TokenKey> fixedKeys = Objects.requireNonNullElse(tokenKeys, List.of());
             var codec = new TokenCodec(
-                    clusterId, clusterKeys == null ? () -> fixedKeys : clusterKeys::getKeys, unsignedTokensAccepted);
+                    clusterId,
+                    clusterKeys == null ? () -> fixedKeys : clusterKeys::getKeys,
+                    unsignedTokensAccepted,
+                    threads.get(0)::hasLevel5);
             return new CausalKvClient(group, threads, callbacks, codec, clusterKeys);
         } catch (RuntimeException e) {
             CausalKvClient.stopThreads(group, threads, callbacks);

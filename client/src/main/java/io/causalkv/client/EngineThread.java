@@ -8,6 +8,7 @@ import io.causalkv.client.model.Failure;
 import io.causalkv.client.transport.NettyHost;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.map.Site;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
@@ -36,6 +37,7 @@ final class EngineThread {
     private final Semaphore handoffPermits;
     private volatile long clusterTimeOffsetMicros = TIME_UNKNOWN;
     private volatile String boundSite = "";
+    private volatile boolean hasLevel5;
 
     @SuppressWarnings("FutureReturnValueIgnored") // The periodic task ends with the loop.
     EngineThread(
@@ -67,6 +69,10 @@ final class EngineThread {
 
     void watchTokenKeys(Callback<byte[]> listener) {
         loop.execute(() -> engine.watchTokenKeys(listener));
+    }
+
+    boolean hasLevel5() {
+        return hasLevel5;
     }
 
     String getBoundSite() {
@@ -129,6 +135,8 @@ final class EngineThread {
         if (clusterTimeMicros != 0) {
             clusterTimeOffsetMicros = clusterTimeMicros - host.getMonotonicMicros();
         }
+        ClusterMap map = engine.getMap();
+        hasLevel5 = map != null && FeatureLevels.hasLevel5(map);
         Site site = engine.getBoundSite();
         boundSite = site == null ? "" : site.name();
     }

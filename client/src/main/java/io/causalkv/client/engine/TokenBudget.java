@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TokenBudget {
     /** 1,023 characters are 767 bytes, of which the header, the start time and the signature take at most 28. */
-    private static final int MAX_CONTEXT_BYTES = 739;
+    private static final int MAX_CONTEXT_BYTES = 735;
 
     private TokenBudget() {}
 

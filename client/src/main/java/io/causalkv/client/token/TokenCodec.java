@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +27,12 @@ import org.jspecify.annotations.Nullable;
  * it is above the context, and then either a CRC32C (4 bytes) or a key id (1) and a truncated HMAC-SHA256 (12). The
  * text form is base64url without padding.
  *
- * <p>Without a version floor, its field holds the session's start time in milliseconds, negated. Earlier releases read that as a
- * floor below the context, which has no effect. A token with a causal past and no start time counts as older than every loss.
+ * <p>In format 2, the session's start time in milliseconds follows the floor. Format 1 is written below feature level 5, and has
+ * only one of the two: a negative floor is the start time. A token with a causal past and no start time counts as older than every loss.
  */
 public final class TokenCodec {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+    private static final int LEVEL_4_FORMAT_VERSION = 1;
     private static final int SIGNED_FLAG = 1;
     private static final int FLOOR_FLAG = 2;
     private static final int FLAG_BITS = 2;
@@ -45,22 +47,26 @@ public final class TokenCodec {
     private final int clusterId;
     private final Supplier<List<TokenKey>> currentKeys;
     private final boolean unsignedAccepted;
+    private final BooleanSupplier hasLevel5;
 
     /**
-     * Creates a codec.
+     * Creates a codec for feature level 5.
      *
      * @param keys the first signs and all verify; if there is none, tokens have a checksum instead
      */
     public TokenCodec(int clusterId, List<TokenKey> keys) {
-        this(clusterId, () -> keys, false);
+        this(clusterId, () -> keys, false, () -> true);
     }
 
     /**
      * Creates a codec whose keys may change.
      *
      * @param unsignedAccepted whether a token with only a checksum is valid although there are keys
+     * @param hasLevel5 whether the cluster is at feature level 5, so that all its nodes and clients read format 2
      */
-    public TokenCodec(int clusterId, Supplier<List<TokenKey>> currentKeys, boolean unsignedAccepted) {
+    public TokenCodec(
+            int clusterId, Supplier<List<TokenKey>> currentKeys, boolean unsignedAccepted, BooleanSupplier hasLevel5) {
+        this.hasLevel5 = hasLevel5;
         this.clusterId = clusterId;
         this.currentKeys = currentKeys;
         this.unsignedAccepted = unsignedAccepted;
@@ -82,13 +88,21 @@ public final class TokenCodec {
     public byte[] encodeBytes(SessionState session) {
         List<TokenKey> keys = currentKeys.get();
         Context context = session.getContext();
-        long floorField = computeFloorField(context, session);
+        int formatVersion = hasLevel5.getAsBoolean() ? FORMAT_VERSION : LEVEL_4_FORMAT_VERSION;
+        long startMicros = session.getStartMicros();
+        long startMillis =
+                context.getMaxPosition() == 0 || startMicros == SessionState.NOT_STARTED ? 0 : startMicros / 1000;
+        long floorOffset = Math.max(0, session.getVersionFloor() - context.getMaxPosition());
+        long floorField = floorOffset == 0 && formatVersion == LEVEL_4_FORMAT_VERSION ? -startMillis : floorOffset;
         ByteBuf output = Unpooled.buffer(64);
         output.writeByte(
-                FORMAT_VERSION << FLAG_BITS | (keys.isEmpty() ? 0 : SIGNED_FLAG) | (floorField != 0 ? FLOOR_FLAG : 0));
+                formatVersion << FLAG_BITS | (keys.isEmpty() ? 0 : SIGNED_FLAG) | (floorField != 0 ? FLOOR_FLAG : 0));
         ContextCodec.writeContext(output.writeInt(clusterId), context);
         if (floorField != 0) {
             Fields.writeVarLong(output, floorField);
+        }
+        if (formatVersion == FORMAT_VERSION) {
+            Fields.writeVarLong(output, startMillis);
         }
         if (keys.isEmpty()) {
             output.writeInt(computeChecksum(output.array(), output.writerIndex()));
@@ -98,15 +112,6 @@ public final class TokenCodec {
             output.writeBytes(key.computeSignature(output.array(), output.writerIndex()), 0, SIGNATURE_BYTES);
         }
         return ByteBufUtil.getBytes(output);
-    }
-
-    private static long computeFloorField(Context context, SessionState session) {
-        long floorOffset = session.getVersionFloor() - context.getMaxPosition();
-        long startMicros = session.getStartMicros();
-        if (floorOffset > 0) {
-            return floorOffset;
-        }
-        return context.getMaxPosition() == 0 || startMicros == SessionState.NOT_STARTED ? 0 : -(startMicros / 1000);
     }
 
     /**
@@ -179,12 +184,12 @@ public final class TokenCodec {
             throw createInvalid("token is truncated or corrupt: its checksum is wrong");
         }
         int formatVersion = (token[0] & 0xFF) >> FLAG_BITS;
-        if (formatVersion != FORMAT_VERSION) {
+        if (formatVersion != FORMAT_VERSION && formatVersion != LEVEL_4_FORMAT_VERSION) {
             throw new InvalidInputException(
                     ErrorCode.UNSUPPORTED_VERSION,
                     String.format(
                             Locale.ROOT,
-                            "token has format version %d; this release reads version %d",
+                            "token has format version %d; this release reads versions 1 to %d",
                             formatVersion,
                             FORMAT_VERSION));
         }
@@ -200,11 +205,12 @@ public final class TokenCodec {
         int tokenClusterId = input.readInt();
         Context context = ContextCodec.readClientContext(input);
         long floorField = (header & FLOOR_FLAG) == 0 ? 0 : Fields.readVarLong(input);
-        if (floorField < -ContextCodec.MAX_POSITION / 1000) {
-            throw Fields.createMalformed("floorField=" + floorField + " is no start time");
+        long startMillis = header >> FLAG_BITS == FORMAT_VERSION ? Fields.readVarLong(input) : Math.max(0, -floorField);
+        if (startMillis < 0 || startMillis > ContextCodec.MAX_POSITION / 1000) {
+            throw Fields.createMalformed("startMillis=" + startMillis + " is out of range");
         }
         long versionFloor = floorField > 0 ? context.getMaxPosition() + floorField : 0;
-        long startMicros = context.getMaxPosition() == 0 ? SessionState.NOT_STARTED : Math.max(0, -floorField) * 1000;
+        long startMicros = context.getMaxPosition() == 0 ? SessionState.NOT_STARTED : startMillis * 1000;
         return new TokenContents(tokenClusterId, context, versionFloor, startMicros, (header & SIGNED_FLAG) != 0);
     }
 

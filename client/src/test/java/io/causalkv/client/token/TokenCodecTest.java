@@ -48,11 +48,28 @@ class TokenCodecTest {
     }
 
     @Test
+    void keepsTheStartTimeOfASessionWithAnIndeterminateWrite() {
+        SessionState decoded = encodeAndDecode(new SessionState(SESSION.getContext(), NOW + 5, NOW));
+
+        assertThat(decoded.getStartMicros()).isEqualTo(NOW);
+        assertThat(decoded.getVersionFloor()).isEqualTo(NOW + 5);
+    }
+
+    @Test
+    void writesFormat1BelowFeatureLevel5() {
+        var codec = new TokenCodec(SIGNED.getClusterId(), List::of, false, () -> false);
+        byte[] withStartTime = codec.encodeBytes(new SessionState(SESSION.getContext(), 0, NOW));
+        byte[] withFloor = codec.encodeBytes(new SessionState(SESSION.getContext(), NOW + 5, NOW));
+
+        assertThat(List.of(withStartTime[0] >> 2, withFloor[0] >> 2)).containsOnly(1);
+        assertThat(codec.decodeBytes(withStartTime, NOW).getStartMicros()).isEqualTo(NOW);
+        assertThat(codec.decodeBytes(withFloor, NOW).getStartMicros()).isZero();
+        assertThat(codec.decodeBytes(withFloor, NOW).getVersionFloor()).isEqualTo(NOW + 5);
+    }
+
+    @Test
     void countsAPastWithoutAStartTimeAsOlderThanEveryLoss() {
         assertThat(encodeAndDecode(SESSION).getStartMicros()).isZero();
-        assertThat(encodeAndDecode(new SessionState(SESSION.getContext(), NOW + 5, NOW))
-                        .getStartMicros())
-                .isZero();
         assertThat(encodeAndDecode(new SessionState()).getStartMicros()).isEqualTo(SessionState.NOT_STARTED);
     }
 

@@ -1,6 +1,5 @@
 package io.causalkv.server.admin;
 
-import io.causalkv.client.token.TokenCodec;
 import io.causalkv.client.token.TokenKey;
 import io.causalkv.core.wire.TokenKeysCodec;
 import io.causalkv.server.security.Principal;
@@ -21,8 +20,7 @@ public record TokenCommands(TokenAuthority authority) {
 
     /** The client checks the token's time when it decodes the result. */
     private byte[] exchangeToken(Principal principal, byte[] token) {
-        return new TokenCodec(authority.clusterId(), getKeys(principal))
-                .encodeBytes(authority.decodeToken(principal, token, 0));
+        return authority.createCodec(getKeys(principal)).encodeBytes(authority.decodeToken(principal, token, 0));
     }
 
     private List<TokenKey> getKeys(Principal principal) {

@@ -2,10 +2,13 @@ package io.causalkv.server.security;
 
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.client.token.TokenCodec;
+import io.causalkv.client.token.TokenKey;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.context.Context;
+import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  * @param frontierFinder see {@link io.causalkv.protocol.site.SiteSession#findCoveringFrontier}
  */
 public record TokenAuthority(
-        int clusterId, NodeSecurity security, BiFunction<Context, Long, @Nullable Context> frontierFinder) {
+        int clusterId,
+        NodeSecurity security,
+        BiFunction<Context, Long, @Nullable Context> frontierFinder,
+        BooleanSupplier hasLevel5) {
     /** Encodes {@code session} exactly, whatever its size. */
     public String encodeToken(Principal principal, SessionState session) {
         return createCodec(principal).encodeText(session);
@@ -39,7 +45,7 @@ public record TokenAuthority(
             throw new InvalidInputException(
                     ErrorCode.TOKEN_INVALID, "token's signature matches no key of the cluster or of its users");
         }
-        SessionState session = new TokenCodec(clusterId, issuer.keys()).decodeBytes(token, clusterTimeMicros);
+        SessionState session = createCodec(issuer.keys()).decodeBytes(token, clusterTimeMicros);
         if (principal.canReadWritesOf(issuer.rights())) {
             return session;
         }
@@ -54,6 +60,10 @@ public record TokenAuthority(
     }
 
     private TokenCodec createCodec(Principal principal) {
-        return new TokenCodec(clusterId, security.getTokenIssuers().getNodeKeys(principal));
+        return createCodec(security.getTokenIssuers().getNodeKeys(principal));
+    }
+
+    public TokenCodec createCodec(List<TokenKey> keys) {
+        return new TokenCodec(clusterId, () -> keys, false, hasLevel5);
     }
 }
