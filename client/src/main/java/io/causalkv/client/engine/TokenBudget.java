@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * limit would not make a replica refuse the session.
  */
 public final class TokenBudget {
-    /** 1,023 characters are 767 bytes, of which the header, the start time and the signature take at most 28. */
+    /** 1,023 characters are 767 bytes, of which the header, the version floor, the start time and the signature take at most 32. */
     private static final int MAX_CONTEXT_BYTES = 735;
 
     private TokenBudget() {}
