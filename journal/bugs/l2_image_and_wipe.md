@@ -51,4 +51,5 @@ A forged frontier (`ADVERSARIAL_FRONTIER`) gives the same tokens as an image, so
 
 - **Cost:** the stamp of every token keeps the end of the latest range. The client's cache misses for a session with a shard dot or with another stamp. Neither was measured.
 - **Not covered:** a token whose lost dots were merged into a shard dot before any node knew the range; a token with only limits, if the image was fenced in its lost period; lost writes above the gap, after a restart with clocks behind; a hit in the cache of a client of 448517e1.
+- **Tried for merged dots:** counting every shard dot inside a range. A token with another time origin gets such a dot too, and 1 of 500 seeds of `VOLUME_FAULTS` then refused an intact session for good. Those dots would first need the position of their own origin.
 - **Tests:** `ImageAndLostDiskTest`, `GapTableTest`.
