@@ -181,6 +181,21 @@ class ShardMergeTest {
         assertThat(cluster.openSession(2).getValue(DELETED).isFound()).isFalse();
     }
 
+    @Test
+    void countsARemovedNodeWithoutItsVolumeAsUnread() {
+        startCluster(5);
+        List.of(0, 1).forEach(nodeId -> cluster.getNode(nodeId).killNode());
+        replaceNodes0And1();
+        cluster.getNode(0).rebuildHost();
+        List.of(0, 1).forEach(nodeId -> cluster.getNode(nodeId).startNode());
+        cluster.runFor(5 * SECOND);
+
+        ShardMerge merge = cluster.acceptLoss(0, 0, 1);
+
+        assertThat(merge.mayHaveLostWrites()).isTrue();
+        assertThat(merge.getUnreadNodeIds()).isEqualTo(NodeSet.of(0));
+    }
+
     private void replaceNodes0And1() {
         ClusterMap map = cluster.getCluster().getMap();
         List<Shard> shards = map.getShards().stream()

@@ -31,7 +31,9 @@ public record SourceDescriber(
         Replica replica = state.findReplica(shardId);
         boolean hasAllAcknowledgedWrites = replica == null
                 && node.getMap().getProperties().deadNodeIds().contains(node.id())
-                && !state.mayLackRetainedRows();
+                && !state.mayLackRetainedRows()
+                // Otherwise the node may have started with an empty directory on a new host.
+                && node.getMap().getShards().stream().anyMatch(shard -> state.getRetainedPosition(shard.id()) > 0);
         long retainedPosition = hasAllAcknowledgedWrites ? state.getRetainedPosition(shardId) : 0;
         return new SourceState(
                 node.id(),
