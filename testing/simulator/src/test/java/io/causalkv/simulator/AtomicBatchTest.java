@@ -1,43 +1,43 @@
 package io.causalkv.simulator;
 
-import io.causalkv.client.engine.Callback;
-import java.util.stream.IntStream;
-import io.causalkv.client.engine.EngineConfig;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.causalkv.core.KeyRange;
-import io.causalkv.simulator.oracle.WriteRecord;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.causalkv.simulator.oracle.WriteLedger;
-import io.causalkv.simulator.oracle.CheckedSession;
-import java.util.ArrayList;
-import java.util.List;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.causalkv.core.WriteItem;
-import io.causalkv.client.model.Mutation;
-import io.causalkv.core.Version;
-import io.causalkv.core.Versioned;
-import io.causalkv.protocol.model.Row;
-import io.causalkv.client.model.ReadResult;
-import io.causalkv.simulator.host.SimulatedClient;
-import java.util.function.Consumer;
-import io.causalkv.core.map.ClusterMap;
-import io.causalkv.core.Key;
-import io.causalkv.core.context.Context;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.causalkv.simulator.scenario.Fault.LinkAction;
-import io.causalkv.protocol.model.HeldEntry;
-import org.junit.jupiter.api.Test;
-import io.causalkv.protocol.message.PeerMessage;
-import io.causalkv.client.engine.CacheMode;
-import io.causalkv.core.wire.Request;
-import io.causalkv.core.wire.Reply;
-import io.causalkv.simulator.scenario.Fault.NodeAction;
-import io.causalkv.simulator.scenario.Fault;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.client.engine.CacheMode;
+import io.causalkv.client.engine.Callback;
+import io.causalkv.client.engine.EngineConfig;
+import io.causalkv.client.model.Mutation;
+import io.causalkv.client.model.ReadResult;
+import io.causalkv.core.Key;
+import io.causalkv.core.KeyRange;
+import io.causalkv.core.Version;
+import io.causalkv.core.Versioned;
+import io.causalkv.core.WriteItem;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.model.HeldEntry;
+import io.causalkv.protocol.model.Row;
+import io.causalkv.simulator.host.SimulatedClient;
+import io.causalkv.simulator.oracle.CheckedSession;
+import io.causalkv.simulator.oracle.WriteLedger;
+import io.causalkv.simulator.oracle.WriteRecord;
+import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Fault.Direction;
+import io.causalkv.simulator.scenario.Fault.LinkAction;
+import io.causalkv.simulator.scenario.Fault.NodeAction;
 import io.causalkv.simulator.scenario.Scope;
-import io.causalkv.client.model.Failure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One script for each rule of atomic batches. The partition is on nodes 0, 1 and 2, and node 0 is the origin. */
 class AtomicBatchTest {
@@ -45,7 +45,9 @@ class AtomicBatchTest {
     /** More keys than a multi-get or a scan shows ahead of the frontier. None has the locator of the partition dot. */
     private static final List<Key> KEYS = IntStream.range(1, 100)
             .mapToObj(number -> PARTITION.withSortKey(new byte[] {(byte) number}))
-            .filter(key -> key.getLocator() != PARTITION.getLocator()).limit(40).toList();
+            .filter(key -> key.getLocator() != PARTITION.getLocator())
+            .limit(40)
+            .toList();
 
     private final ScriptedCluster cluster = startCluster(ScriptedCluster.MAP);
     private final ScriptedCluster.Session writer = cluster.openSession(0);
@@ -55,7 +57,8 @@ class AtomicBatchTest {
         cluster.cutLinks(5 * SECOND, 2, 0, 1);
         writeBatch(KEYS);
 
-        assertThat(cluster.sendGet(2, KEYS.getLast(), getWriterContext(), Request.ReadMode.LATEST)).isInstanceOf(Reply.Failure.class);
+        assertThat(cluster.sendGet(2, KEYS.getLast(), getWriterContext(), Request.ReadMode.LATEST))
+                .isInstanceOf(Reply.Failure.class);
     }
 
     @Test
@@ -71,7 +74,8 @@ class AtomicBatchTest {
     void scansANamedBatchBeforeItsDecision() {
         writeUndecidedBatch();
 
-        var page = (Reply.Page) cluster.sendRequest(2, new Request.Scan(0, new KeyRange(PARTITION, null), 100, getWriterContext(), true));
+        var page = (Reply.Page) cluster.sendRequest(
+                2, new Request.Scan(0, new KeyRange(PARTITION, null), 100, getWriterContext(), true));
 
         assertThat(page.items()).hasSameSizeAs(KEYS);
     }
@@ -107,13 +111,16 @@ class AtomicBatchTest {
         cluster.injectFault(NodeAction.KILL, 6 * SECOND, 2);
         cluster.runFor(2 * SECOND);
         Version version = writeBatch(KEYS);
-        cluster.runUntil(() -> cluster.getNode(2).isRunning() && cluster.getNode(2).findRow(KEYS.getFirst()) != null, 20 * SECOND);
+        cluster.runUntil(
+                () -> cluster.getNode(2).isRunning() && cluster.getNode(2).findRow(KEYS.getFirst()) != null,
+                20 * SECOND);
         cluster.cutLinks(3 * SECOND, 2, 0, 1);
 
         var first = (Reply.Value) cluster.sendGet(2, KEYS.getFirst(), Context.EMPTY, Request.ReadMode.LATEST);
 
         assertThat(first.version()).isEqualTo(version);
-        assertThat(cluster.sendGet(2, KEYS.getLast(), first.context(), Request.ReadMode.LATEST)).isInstanceOf(Reply.Failure.class);
+        assertThat(cluster.sendGet(2, KEYS.getLast(), first.context(), Request.ReadMode.LATEST))
+                .isInstanceOf(Reply.Failure.class);
         cluster.runFor(3 * SECOND);
         cluster.awaitConvergence();
         assertThat(cluster.getCount("event.divergence_repaired")).isZero();
@@ -126,7 +133,9 @@ class AtomicBatchTest {
         assertThat(cluster.sendRequest(0, cluster.createPut(KEYS.getFirst()))).isInstanceOf(Reply.Done.class);
         cluster.runFor(SECOND);
 
-        assertThat(cluster.getNode(0).findRow(KEYS.get(1))).extracting(Row::version).isEqualTo(batch.version());
+        assertThat(cluster.getNode(0).findRow(KEYS.get(1)))
+                .extracting(Row::version)
+                .isEqualTo(batch.version());
     }
 
     @Test
@@ -134,7 +143,9 @@ class AtomicBatchTest {
         Version version = writeUndecidedBatch();
         cluster.runFor(4 * SECOND);
 
-        assertThat(cluster.openSession(2).getValues(KEYS)).extracting(ReadResult::version).containsOnly(version);
+        assertThat(cluster.openSession(2).getValues(KEYS))
+                .extracting(ReadResult::version)
+                .containsOnly(version);
     }
 
     /** The survivors cannot resubmit the acknowledged batch, because they exchange no entries. */
@@ -148,19 +159,29 @@ class AtomicBatchTest {
         cluster.injectFault(NodeAction.KILL, 60 * SECOND, 0);
         cluster.runFor(100 * MILLISECOND);
         for (Class<?> type : List.of(PeerMessage.Append.class, PeerMessage.TransferChunk.class)) {
-            cluster.injectFault(LinkAction.dropMessages(Scope.EVERYTHING, Direction.BOTH).restrictToType(type), 60 * SECOND, 2);
+            cluster.injectFault(
+                    LinkAction.dropMessages(Scope.EVERYTHING, Direction.BOTH).restrictToType(type), 60 * SECOND, 2);
         }
         cluster.runFor(8 * SECOND);
 
-        long fenceEnd = cluster.getDiagnostics(2).replicas().getFirst().status().getFence(0).end();
+        long fenceEnd = cluster.getDiagnostics(2)
+                .replicas()
+                .getFirst()
+                .status()
+                .getFence(0)
+                .end();
         assertThat(fenceEnd >= done.context().getMaxPosition()).isEqualTo(expectedFence);
     }
 
     @Test
     void refusesABatchBelowFeatureLevel5() {
-        ScriptedCluster older = startCluster(ScriptedCluster.MAP.withProperties(ScriptedCluster.MAP.getProperties().withFeatureLevel(4)));
+        ScriptedCluster older = startCluster(ScriptedCluster.MAP.withProperties(
+                ScriptedCluster.MAP.getProperties().withFeatureLevel(4)));
 
-        assertThat(older.sendRequest(0, createBatch(new Version(older.getCluster().getTrueTimeMicros(), 1)))).asString().contains("FEATURE_NOT_ENABLED");
+        assertThat(older.sendRequest(
+                        0, createBatch(new Version(older.getCluster().getTrueTimeMicros(), 1))))
+                .asString()
+                .contains("FEATURE_NOT_ENABLED");
     }
 
     private static ScriptedCluster startCluster(ClusterMap map) {
@@ -168,25 +189,36 @@ class AtomicBatchTest {
     }
 
     private SimulatedClient startClient(int siteId, CacheMode cacheMode) {
-        return new SimulatedClient(cluster.getCluster(), ScriptedCluster.MAP.getSites().get(siteId), EngineConfig.DEFAULT.withCacheMode(cacheMode));
+        return new SimulatedClient(
+                cluster.getCluster(),
+                ScriptedCluster.MAP.getSites().get(siteId),
+                EngineConfig.DEFAULT.withCacheMode(cacheMode));
     }
 
     /** Reads the partition at node 2 in a new session every 5 ms. The result collects how many items each read finds. */
     private List<Long> startReads(boolean scans, long durationMicros) {
         var foundCounts = new ArrayList<Long>();
         SimulatedClient client = startClient(2, CacheMode.OFF);
-        Callback<List<ReadResult>> callback = expectSuccess(results -> foundCounts.add(results.stream().filter(ReadResult::isFound).count()));
+        Callback<List<ReadResult>> callback = expectSuccess(results ->
+                foundCounts.add(results.stream().filter(ReadResult::isFound).count()));
         for (long delayMicros = 0; delayMicros < durationMicros; delayMicros += 5 * MILLISECOND) {
             CheckedSession session = cluster.openSession(client).checked;
-            cluster.testbed.environment().events().scheduleAfter(delayMicros,
-                    scans ? () -> session.readRange(new KeyRange(PARTITION, null), 100, callback) : () -> session.getValues(KEYS, callback));
+            cluster.testbed
+                    .environment()
+                    .events()
+                    .scheduleAfter(
+                            delayMicros,
+                            scans
+                                    ? () -> session.readRange(new KeyRange(PARTITION, null), 100, callback)
+                                    : () -> session.getValues(KEYS, callback));
         }
         return foundCounts;
     }
 
     private Version writeBatch(List<Key> keys) {
         var versions = new ArrayList<Version>();
-        writer.checked.writeAtomically(keys.stream().map(key -> new Mutation(key, new byte[0])).toList(), expectSuccess(versions::add));
+        writer.checked.writeAtomically(
+                keys.stream().map(key -> new Mutation(key, new byte[0])).toList(), expectSuccess(versions::add));
         cluster.runUntil(() -> !versions.isEmpty(), 5 * SECOND);
         return versions.getFirst();
     }
@@ -194,20 +226,33 @@ class AtomicBatchTest {
     /** The origin's decision does not leave it. */
     private Version writeUndecidedBatch() {
         writer.getValue(KEYS.getFirst());
-        cluster.testbed.faults().scheduleFault(new Fault(LinkAction.dropMessages(Scope.ofNodes(1, 2, 3, 4, 5), Direction.OUTBOUND), Scope.ofNodes(0), 35 * MILLISECOND, 60 * SECOND));
+        cluster.testbed
+                .faults()
+                .scheduleFault(new Fault(
+                        LinkAction.dropMessages(Scope.ofNodes(1, 2, 3, 4, 5), Direction.OUTBOUND),
+                        Scope.ofNodes(0),
+                        35 * MILLISECOND,
+                        60 * SECOND));
         Version version = writeBatch(KEYS);
         cluster.injectFault(NodeAction.KILL, 60 * SECOND, 0);
         cluster.runFor(100 * MILLISECOND);
-        assertThat(cluster.getNode(2).getProtocol().listUnsettled()).hasSameSizeAs(KEYS).noneMatch(HeldEntry::committed);
+        assertThat(cluster.getNode(2).getProtocol().listUnsettled())
+                .hasSameSizeAs(KEYS)
+                .noneMatch(HeldEntry::committed);
         return version;
     }
 
     /** Registers a batch of the first two keys. */
     private Request.Write createBatch(Version version) {
         WriteLedger ledger = cluster.testbed.ledger();
-        List<WriteRecord> writes = KEYS.stream().limit(2).map(key -> ledger.beginPut(ledger.createEmptyPast(), key, 0)).toList();
+        List<WriteRecord> writes = KEYS.stream()
+                .limit(2)
+                .map(key -> ledger.beginPut(ledger.createEmptyPast(), key, 0))
+                .toList();
         ledger.joinBatch(writes);
-        List<WriteItem> items = writes.stream().map(write -> new WriteItem(write.getKey(), version, write.getValue(), Versioned.NO_EXPIRY)).toList();
+        List<WriteItem> items = writes.stream()
+                .map(write -> new WriteItem(write.getKey(), version, write.getValue(), Versioned.NO_EXPIRY))
+                .toList();
         items.forEach(item -> ledger.handleWriteSent(new Request.Write(0, List.of(item), Context.EMPTY, false)));
         return new Request.Write(0, items, Context.EMPTY, false);
     }

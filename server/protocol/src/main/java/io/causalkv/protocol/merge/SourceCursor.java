@@ -34,7 +34,7 @@ final class SourceCursor {
         var rows = new ArrayList<SourceRow>();
         addEntries(rows, state.listUnassignedWrites(), false, locators);
         for (Replica replica : state.getReplicas()) {
-            addEntries(rows, replica.listEntries(_ -> 0), true, locators);
+            addEntries(rows, HeldEntry.splitBatches(replica.listEntries(_ -> 0)), true, locators);
             addEntries(rows, replica.listRetainedWrites(), false, locators);
         }
         rows.sort(Comparator.comparing(SourceRow::getKey));

@@ -1,22 +1,23 @@
 package io.causalkv.simulator.scenario;
 
-import java.util.LinkedHashMap;
+import io.causalkv.client.engine.CacheMode;
+import io.causalkv.client.engine.Callback;
+import io.causalkv.client.engine.EngineConfig;
+import io.causalkv.client.model.Expiration;
+import io.causalkv.client.model.Mutation;
+import io.causalkv.core.Key;
+import io.causalkv.core.KeyRange;
 import io.causalkv.simulator.host.SimulatedClient;
 import io.causalkv.simulator.host.SimulatedCluster;
-import io.causalkv.client.engine.Callback;
-import io.causalkv.client.model.Expiration;
-import io.causalkv.core.Key;
-import java.util.stream.Collectors;
-import io.causalkv.client.engine.EngineConfig;
-import java.time.Duration;
-import io.causalkv.core.KeyRange;
-import io.causalkv.simulator.runtime.SeededRandom;
-import io.causalkv.simulator.oracle.WriteLedger;
-import java.util.List;
 import io.causalkv.simulator.oracle.CheckedSession;
-import io.causalkv.client.model.Mutation;
 import io.causalkv.simulator.oracle.OperationListener;
-import io.causalkv.client.engine.CacheMode;
+import io.causalkv.simulator.oracle.WriteLedger;
+import io.causalkv.simulator.runtime.SeededRandom;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.stream.Collectors;
+
 /** Users that write atomic batches to a few partitions, read those in every way, and write other keys that depend on them. */
 public final class BatchUsers {
     private static final int USER_COUNT = 8;
@@ -35,17 +36,32 @@ public final class BatchUsers {
     private int activeUserCount;
     private long endMicros;
 
-    public BatchUsers(SimulatedCluster cluster, WriteLedger ledger, OperationListener listener, WorkloadProfile profile, CacheMode cacheMode) {
+    public BatchUsers(
+            SimulatedCluster cluster,
+            WriteLedger ledger,
+            OperationListener listener,
+            WorkloadProfile profile,
+            CacheMode cacheMode) {
         this.cluster = cluster;
         this.ledger = ledger;
         this.listener = listener;
         this.profile = profile;
         random = cluster.getEnvironment().random().splitSource();
         partitions = profile.keys().stream()
-                .collect(Collectors.groupingBy(key -> key.withSortKey(new byte[0]), LinkedHashMap::new, Collectors.toList()))
-                .values().stream().filter(keys -> keys.size() > 1).limit(MAX_PARTITION_COUNT).toList();
-        EngineConfig config = EngineConfig.DEFAULT.withCacheMode(cacheMode).withTimeoutMicros(profile.timeoutMicros()).withRebindEnabled(profile.rebindEnabled());
-        clients = cluster.getMap().getSites().stream().map(site -> new SimulatedClient(cluster, site, config)).toList();
+                .collect(Collectors.groupingBy(
+                        key -> key.withSortKey(new byte[0]), LinkedHashMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .filter(keys -> keys.size() > 1)
+                .limit(MAX_PARTITION_COUNT)
+                .toList();
+        EngineConfig config = EngineConfig.DEFAULT
+                .withCacheMode(cacheMode)
+                .withTimeoutMicros(profile.timeoutMicros())
+                .withRebindEnabled(profile.rebindEnabled());
+        clients = cluster.getMap().getSites().stream()
+                .map(site -> new SimulatedClient(cluster, site, config))
+                .toList();
     }
 
     /** Starts the users. They begin no operation after {@code durationMicros}. */
@@ -82,11 +98,16 @@ public final class BatchUsers {
         List<Key> partition = random.drawElement(partitions);
         List<Key> keys = random.drawSample(partition, random.nextInt(2, partition.size() + 1));
         switch (random.nextInt(8)) {
-            case 0, 1 -> session.writeAtomically(keys.stream().map(this::drawMutation).toList(), ignoreOutcome(onDone));
+            case 0, 1 ->
+                session.writeAtomically(keys.stream().map(this::drawMutation).toList(), ignoreOutcome(onDone));
             case 2 -> session.putValue(random.drawElement(profile.keys()), 0, ignoreOutcome(onDone));
             case 3, 4 -> session.getValues(keys, ignoreOutcome(onDone));
-            case 5 -> session.readRange(new KeyRange(keys.getFirst().withSortKey(new byte[0]), null), 100, ignoreOutcome(onDone));
-            default -> session.getValue(keys.getFirst(), ignoreOutcome(() -> session.getValue(keys.getLast(), ignoreOutcome(onDone))));
+            case 5 ->
+                session.readRange(
+                        new KeyRange(keys.getFirst().withSortKey(new byte[0]), null), 100, ignoreOutcome(onDone));
+            default ->
+                session.getValue(
+                        keys.getFirst(), ignoreOutcome(() -> session.getValue(keys.getLast(), ignoreOutcome(onDone))));
         }
     }
 
@@ -94,8 +115,12 @@ public final class BatchUsers {
         if (random.drawChance(profile.deleteFraction()) && ledger.canBeginDelete(key)) {
             return new Mutation(key, null);
         }
-        return new Mutation(key, new byte[0], random.drawChance(EXPIRING_FRACTION)
-                ? Expiration.ofTimeToLive(Duration.ofMillis(random.drawOne(30, 300, 3000))) : Expiration.NEVER);
+        return new Mutation(
+                key,
+                new byte[0],
+                random.drawChance(EXPIRING_FRACTION)
+                        ? Expiration.ofTimeToLive(Duration.ofMillis(random.drawOne(30, 300, 3000)))
+                        : Expiration.NEVER);
     }
 
     private static <T> Callback<T> ignoreOutcome(Runnable onDone) {
