@@ -1,5 +1,9 @@
 package io.causalkv.bench.verify;
 
+import io.causalkv.bench.plan.LatencyBudget;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import io.causalkv.bench.admin.TargetCluster;
 import io.causalkv.bench.plan.BudgetCache;
 import io.causalkv.bench.plan.FaultPeriod;
@@ -37,7 +41,9 @@ public final class RefusalEvidence implements FaultTimeline {
 
     private final RunPlan plan;
     private final TargetCluster cluster;
-    private final BudgetCache budgets;
+    /** Each map, by the time at which it was first seen. */
+private final NavigableMap<Long, ClusterMap> mapsByStartMicros = new TreeMap<>();
+
     private final Set<Integer> pendingKeyIds = ConcurrentHashMap.newKeySet();
     /** By key id, in time order. */
     private final Map<Integer, List<Observation>> observations = new HashMap<>();
@@ -50,7 +56,7 @@ public final class RefusalEvidence implements FaultTimeline {
     public RefusalEvidence(RunPlan plan, TargetCluster cluster) {
         this.plan = plan;
         this.cluster = cluster;
-        budgets = new BudgetCache(plan);
+        mapsByStartMicros.put(Long.MIN_VALUE, plan.map());
     }
 
     /** Queues the keys whose reads failed in {@code second}, unless no part of that second is judged. Thread-safe. */
@@ -69,12 +75,20 @@ public final class RefusalEvidence implements FaultTimeline {
         try {
             while (observationCount < MAX_OBSERVATIONS) {
                 Thread.sleep(ROUND_INTERVAL);
+recordMap(cluster.getMap(), clock.getMicros());
                 List<Integer> keyIds = List.copyOf(pendingKeyIds);
                 keyIds.forEach(pendingKeyIds::remove);
                 lookUpKeys(keyIds, clock.getMicros());
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Judges the operations that end from {@code nowMicros} on by {@code map}, if it is newer. */
+    private void recordMap(ClusterMap map, long nowMicros) {
+        if (map.getEpoch() > getMapAt(nowMicros).getEpoch()) {
+            mapsByStartMicros.put(nowMicros, map);
         }
     }
 
@@ -85,19 +99,13 @@ public final class RefusalEvidence implements FaultTimeline {
 
     @Override
     public boolean isWritable(int site, int key, long startMicros, long endMicros) {
-        ClusterMap map = cluster.getMap();
-        FaultPeriod period = plan.schedule().getPeriodAt(startMicros);
-        budgets.updateMap(map);
-        return budgets.getBudget(
-                        findUsableSite(map, period, site), plan.dataset().createKey(key), startMicros)
-                .writable();
+        ClusterMap map = getMapAt(endMicros); FaultPeriod period = plan.schedule().getPeriodAt(startMicros);
+return LatencyBudget.computeBudget(map, period, findUsableSite(map, period, site), getShard(map, key)).writable();
     }
 
     @Override
     public Holding findNewestReachable(int site, int key, long startMicros, long endMicros) {
-        ClusterMap map = cluster.getMap();
-        FaultPeriod period = plan.schedule().getPeriodAt(startMicros);
-        List<Node> replicas = period.findReachableReplicas(map, findUsableSite(map, period, site), getShard(map, key));
+        ClusterMap map = getMapAt(endMicros); FaultPeriod period = plan.schedule().getPeriodAt(startMicros); List<Node> replicas = period.findReachableReplicas(map, findUsableSite(map, period, site), getShard(map, key));
         if (replicas.isEmpty()) {
             return new Holding.Unreachable();
         }
@@ -148,6 +156,10 @@ public final class RefusalEvidence implements FaultTimeline {
                 observationCount++;
             }
         });
+    }
+
+    private ClusterMap getMapAt(long timeMicros) {
+        return Objects.requireNonNull(mapsByStartMicros.floorEntry(timeMicros)).getValue();
     }
 
     private Shard getShard(ClusterMap map, int keyId) {
