@@ -29,11 +29,11 @@ class SiteReadinessTest {
             NodeInfo home = TestClusters.listNodes(cluster, "a").getFirst();
             NodeInfo backup = TestClusters.listNodes(cluster, "b").getFirst();
             String configuration = Files.readString(Path.of("../../packaging/haproxy.cfg"))
-                            .replaceAll("(?m)^  server .*$", "")
+                            .replaceAll("server na1-0 .*", formatServer(home)).replaceAll("server na4-0 .*", formatServer(backup)).replaceAll("server .*example.com.*", "")
                             .replace("maxconn 4000", "maxconn 100")
-                    + formatServer(home) + "\n" + formatServer(backup) + " backup\n";
+                    ;
             try (TestProgram proxy = TestProgram.startProgram(
-                            directory, port -> configuration.replace(":6379", ":" + port), "haproxy", "-f");
+                            directory, port -> configuration.replaceAll("\\b6379\\b", Integer.toString(port)), "haproxy", "-f");
                     var jedis = redis.clients.jedis.RedisClient.create("localhost", proxy.port())) {
                 waitUntilReady(home);
                 waitUntilReady(backup);
