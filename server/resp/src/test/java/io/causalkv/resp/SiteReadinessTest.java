@@ -29,11 +29,15 @@ class SiteReadinessTest {
             NodeInfo home = TestClusters.listNodes(cluster, "a").getFirst();
             NodeInfo backup = TestClusters.listNodes(cluster, "b").getFirst();
             String configuration = Files.readString(Path.of("../../packaging/haproxy.cfg"))
-                            .replaceAll("server na1-0 .*", formatServer(home)).replaceAll("server na4-0 .*", formatServer(backup)).replaceAll("server .*example.com.*", "")
-                            .replace("maxconn 4000", "maxconn 100")
-                    ;
+                    .replaceAll("server na1-0 .*", formatServer(home))
+                    .replaceAll("server na4-0 .*", formatServer(backup))
+                    .replaceAll("server .*example.com.*", "")
+                    .replace("maxconn 4000", "maxconn 100");
             try (TestProgram proxy = TestProgram.startProgram(
-                            directory, port -> configuration.replaceAll("\\b6379\\b", Integer.toString(port)), "haproxy", "-f");
+                            directory,
+                            port -> configuration.replaceAll("\\b6379\\b", Integer.toString(port)),
+                            "haproxy",
+                            "-f");
                     var jedis = redis.clients.jedis.RedisClient.create("localhost", proxy.port())) {
                 waitUntilReady(home);
                 waitUntilReady(backup);

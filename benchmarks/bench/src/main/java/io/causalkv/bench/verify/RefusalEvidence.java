@@ -1,12 +1,8 @@
 package io.causalkv.bench.verify;
 
-import io.causalkv.bench.plan.LatencyBudget;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
 import io.causalkv.bench.admin.TargetCluster;
-import io.causalkv.bench.plan.BudgetCache;
 import io.causalkv.bench.plan.FaultPeriod;
+import io.causalkv.bench.plan.LatencyBudget;
 import io.causalkv.bench.plan.RunClock;
 import io.causalkv.bench.plan.RunPlan;
 import io.causalkv.checker.FaultTimeline;
@@ -23,7 +19,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +41,7 @@ public final class RefusalEvidence implements FaultTimeline {
     private final RunPlan plan;
     private final TargetCluster cluster;
     /** Each map, by the time at which it was first seen. */
-private final NavigableMap<Long, ClusterMap> mapsByStartMicros = new TreeMap<>();
+    private final NavigableMap<Long, ClusterMap> mapsByStartMicros = new TreeMap<>();
 
     private final Set<Integer> pendingKeyIds = ConcurrentHashMap.newKeySet();
     /** By key id, in time order. */
@@ -75,7 +74,7 @@ private final NavigableMap<Long, ClusterMap> mapsByStartMicros = new TreeMap<>()
         try {
             while (observationCount < MAX_OBSERVATIONS) {
                 Thread.sleep(ROUND_INTERVAL);
-recordMap(cluster.getMap(), clock.getMicros());
+                recordMap(cluster.getMap(), clock.getMicros());
                 List<Integer> keyIds = List.copyOf(pendingKeyIds);
                 keyIds.forEach(pendingKeyIds::remove);
                 lookUpKeys(keyIds, clock.getMicros());
@@ -99,13 +98,17 @@ recordMap(cluster.getMap(), clock.getMicros());
 
     @Override
     public boolean isWritable(int site, int key, long startMicros, long endMicros) {
-        ClusterMap map = getMapAt(endMicros); FaultPeriod period = plan.schedule().getPeriodAt(startMicros);
-return LatencyBudget.computeBudget(map, period, findUsableSite(map, period, site), getShard(map, key)).writable();
+        ClusterMap map = getMapAt(endMicros);
+        FaultPeriod period = plan.schedule().getPeriodAt(startMicros);
+        return LatencyBudget.computeBudget(map, period, findUsableSite(map, period, site), getShard(map, key))
+                .writable();
     }
 
     @Override
     public Holding findNewestReachable(int site, int key, long startMicros, long endMicros) {
-        ClusterMap map = getMapAt(endMicros); FaultPeriod period = plan.schedule().getPeriodAt(startMicros); List<Node> replicas = period.findReachableReplicas(map, findUsableSite(map, period, site), getShard(map, key));
+        ClusterMap map = getMapAt(endMicros);
+        FaultPeriod period = plan.schedule().getPeriodAt(startMicros);
+        List<Node> replicas = period.findReachableReplicas(map, findUsableSite(map, period, site), getShard(map, key));
         if (replicas.isEmpty()) {
             return new Holding.Unreachable();
         }
