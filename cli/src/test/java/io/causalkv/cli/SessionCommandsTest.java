@@ -1,5 +1,8 @@
 package io.causalkv.cli;
 
+import io.causalkv.client.model.Mutation;
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.client.CausalKvClient;
@@ -137,8 +140,13 @@ class SessionCommandsTest {
         assertThat(directory.resolve("target")).isNotEmptyFile();
     }
 
-    @Test
-    void writesABatchWithOneVersion() {
+    @Test void writesNothingOfAnAtomicBatchWithTwoPartitions() {
+Session session = client.openSession(); Key first = Key.of("orders", "first");
+
+assertThatThrownBy(() -> session.writeAtomically(List.of(new Mutation(first, new byte[1]), new Mutation(Key.of("orders", "second"), null)))).hasMessageContaining("one partition");
+assertThat(session.getText(first)).isEmpty(); }
+
+@Test void writesABatchWithOneVersion() {
         runJson(0, "put", "orders/batch/old", "1");
         JsonNode version = runJson(0, "batch", "orders/batch", "--put", "a%3Db=c=d", "--delete", "old", "--ttl=600")
                 .get("version");

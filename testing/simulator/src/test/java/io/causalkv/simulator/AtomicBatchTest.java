@@ -1,5 +1,6 @@
 package io.causalkv.simulator;
 
+import io.causalkv.protocol.host.ProtocolConfig;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -49,8 +50,8 @@ class AtomicBatchTest {
             .limit(40)
             .toList();
 
-    private final ScriptedCluster cluster = startCluster(ScriptedCluster.MAP);
-    private final ScriptedCluster.Session writer = cluster.openSession(0);
+    private ScriptedCluster cluster = startCluster(ScriptedCluster.MAP);
+    private ScriptedCluster.Session writer = cluster.openSession(0);
 
     @Test
     void refusesEveryKeyAtAReplicaThatLacksTheBatch() {
@@ -70,8 +71,19 @@ class AtomicBatchTest {
         assertThat(reply.version()).isEqualTo(version);
     }
 
-    @Test
-    void scansANamedBatchBeforeItsDecision() {
+    @Test void finishesAMultiGetOfANamedBatchBeforeItsDecision() {
+Version version = writeUndecidedBatch(); writer.moveToSite(2);
+
+assertThat(writer.getValues(KEYS)).extracting(ReadResult::version).containsOnly(version); }
+
+@Test void suppliesEveryItemInACatchUpByKey() {
+cluster = ScriptedCluster.startCluster(ScriptedCluster.MAP, ProtocolConfig.DEFAULT, KEYS); writer = cluster.openSession(0);
+cluster.injectFault(NodeAction.KILL, 6 * SECOND, 2); cluster.runFor(2 * SECOND);
+Version version = writeBatch(KEYS); cluster.runFor(7 * SECOND); writer.moveToSite(2);
+
+assertThat(writer.getValues(KEYS)).extracting(ReadResult::version).containsOnly(version); }
+
+@Test void scansANamedBatchBeforeItsDecision() {
         writeUndecidedBatch();
 
         var page = (Reply.Page) cluster.sendRequest(
