@@ -1,12 +1,11 @@
 package io.causalkv.cli;
 
-import io.causalkv.client.model.Mutation;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.Session;
+import io.causalkv.client.model.Mutation;
 import io.causalkv.client.token.TokenCodec;
 import io.causalkv.cluster.ClusterOptions;
 import io.causalkv.cluster.LocalCluster;
@@ -25,6 +24,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.jar.Attributes;
@@ -140,13 +140,19 @@ class SessionCommandsTest {
         assertThat(directory.resolve("target")).isNotEmptyFile();
     }
 
-    @Test void writesNothingOfAnAtomicBatchWithTwoPartitions() {
-Session session = client.openSession(); Key first = Key.of("orders", "first");
+    @Test
+    void writesNothingOfAnAtomicBatchWithTwoPartitions() {
+        Session session = client.openSession();
+        Key first = Key.of("orders", "first");
 
-assertThatThrownBy(() -> session.writeAtomically(List.of(new Mutation(first, new byte[1]), new Mutation(Key.of("orders", "second"), null)))).hasMessageContaining("one partition");
-assertThat(session.getText(first)).isEmpty(); }
+        assertThatThrownBy(() -> session.writeAtomically(
+                        List.of(new Mutation(first, new byte[1]), new Mutation(Key.of("orders", "second"), null))))
+                .hasMessageContaining("one partition");
+        assertThat(session.getText(first)).isEmpty();
+    }
 
-@Test void writesABatchWithOneVersion() {
+    @Test
+    void writesABatchWithOneVersion() {
         runJson(0, "put", "orders/batch/old", "1");
         JsonNode version = runJson(0, "batch", "orders/batch", "--put", "a%3Db=c=d", "--delete", "old", "--ttl=600")
                 .get("version");

@@ -12,10 +12,13 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Mutation(Key key, byte @Nullable [] value, Expiration expiration) {
-    public Mutation {
+    public Mutation(Key key, byte @Nullable [] value, Expiration expiration) {
         if (!expiration.equals(Expiration.NEVER) && value == null) {
             throw new IllegalArgumentException("the delete of key " + key + " has expiration=" + expiration);
         }
+        this.key = key;
+        this.value = value;
+        this.expiration = expiration;
     }
 
     /** Creates a delete, or a put that never expires. */

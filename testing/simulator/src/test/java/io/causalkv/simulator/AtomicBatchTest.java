@@ -1,6 +1,5 @@
 package io.causalkv.simulator;
 
-import io.causalkv.protocol.host.ProtocolConfig;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +18,7 @@ import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.model.HeldEntry;
 import io.causalkv.protocol.model.Row;
@@ -71,19 +71,29 @@ class AtomicBatchTest {
         assertThat(reply.version()).isEqualTo(version);
     }
 
-    @Test void finishesAMultiGetOfANamedBatchBeforeItsDecision() {
-Version version = writeUndecidedBatch(); writer.moveToSite(2);
+    @Test
+    void finishesAMultiGetOfANamedBatchBeforeItsDecision() {
+        Version version = writeUndecidedBatch();
+        writer.moveToSite(2);
 
-assertThat(writer.getValues(KEYS)).extracting(ReadResult::version).containsOnly(version); }
+        assertThat(writer.getValues(KEYS)).extracting(ReadResult::version).containsOnly(version);
+    }
 
-@Test void suppliesEveryItemInACatchUpByKey() {
-cluster = ScriptedCluster.startCluster(ScriptedCluster.MAP, ProtocolConfig.DEFAULT, KEYS); writer = cluster.openSession(0);
-cluster.injectFault(NodeAction.KILL, 6 * SECOND, 2); cluster.runFor(2 * SECOND);
-Version version = writeBatch(KEYS); cluster.runFor(7 * SECOND); writer.moveToSite(2);
+    @Test
+    void suppliesEveryItemInACatchUpByKey() {
+        cluster = ScriptedCluster.startCluster(ScriptedCluster.MAP, ProtocolConfig.DEFAULT, KEYS);
+        writer = cluster.openSession(0);
+        cluster.injectFault(NodeAction.KILL, 6 * SECOND, 2);
+        cluster.runFor(2 * SECOND);
+        Version version = writeBatch(KEYS);
+        cluster.runFor(7 * SECOND);
+        writer.moveToSite(2);
 
-assertThat(writer.getValues(KEYS)).extracting(ReadResult::version).containsOnly(version); }
+        assertThat(writer.getValues(KEYS)).extracting(ReadResult::version).containsOnly(version);
+    }
 
-@Test void scansANamedBatchBeforeItsDecision() {
+    @Test
+    void scansANamedBatchBeforeItsDecision() {
         writeUndecidedBatch();
 
         var page = (Reply.Page) cluster.sendRequest(

@@ -49,7 +49,6 @@ final class ClientConnection
     private final MemoryAccount.Charge charge;
     private final ByteStream stream;
     private final Principal principal;
-    private final WireVersion wireVersion;
     private final ServerMetrics metrics;
     private final RequestQueue requests = new RequestQueue();
     private final FrameOutput output;
@@ -77,7 +76,6 @@ final class ClientConnection
         this.frontend = frontend;
         this.stream = stream;
         this.principal = principal;
-        this.wireVersion = wireVersion;
         loop = frontend.loop();
         metrics = frontend.metrics();
         scheduler = frontend.admission().scheduler();
