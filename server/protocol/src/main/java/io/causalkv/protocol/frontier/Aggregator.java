@@ -50,6 +50,7 @@ final class Aggregator {
     private NodeSet expectedNodes;
 
     private NodeStates states;
+    private NodeSet laggards = NodeSet.EMPTY;
     private NodeSet aggregatorIds;
     private Context frontier;
     private long connectedSinceMicros = NEVER;
@@ -110,7 +111,7 @@ final class Aggregator {
     }
 
     /** Sends this tick's summary and view, and returns the view. */
-    PeerMessage.FrontierView runTick(Context ownFrontier, boolean shuttingDown) {
+    PeerMessage.FrontierView runTick(Context ownFrontier, boolean needsSuccessor) {
         frontier = frontier.uniteWith(ownFrontier);
         summaries.addSummary(node.id(), summarizeReports());
         summaries.selectCurrent();
@@ -121,7 +122,7 @@ final class Aggregator {
         }
         sendSiteReports();
         isolatedTickCount = connectedSinceMicros == NEVER ? isolatedTickCount + 1 : 0;
-        boolean resigning = shuttingDown || mayHaveLostOwnLinks();
+        boolean resigning = needsSuccessor || mayHaveLostOwnLinks();
         var view = new PeerMessage.FrontierView(
                 node.getMap().getEpoch(), frontier, states, connectedSinceMicros != NEVER, resigning, aggregatorIds);
         PeerMessage.FrontierView shortView = view.withStates(null);
@@ -165,13 +166,13 @@ final class Aggregator {
                 0,
                 summaries.findHeardSiteIds(node.getTimeoutMicros()),
                 summaries.getDirectAggregatorIds(),
-                Intersection.intersectHoldings(reports, getCapWindowMicros(), states.hiddenLimits()));
+                Intersection.intersectHoldings(reports, getCapWindowMicros(), states.hiddenLimits(), laggards));
     }
 
     private void updateView() {
         long nowMicros = node.getMonotonicMicros();
-        Holdings holdings =
-                Intersection.intersectHoldings(summaries.listHoldings(), getCapWindowMicros(), states.hiddenLimits());
+        Holdings holdings = Intersection.intersectHoldings(
+                summaries.listHoldings(), getCapWindowMicros(), states.hiddenLimits(), laggards);
         boolean hasExpectedNodes =
                 holdings != null && holdings.nodes().reporting().containsAll(expectedNodes);
         // Others are left out only on evidence that is newer than their silence.
@@ -185,6 +186,7 @@ final class Aggregator {
         setConnected(hasRecentQuorum || hasQuorum(node.getTimeoutMicros()));
         if (hasRecentQuorum) {
             states = holdings == null ? NodeStates.NONE : holdings.nodes();
+            laggards = holdings == null ? NodeSet.EMPTY : holdings.findLaggards();
             if (holdings != null && (hasExpectedNodes || nowMicros - connectedSinceMicros >= node.getTimeoutMicros())) {
                 advanceFrontier(holdings);
             }
@@ -204,7 +206,7 @@ final class Aggregator {
         var caps = new ArrayList<>(holdings.limits().getCaps());
         caps.addAll(shardBounds.listCaps(node.getMap(), holdings, frontier));
         Context limits = Intersection.mergeCaps(
-                holdings.limits().getTimestamp(), caps, getCapWindowMicros(), states.hiddenLimits());
+                holdings.limits().getTimestamp(), caps, getCapWindowMicros(), states.hiddenLimits(), laggards);
         frontier = frontier.uniteWith(Intersection.capUnusedIds(limits, node.getMap()));
     }
 

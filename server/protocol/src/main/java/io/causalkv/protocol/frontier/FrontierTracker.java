@@ -22,8 +22,12 @@ import org.jspecify.annotations.Nullable;
 public final class FrontierTracker {
     private static final int NO_AGGREGATOR = -1;
 
+    /** For how many failure timeouts after a node's return its peers may still be catching up with its streams. */
+    private static final int RETURN_TIMEOUTS = 3;
+
     private final LocalNode node;
     private final Reporter reporter;
+    private final LaggardDetector laggardDetector;
     private final TakeoverOrder order;
     private final RoundSchedule schedule;
     private final TickClock takeoverClock;
@@ -46,12 +50,9 @@ public final class FrontierTracker {
     private Context frontier = Context.EMPTY;
 
     public FrontierTracker(LocalNode node, PeerMonitor peers) {
-        this(node);
-    }
-
-    public FrontierTracker(LocalNode node) {
         this.node = node;
         reporter = new Reporter(node);
+        laggardDetector = new LaggardDetector(node, peers);
         order = new TakeoverOrder(node);
         schedule = new RoundSchedule(node);
         viewAtMicros = node.getMonotonicMicros();
@@ -111,7 +112,7 @@ public final class FrontierTracker {
 
     /** Returns whether other replicas do not keep up with this node's streams, so that it must coordinate no write. */
     public boolean isOwnStreamDelayed() {
-        return node.state().getFrontier().hasCap(node.id());
+        return isLaggard() || node.state().getFrontier().hasCap(node.id());
     }
 
     /** Returns whether this node is live, and none of its replicas lags. */
@@ -119,9 +120,23 @@ public final class FrontierTracker {
         return reporter.isCurrent() && isConnected() && liveNodes.contains(node.id());
     }
 
+    /** Returns whether this node has left the frontier because it is much slower than its peers. */
+    public boolean isLaggard() {
+        return laggardDetector.isLaggard();
+    }
+
     /** Returns whether any node is busy, in the sense of {@link RoundSchedule}. Call it every tick. */
     public boolean pollActivity() {
         takeoverClock.recordTick();
+        boolean wasLaggard = isLaggard();
+        laggardDetector.handleTick(
+                liveNodes,
+                states.reporting(),
+                runningNodes,
+                isConnected() && reporter.hasReportedFor(RETURN_TIMEOUTS * node.getTimeoutMicros()));
+        if (isLaggard() && !wasLaggard) {
+            sendReport(false); // The tick's own report waits for the log.
+        }
         schedule.updateActivity(isCurrent());
         return schedule.isBusy() || states.busy() || takeoverClock.getMicros() >= takeoverAtMicros;
     }
@@ -172,7 +187,9 @@ public final class FrontierTracker {
     public void sendReport(boolean diskVerified) {
         Holdings holdings = null;
         boolean canReport = !shuttingDown && isConnected() && node.clock().isEstablished();
-        if (canReport && diskVerified) {
+        if (canReport && isLaggard()) {
+            holdings = reporter.createLaggardReport();
+        } else if (canReport && diskVerified) {
             holdings = reporter.createReport(
                     liveNodes,
                     frontier.uniteWith(node.state().getFrontier()),
@@ -212,7 +229,7 @@ public final class FrontierTracker {
             node.reportEvent(NodeEvent.Type.BECAME_AGGREGATOR, "node=" + node.id());
         }
         if (aggregator != null) {
-            adoptView(aggregator.runTick(node.state().getFrontier(), shuttingDown));
+            adoptView(aggregator.runTick(node.state().getFrontier(), needsSuccessor()));
         }
     }
 
@@ -223,6 +240,14 @@ public final class FrontierTracker {
                 raiseFrontier(other);
             }
         }
+    }
+
+    /** A laggard may delay the site's summaries too. */
+    private boolean needsSuccessor() {
+        return shuttingDown
+                || (isLaggard()
+                        && order.getOwnSiteNodeIds().stream()
+                                .anyMatch(id -> id != node.id() && liveNodes.contains(id)));
     }
 
     private boolean isTakeoverDue() {
@@ -292,6 +317,7 @@ public final class FrontierTracker {
             statesHash = states.computeHash();
             liveNodes = states.computeLiveNodes();
             runningNodes = states.reporting().uniteWith(states.stopped());
+            node.router().setLaggingIds(runningNodes.subtract(states.reporting()));
             everReportingNodes = everReportingNodes.uniteWith(states.reporting());
         }
         raiseFrontier(adopted.frontier());

@@ -19,7 +19,8 @@ final class Intersection {
     private Intersection() {}
 
     /** Returns what the nodes of all {@code parts} hold, with {@link #mergeCaps merged caps}; null if there is no part. */
-    static @Nullable Holdings intersectHoldings(List<Holdings> parts, long windowMicros, Context requestedLimits) {
+    static @Nullable Holdings intersectHoldings(
+            List<Holdings> parts, long windowMicros, Context requestedLimits, NodeSet laggards) {
         long timestamp = Long.MAX_VALUE;
         var caps = new ArrayList<Cap>();
         var lags = new ArrayList<ReplicaLag>();
@@ -28,7 +29,9 @@ final class Intersection {
         boolean busy = false;
         Context hiddenLimits = Context.EMPTY;
         for (Holdings part : parts) {
-            timestamp = Math.min(timestamp, part.limits().getTimestamp());
+            if (part.limits().getTimestamp() > 0) {
+                timestamp = Math.min(timestamp, part.limits().getTimestamp());
+            }
             caps.addAll(part.limits().getCaps());
             lags.addAll(part.lags());
             reporting = reporting.uniteWith(part.nodes().reporting());
@@ -40,8 +43,25 @@ final class Intersection {
                 ? null
                 : new Holdings(
                         new NodeStates(reporting, stopped, busy, hiddenLimits),
-                        mergeCaps(timestamp, caps, windowMicros, requestedLimits),
+                        timestamp == Long.MAX_VALUE
+                                ? Context.EMPTY
+                                : mergeCaps(timestamp, caps, windowMicros, requestedLimits, laggards),
                         lags);
+    }
+
+    /** Merges all caps but those of {@code laggards}, which rise with their streams and would keep the timestamp at their pace. */
+    static Context mergeCaps(
+            long timestamp, List<Cap> caps, long windowMicros, Context requestedLimits, NodeSet laggards) {
+        if (laggards.isEmpty()) {
+            return mergeCaps(timestamp, caps, windowMicros, requestedLimits);
+        }
+        List<Cap> otherCaps = caps.stream()
+                .map(cap -> new Cap(cap.position(), cap.origins().subtract(laggards)))
+                .toList();
+        Context merged = mergeCaps(timestamp, otherCaps, windowMicros, requestedLimits);
+        var allCaps = new ArrayList<>(merged.getCaps());
+        caps.forEach(cap -> allCaps.add(new Cap(cap.position(), cap.origins().intersectWith(laggards))));
+        return Context.of(0, merged.getTimestamp(), allCaps);
     }
 
     /**

@@ -3,6 +3,7 @@ package io.causalkv.protocol.frontier;
 import io.causalkv.core.context.Cap;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.Holdings;
 import io.causalkv.protocol.message.NodeStates;
@@ -32,6 +33,12 @@ final class Reporter {
     /** The lags of the previous report by shard id, or null if the node did not report. */
     private @Nullable Map<Integer, ReplicaLag> lagsByShardId;
 
+    /** The monotonic time until which a former laggard holds the timestamp, so that its cap can reach it. */
+    private long rejoiningUntilMicros = Long.MIN_VALUE;
+
+    private long lastReportMicros;
+    private long lateUntilMicros;
+
     Reporter(LocalNode node) {
         this.node = node;
     }
@@ -45,6 +52,20 @@ final class Reporter {
     void withdrawReport() {
         lagsByShardId = null;
         setLive(false, "cause=not_reporting");
+    }
+
+    /** Returns whether the node has not withdrawn its report for {@code durationMicros}. */
+    boolean hasReportedFor(long durationMicros) {
+        return lagsByShardId != null && node.clock().getTimeMicros() - reportingSinceMicros >= durationMicros;
+    }
+
+    /** Returns a laggard's report. Below feature level 5 every report bounds the timestamp, so it sends none. */
+    @Nullable
+    Holdings createLaggardReport() {
+        live = false;
+        rejoiningUntilMicros = node.getMonotonicMicros() + node.getTimeoutMicros() * 3 / 2;
+        recordLags(Map.of());
+        return FeatureLevels.hasLevel5(node.getMap()) ? Holdings.createForLaggard(node.id()) : null;
     }
 
     /** Returns a report that bounds only the timestamp. {@link ShardBounds} then caps the origins that no replica reports. */
@@ -66,14 +87,22 @@ final class Reporter {
             }
         }
 
-        if (lagsByShardId == null) {
-            reportingSinceMicros = draft.nowMicros;
-        }
-        lagsByShardId = draft.lags;
+        recordLags(draft.lags);
         // A frontier from before reportingSinceMicros lacks any cap that this node got while it did not report.
         if (frontier.getTimestamp() >= reportingSinceMicros) {
             updateLiveness(draft.nowMicros - ownComplete, frontier.hasCap(node.id()));
         }
+        if (!live
+                && node.getMonotonicMicros() < rejoiningUntilMicros
+                && draft.nowMicros - ownComplete < node.getTimeoutMicros()) {
+            draft.timestamp = Math.min(draft.timestamp, frontier.getTimestamp());
+        }
+        // A node without a replica has no peers to compare with. Its time is needed only if no other node bounds the
+        // timestamp.
+        boolean boundsNothing = !hasReplica
+                && trackLateReports(draft.nowMicros)
+                && FeatureLevels.hasLevel5(node.getMap())
+                && hasLiveReplica(liveNodes);
         NodeSet self = NodeSet.of(node.id());
         // A node whose replicas the frontier has passed still needs routes to its peers, and can hold hidden writes.
         boolean isPassed = hasReplica && !hasBoundingReplica;
@@ -84,8 +113,34 @@ final class Reporter {
                         live && !isPassed ? NodeSet.EMPTY : self,
                         busy && !isPassed,
                         frontier.containsLimits(hiddenLimits) ? Context.EMPTY : hiddenLimits),
-                Context.of(0, draft.timestamp, draft.caps),
+                boundsNothing ? Context.EMPTY : Context.of(0, draft.timestamp, draft.caps),
                 List.copyOf(draft.lags.values()));
+    }
+
+    /** Returns whether two recent reports were much more than a round apart. */
+    private boolean trackLateReports(long nowMicros) {
+        if (lastReportMicros >= reportingSinceMicros
+                && nowMicros - lastReportMicros
+                        > 2
+                                * RoundSchedule.STATUS_INTERVAL_TICKS
+                                * node.config().tickMicros()) {
+            lateUntilMicros = nowMicros + LaggardDetector.MAX_BACKOFF_TIMEOUTS * node.getTimeoutMicros();
+        }
+        lastReportMicros = nowMicros;
+        return nowMicros < lateUntilMicros;
+    }
+
+    private boolean hasLiveReplica(NodeSet liveNodes) {
+        return node.getMap().getShards().stream()
+                .flatMap(shard -> shard.members().stream())
+                .anyMatch(member -> member.isServing() && liveNodes.contains(member.nodeId()));
+    }
+
+    private void recordLags(Map<Integer, ReplicaLag> lags) {
+        if (lagsByShardId == null) {
+            reportingSinceMicros = node.clock().getTimeMicros();
+        }
+        lagsByShardId = lags;
     }
 
     private void updateLiveness(long ownLagMicros, boolean isCapped) {

@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 class IntersectionTest {
     @Test
     void hasNoResultWithoutOperands() {
-        assertThat(Intersection.intersectHoldings(List.of(), 0, Context.EMPTY)).isNull();
+        assertThat(Intersection.intersectHoldings(List.of(), 0, Context.EMPTY, NodeSet.EMPTY))
+                .isNull();
     }
 
     @Test
@@ -24,7 +25,7 @@ class IntersectionTest {
         List<Holdings> parts = List.of(
                 createHoldings(Context.of(0, 1000, List.of(createCap(300, 1), createCap(950, 2)))),
                 createHoldings(Context.of(0, 900, List.of(createCap(200, 1), createCap(500, 3)))));
-        assertThat(Intersection.intersectHoldings(parts, 0, Context.EMPTY))
+        assertThat(Intersection.intersectHoldings(parts, 0, Context.EMPTY, NodeSet.EMPTY))
                 .isEqualTo(createHoldings(Context.of(0, 900, List.of(createCap(200, 1), createCap(500, 3)))));
     }
 
@@ -60,6 +61,26 @@ class IntersectionTest {
 
         assertThat(Intersection.mergeCaps(1000, caps, 50, Context.of(0, 130)))
                 .isEqualTo(Context.of(0, 1000, List.of(createCap(100, 1, 2), createCap(130, 3))));
+    }
+
+    @Test
+    void letsNeitherTheReportNorTheCapOfALaggardBoundOtherOrigins() {
+        List<Holdings> parts = List.of(
+                Holdings.createForLaggard(1),
+                createHoldings(Context.of(0, 1000, List.of(createCap(980, 1), createCap(990, 2)))));
+
+        Holdings holdings = Intersection.intersectHoldings(parts, 50, Context.EMPTY, NodeSet.of(1));
+
+        assertThat(holdings.limits()).isEqualTo(Context.of(0, 990, List.of(createCap(980, 1))));
+        assertThat(holdings.findLaggards()).isEqualTo(NodeSet.of(1));
+    }
+
+    @Test
+    void raisesNoLimitIfOnlyLaggardsReport() {
+        Holdings laggard = Holdings.createForLaggard(1);
+
+        assertThat(Intersection.intersectHoldings(List.of(laggard), 50, Context.of(0, 100), NodeSet.EMPTY))
+                .isEqualTo(laggard);
     }
 
     private static Holdings createHoldings(Context limits) {
