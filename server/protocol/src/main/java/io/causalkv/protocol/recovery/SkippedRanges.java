@@ -1,5 +1,6 @@
 package io.causalkv.protocol.recovery;
 
+import io.causalkv.core.map.Shard;
 import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.map.Member;
 import io.causalkv.protocol.model.GapTable;
@@ -21,7 +22,7 @@ final class SkippedRanges {
     /** Returns the positions that such writes have in the streams of both members.  */
     static List<GapTable.OriginGaps> listRanges(LostCopies copies) {
         Replica replica = copies.replica();
-        int shardId = replica.getShard().id();
+        Shard shard = replica.getShard();
 
         var ranges = new ArrayList<GapTable.OriginGaps>();
         for (Member member : listLostMembers(copies)) {
@@ -41,13 +42,13 @@ final class SkippedRanges {
                                     <= gap.maxLimit();
                     ranges.add(createRange(
                             stream.getOrigin(),
-                            shardId,
+                            shard,
                             gap.maxLimit(),
                             areLimitsEvidence ? gap.maxLimit() : gap.end(),
                             gap));
                     if (!reportsLoss && received < gap.end()) {
                         // A frontier can have passed heartbeats that only the lost disk had, so no limit is evidence.
-                        ranges.add(createRange(member.nodeId(), shardId, received, gap.end(), gap));
+                        ranges.add(createRange(member.nodeId(), shard, received, gap.end(), gap));
                     }
                 }
             }
@@ -94,11 +95,11 @@ final class SkippedRanges {
                 .orElse(Watermarks.SEALED);
     }
 
-    private static GapTable.OriginGaps createRange(int origin, int shardId, long start, long maxLimit, StreamGap gap) {
+    private static GapTable.OriginGaps createRange(int origin, Shard shard, long start, long maxLimit, StreamGap gap) {
         return new GapTable.OriginGaps(
                 origin,
                 0,
                 List.of(),
-                List.of(new GapTable.Range(shardId, start, maxLimit, gap.end(), false, gap.timeOriginMicros())));
+                List.of(new GapTable.Range(shard.id(), start, maxLimit, gap.end(), false, gap.timeOriginMicros(), shard.rangeEpoch())));
     }
 }

@@ -48,7 +48,7 @@ final class LostWriteCheck {
         Version version = reply instanceof Reply.Value value ? value.version() : null;
         for (Dot dot : lostDots) {
             if (key != null
-                    && isInShard(key.getLocator(), dot.getShardId(), map)
+                    && isInShard(key.getLocator(), dot.getShardId(), 0, map)
                     && (version == null || version.timestamp() <= dot.position())) {
                 return Refusal.of(
                                 ErrorCode.DATA_LOST,
@@ -77,7 +77,7 @@ final class LostWriteCheck {
                     && dot.position() < range.end()
                     && (dot.isShardDot()
                             ? dot.equals(range.toListedWriteDot(origin))
-                            : isInShard(dot.locator(), range.shardId(), map))) {
+                            : isInShard(dot.locator(), range.shardId(), range.rangeEpoch(), map))) {
                 return range.toListedWriteDot(origin);
             }
         }
@@ -90,8 +90,9 @@ final class LostWriteCheck {
         return hasLimit ? range.toLimitDot(origin) : null;
     }
 
-    private static boolean isInShard(long locator, int shardId, ClusterMap map) {
+    /** Includes the descendants of the shard whose keys have changed after {@code rangeEpoch}. */
+private static boolean isInShard(long locator, int shardId, int rangeEpoch, ClusterMap map) {
         Shard shard = map.findShard(locator);
-        return shard != null && map.isDescendant(shard.id(), shardId);
+        return shard != null && (shard.id() == shardId || (shard.rangeEpoch() > rangeEpoch && map.isDescendant(shard.id(), shardId)));
     }
 }

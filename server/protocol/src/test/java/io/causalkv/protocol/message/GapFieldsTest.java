@@ -1,0 +1,25 @@
+package io.causalkv.protocol.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causalkv.protocol.model.GapTable;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class GapFieldsTest {
+    @Test
+    void decodesOpenAndSkippedRanges() {
+        List<GapTable.OriginGaps> expected = List.of(new GapTable.OriginGaps(
+                3, 5,
+                List.of(new GapTable.Range(1, 10, 11, 20, false, 2), new GapTable.Range(1, 30, 31, 40, true, 2)),
+                List.of(new GapTable.Range(1, 11, 11, 20, false, 2, 7))));
+        ByteBuf buffer = Unpooled.buffer();
+
+        GapFields.writeTable(buffer, expected);
+
+        assertThat(GapFields.readTable(buffer)).isEqualTo(expected);
+        assertThat(buffer.isReadable()).isFalse();
+    }
+}
