@@ -4,5 +4,6 @@
 - **Symptom:** a cut-off node took a handoff while the others fenced it. It returned as an older image while the write's origin was down, and answered the reader of that write with the older value.
 - **Cause:** a fence explains limits up to the gap's `maxLimit`, so they were not unverified. But a fence counts only as far as the other streams are complete, since a requirement needs no acknowledgment. The gap dropped that condition.
 - **Fix:** the guard keeps it for such a limit while the gap is open.
+- **A first version** also matched gaps without a fence, whose `maxLimit` is a few microseconds above their start, and refused intact sessions in 2 of 200 seeds of `INTERRUPTED_SURVIVORS`.
 - **Not covered, by reading:** the token is raised past the gap, and no running replica has the requirement's target. Lowering `maxLimit` to the other streams would close that, but would mark intact disks as rolled back.
 - **Test:** `UndetectedImageTest.refusesTheTargetOfALostHandoffBelowAFence`.

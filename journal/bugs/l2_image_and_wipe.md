@@ -46,6 +46,10 @@ The first version refused intact sessions in 5 of 600 seeds of `VOLUME_FAULTS` a
 | the shard dot of a gap proves a limit inside it | A false mark of a rollback gives it to every session | A limit adds a dot of its own |
 | `held` is the origin's last entry | It differs between replicas | The range starts at `maxLimit` |
 | the frontier never passes an intact disk | A suspended replica bounded nothing, and reported its own stream as flowing for a second | It reports it as stalled |
+| a range covers the descendants of its shard | Some had been split off before it | It has the shard's range epoch |
+
+Three of 8,000 seeds of the disk scenarios at 0405693c still refuse a session although nothing is lost. By their traces: a volume that counted as lost returns with undecided writes (`DISK_LOSSES` 301001669; inferred), a new map drops the only member's promise before it
+has republished the range (`VOLUME_FAULTS` 302001041; inferred), and a frontier enters the gap (`REPEATED_DAMAGE` 304000231; cause unknown).
 
 A forged frontier (`ADVERSARIAL_FRONTIER`) gives the same tokens as an image, so the oracle accepts this refusal there.
 

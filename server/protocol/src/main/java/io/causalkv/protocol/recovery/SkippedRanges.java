@@ -1,8 +1,8 @@
 package io.causalkv.protocol.recovery;
 
-import io.causalkv.core.map.Shard;
 import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.map.Member;
+import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.model.GapTable;
 import io.causalkv.protocol.model.ReplicaStatus;
 import io.causalkv.protocol.model.StreamGap;
@@ -100,6 +100,7 @@ final class SkippedRanges {
                 origin,
                 0,
                 List.of(),
-                List.of(new GapTable.Range(shard.id(), start, maxLimit, gap.end(), false, gap.timeOriginMicros(), shard.rangeEpoch())));
+                List.of(new GapTable.Range(
+                        shard.id(), start, maxLimit, gap.end(), false, gap.timeOriginMicros(), shard.rangeEpoch())));
     }
 }

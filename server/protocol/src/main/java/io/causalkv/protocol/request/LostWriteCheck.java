@@ -91,8 +91,10 @@ final class LostWriteCheck {
     }
 
     /** Includes the descendants of the shard whose keys have changed after {@code rangeEpoch}. */
-private static boolean isInShard(long locator, int shardId, int rangeEpoch, ClusterMap map) {
+    private static boolean isInShard(long locator, int shardId, int rangeEpoch, ClusterMap map) {
         Shard shard = map.findShard(locator);
-        return shard != null && (shard.id() == shardId || (shard.rangeEpoch() > rangeEpoch && map.isDescendant(shard.id(), shardId)));
+        return shard != null
+                && (shard.id() == shardId
+                        || (shard.rangeEpoch() > rangeEpoch && map.isDescendant(shard.id(), shardId)));
     }
 }

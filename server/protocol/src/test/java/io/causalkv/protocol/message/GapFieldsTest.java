@@ -12,7 +12,8 @@ class GapFieldsTest {
     @Test
     void decodesOpenAndSkippedRanges() {
         List<GapTable.OriginGaps> expected = List.of(new GapTable.OriginGaps(
-                3, 5,
+                3,
+                5,
                 List.of(new GapTable.Range(1, 10, 11, 20, false, 2), new GapTable.Range(1, 30, 31, 40, true, 2)),
                 List.of(new GapTable.Range(1, 11, 11, 20, false, 2, 7))));
         ByteBuf buffer = Unpooled.buffer();

@@ -123,7 +123,8 @@ public record LossChecker(SimulatedCluster cluster, WriteLedger ledger, Destroye
     private List<WriteRecord> listLostWrites(List<SimulatedNode> otherSources) {
         List<NodeCopies> disks = Stream.concat(cluster.getNodes().stream(), otherSources.stream())
                 .filter(SimulatedNode::isRunning)
-                .map(NodeCopies::readCopies)
+                .map(node ->
+                        otherSources.contains(node) ? NodeCopies.readIntactCopies(node) : NodeCopies.readCopies(node))
                 .toList();
         return ledger.getKeys().stream()
                 .flatMap(key -> ledger.getWrites(key).stream())
