@@ -10,6 +10,7 @@ import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
+import io.causalkv.core.KeyRange;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
@@ -223,6 +224,21 @@ class ExpiryTest {
         }
 
         assertThat(foundCounts).containsExactly(2L, 0L);
+    }
+
+    @Test
+    void skipsManyExpiredRowsInOneRequest() {
+        List<Key> keys = ScriptedCluster.PARTITION_KEYS;
+        keys.forEach(key -> putValue(key, key.equals(keys.getLast()) ? HOUR : SECOND));
+        stepWallClocks(-HOUR);
+        cluster.runFor(5 * SECOND);
+
+        var page = (Reply.Page) cluster.sendRequest(
+                0, new Request.Scan(0, new KeyRange(keys.getFirst(), null), 1, Context.EMPTY, false));
+
+        assertThat(page.items())
+                .map(Reply.Item::sortKey)
+                .containsExactly(keys.getLast().getSortKey());
     }
 
     @Test
