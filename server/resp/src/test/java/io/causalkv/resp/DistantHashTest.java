@@ -93,7 +93,7 @@ class DistantHashTest {
             });
             Thread.startVirtualThread(writes);
 
-            client.sendInBackground("DEL %1$s\r\nHSET %1$s field %2$s\r\n"
+            var _ = client.sendInBackground("DEL %1$s\r\nHSET %1$s field %2$s\r\n"
                     .formatted(key, "x".repeat(1000))
                     .repeat(40_000));
 

@@ -82,7 +82,8 @@ class ExpiryCheckerTest {
     }
 
     private Recorder beginOperation(int session) {
-        return recorder.beginOperation(session, 0, nowMicros++, nowMicros++);
+        nowMicros += 2;
+        return recorder.beginOperation(session, 0, nowMicros - 2, nowMicros - 1);
     }
 
     /** Passes the history through its file format. */

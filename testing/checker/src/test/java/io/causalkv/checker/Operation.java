@@ -51,7 +51,8 @@ record Operation(int session, long startMicros, long endMicros, Outcome outcome,
                 case READ_REFUSED -> recorder.recordRefusedRead(item.key);
                 case EXPORT -> recorder.recordExport(item.id);
                 case IMPORT -> recorder.recordImport(item.id);
-                case REPLICA_VALUE, REPLICA_TOMBSTONE -> throw new IllegalArgumentException("type=" + item.type);
+                case REPLICA_VALUE, REPLICA_TOMBSTONE, TIME_TO_LIVE ->
+                    throw new IllegalArgumentException("type=" + item.type);
             }
         }
     }

@@ -74,7 +74,7 @@ final class RandomHistory {
     }
 
     private List<Item> createWrites(int time, Outcome outcome) {
-        long timestamp = time + random.nextInt(timestampJitter);
+        long timestamp = (long) time + random.nextInt(timestampJitter);
         long id = random.nextLong();
         List<Item> writes = random.ints(random.nextInt(4) == 0 ? 3 : 1, 0, keyCount)
                 .distinct()

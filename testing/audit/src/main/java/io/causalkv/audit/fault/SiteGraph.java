@@ -28,7 +28,7 @@ final class SiteGraph {
                     stoppedSites.addAll(targetSites);
                 case PARTITION, ONE_WAY_PARTITION ->
                     addFailedLinks(targetSites, fault.from().isEmpty() ? sites : listSites(fault.from()));
-                case CLOCK_SKEW, DISK_ROLLBACK -> {}
+                case CLOCK_SKEW, DISK_ROLLBACK, SLOW_DISK, BANDWIDTH_LIMIT -> {}
             }
         }
     }
