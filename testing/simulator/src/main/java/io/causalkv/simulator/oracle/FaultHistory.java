@@ -10,6 +10,11 @@ public interface FaultHistory {
     /** Returns whether no active fault takes {@code node} down. */
     boolean isHealthy(SimulatedNode node);
 
+    /** Returns whether an active fault slows a disk or limits a bandwidth. */
+    default boolean hasSlowNode() {
+        return false;
+    }
+
     /** Returns whether an active or ended fault has taken {@code node} down. */
     boolean hasHadOutage(SimulatedNode node);
 

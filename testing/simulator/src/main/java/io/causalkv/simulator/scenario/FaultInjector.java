@@ -56,6 +56,13 @@ public final class FaultInjector implements FaultHistory {
     }
 
     @Override
+    public boolean hasSlowNode() {
+        return activeFaults.stream()
+                .anyMatch(fault ->
+                        fault.action() instanceof Fault.SlowDisk || fault.action() instanceof Fault.BandwidthLimit);
+    }
+
+    @Override
     public boolean hasHadOutage(SimulatedNode node) {
         return !isHealthy(node) || endedFaults.stream().anyMatch(fault -> takesDown(fault, node));
     }
