@@ -82,7 +82,7 @@ an acceptance the replicas gave different answers: 26 failures in the first 2,50
 | Write them again through the stream | The returned replica keeps the old position for an equal version, so a catch-up from it would skip the row |
 | **The peers take all ranges for missing, and repair them** | Chosen. It copies the shard once more, and adds no kind of transfer |
 
-The first version offered only the writes below the recorded loss. After reused time they can lie above it (3 of 4,600 seeds).
+[One merge](shard-merge.md) has since replaced this offer. Its first version offered only the writes below the recorded loss. After reused time they can lie above it (3 of 4,600 seeds).
 
 ## Refusing without a log record
 

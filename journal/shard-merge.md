@@ -53,8 +53,25 @@ At level 4 a node of commit 448517e1 can accept a loss while members are down. T
 
 Every member must now answer. Before, a member that was down learned of the acceptance later, and then offered its rows.
 
+## What the tests found
+
+| Found by | Mistake | Fix |
+| --- | --- | --- |
+| `KeyMergeTest` | An interrupted merge gave the proving member the tombstone of an old version. It then had a row, and proved nothing against a newer deleted version | Only a value voids a proof |
+| `ShardMergeTest` | A replica dated a member's death when it was initialized, which is after the acceptance, and so recorded a new loss | It dates the death at once |
+| `DISK_LOSSES`, 1 of 250 seeds | A gone host could be neither merged nor removed while the other members were wiped | `--force` removes it. It stays a dead member until the shard has data |
+| `VOLUME_FAULTS` 302003264 | A joining member copied a write from a returned volume, and dropped it when it adopted the sealed stream | Every replica retains the undecided writes of a recorded loss |
+| `DISK_LOSSES` 301003610 | A removed node that started as a source published a gap that nobody closed, so later tombstones were never purged | The gaps of a dropped dead node are closed at any time |
+| Reading | A removed node with an empty directory counted as read, so old sessions were served | It needs a retained position |
+
+`ShardMergeTest` fails if the proofs, the prepare record, the primary disk or the fence is taken out. No seed has produced a merge tombstone yet:
+only scripts reach an old volume beside a purged delete. On node processes at level 4, a merge filled 150,007 keys from a backup of commit 448517e1
+and a salvaged volume, and a node of that commit then ran on the result.
+
 ## What changed for scripts
 
-- A removed node logs no `lost_writes_returned`, and returns nothing by itself. Scripts must pass `--source`.
+- A removed node logs no `lost_writes_returned`, and returns nothing by itself. `force_removed_volume_is_erased` waits for that, and so reports a
+  reproduction. It must pass `--source`, as must the scripts of the first and the last case above.
+- A session from before an acceptance gets `DATA_LOST`, so the scripts of the last two cases must read in a new one.
 - A volume that returns after an acceptance always stops its node, whatever its clocks were.
 - `accept-loss` fails while a member is down, and a restore no longer fails when the members' own copy stalls.

@@ -15,10 +15,16 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.ShardCondition;
 import io.causalkv.protocol.merge.ShardMerge;
+import io.causalkv.protocol.message.LogRecord;
 import io.causalkv.protocol.message.MergeRequest;
+import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.model.GapTable;
+import io.causalkv.protocol.model.Watermarks;
 import io.causalkv.protocol.recovery.ConflictingDiskException;
+import io.causalkv.simulator.host.ClusterObserver;
 import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.scenario.SimulatedOperator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -196,6 +202,39 @@ class ShardMergeTest {
         assertThat(merge.getUnreadNodeIds()).isEqualTo(NodeSet.of(0));
     }
 
+    /** An open gap would keep the tombstones of later sessions from being purged. */
+    @Test
+    void closesAGapThatARemovedNodePublishesAfterTheMapHasDroppedIt() {
+        startCluster(5);
+        cluster.getNode(5).killNode();
+        ClusterMap map = cluster.getCluster().getMap();
+        installMap(
+                map.createSuccessor(
+                        map.getSites(),
+                        map.getNodes().subList(0, 5),
+                        map.getKeyspaces(),
+                        map.getShards(),
+                        map.getRings()),
+                5);
+        var closedPositions = new ArrayList<Long>();
+        cluster.getCluster().addObserver(new ClusterObserver() {
+            @Override
+            public void handleRecordDurable(SimulatedNode node, LogRecord record) {
+                if (record instanceof LogRecord.GapsAdvanced advanced) {
+                    advanced.changes().forEach(gaps -> closedPositions.add(gaps.closedThrough()));
+                }
+            }
+        });
+        var gaps = new GapTable.OriginGaps(5, 0, List.of(new GapTable.Range(0, 10, 10, 20, false, 5)));
+
+        cluster.getNode(0)
+                .runAction(protocol -> protocol.handleMessage(
+                        5, new PeerMessage.GapEnvelope(0, 1, List.of(gaps), new PeerMessage.MapRequest())));
+        cluster.runFor(3 * SECOND);
+
+        assertThat(closedPositions).contains(Watermarks.SEALED);
+    }
+
     private void replaceNodes0And1() {
         ClusterMap map = cluster.getCluster().getMap();
         List<Shard> shards = map.getShards().stream()
@@ -215,9 +254,12 @@ class ShardMergeTest {
                                         Stream.of(new Member(5, Member.Role.JOINING, 1, 0)))
                                 .toList()))
                 .toList();
-        ClusterMap next = map.createSuccessor(
-                        map.getSites(), map.getNodes(), map.getKeyspaces(), shards, map.getRings())
-                .withProperties(map.getProperties().withDeadNodeIds(NodeSet.of(0, 1)));
+        installMap(
+                map.createSuccessor(map.getSites(), map.getNodes(), map.getKeyspaces(), shards, map.getRings()), 0, 1);
+    }
+
+    private void installMap(ClusterMap map, int... deadNodeIds) {
+        ClusterMap next = map.withProperties(map.getProperties().withDeadNodeIds(NodeSet.of(deadNodeIds)));
         cluster.getCluster().commitMap(next);
         cluster.getCluster().getNodes().forEach(node -> node.runAction(protocol -> protocol.installMap(next)));
         cluster.runFor(10 * SECOND);

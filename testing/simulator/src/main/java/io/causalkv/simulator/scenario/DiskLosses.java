@@ -137,7 +137,6 @@ public final class DiskLosses {
             environment.counters().incrementSum("operator.removed_sources");
             node.remountVolume();
             node.startNode();
-            node.discoverDamage(); // The oracle would take a row in an unread, damaged block for a copy.
         }
         return nodes;
     }
