@@ -1,5 +1,7 @@
 package io.causalkv.simulator;
 
+import io.causalkv.core.context.Dot;
+import io.causalkv.core.context.ShardDots;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -70,7 +72,10 @@ class ImageAndLostDiskTest {
         }
         assertThat(writer.getRefusal(KEY).code()).isEqualTo(ErrorCode.DATA_LOST);
 
-        ScriptedCluster.Session merged = cluster.openSession(3);
+        Context overflowed = token.removeDots().addDots(ShardDots.mergeDots(token.getDots(), cluster.getCluster().getMap(), 0).toArray(Dot[]::new));
+assertThat(cluster.sendGet(0, KEY, overflowed, Request.ReadMode.LATEST)).isInstanceOf(Reply.Failure.class);
+
+ScriptedCluster.Session merged = cluster.openSession(3);
         useOtherShard(merged);
         merged.checked.importToken(writer.checked);
         useOtherShard(writer);

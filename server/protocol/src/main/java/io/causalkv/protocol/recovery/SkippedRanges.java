@@ -35,16 +35,12 @@ final class SkippedRanges {
                     boolean reportsLoss =
                             reportsLoss(copies) || replica.getLoss().recordedThrough() > gap.start();
                     // A fence that the origin did not know lets a frontier pass an intact disk.
-                    boolean areLimitsEvidence = !reportsLoss
-                            && Math.max(
-                                            stream.getFence().promised(),
-                                            stream.getFence().end())
-                                    <= gap.maxLimit();
+                    long maxLimit = Math.clamp(Math.max(stream.getFence().promised(), stream.getFence().end()), gap.maxLimit(), gap.end());
                     ranges.add(createRange(
                             stream.getOrigin(),
                             shard,
                             gap.maxLimit(),
-                            areLimitsEvidence ? gap.maxLimit() : gap.end(),
+                            reportsLoss ? gap.end() : maxLimit,
                             gap));
                     if (!reportsLoss && received < gap.end()) {
                         // A frontier can have passed heartbeats that only the lost disk had, so no limit is evidence.
