@@ -54,6 +54,14 @@ has republished the range (`VOLUME_FAULTS` 302001041; inferred), and a frontier 
 A forged frontier (`ADVERSARIAL_FRONTIER`) gives the same tokens as an image, so the oracle accepts this refusal there.
 
 - **Cost:** the stamp of every token keeps the end of the latest range. The client's cache misses for a session with a shard dot or with another stamp. Neither was measured.
-- **Not covered:** a token whose lost dots were merged into a shard dot before any node knew the range; a token with only limits, if the image was fenced in its lost period; lost writes above the gap, after a restart with clocks behind; a hit in the cache of a client of 448517e1.
-- **Tried for merged dots:** counting every shard dot inside a range. A token with another time origin gets such a dot too, and 1 of 500 seeds of `VOLUME_FAULTS` then refused an intact session for good. Those dots would first need the position of their own origin.
-- **Tests:** `ImageAndLostDiskTest`, `GapTableTest`.
+- **Not covered, by reading:** a hit in the cache of a client of 448517e1; reused time, if the token names a gap of the lost period.
+- **Tests:** `ImageAndLostDiskTest`, `SkippedRangeBoundsTest`, `GapTableTest`.
+
+### Later extensions
+
+| case | result before | rule |
+| --- | --- | --- |
+| the token's dots were merged | stale read in the script | Any shard dot inside the range counts. A token with another time origin gets such dots too, so those now take the position of their own origin. `VOLUME_FAULTS` 122000487, one of 600, is still refused wrongly |
+| the clocks are behind at the restart | stale read in the script | Positions above the range count if their stamp has another time origin and does not know the range. The stamp first left out the ranges without limits, which refused 3 more of 500 seeds |
+| the image was fenced | the script showed no stale read | A member with a higher promise raises the range's `maxLimit` only to that promise |
+| a volume returns with undecided writes | a wrong refusal (`VOLUME_FAULTS` 122000153) | The range starts above the entries that it brings |

@@ -1,7 +1,5 @@
 package io.causalkv.simulator;
 
-import io.causalkv.core.context.Dot;
-import io.causalkv.core.context.ShardDots;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +8,8 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.context.Dot;
+import io.causalkv.core.context.ShardDots;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
@@ -72,10 +72,13 @@ class ImageAndLostDiskTest {
         }
         assertThat(writer.getRefusal(KEY).code()).isEqualTo(ErrorCode.DATA_LOST);
 
-        Context overflowed = token.removeDots().addDots(ShardDots.mergeDots(token.getDots(), cluster.getCluster().getMap(), 0).toArray(Dot[]::new));
-assertThat(cluster.sendGet(0, KEY, overflowed, Request.ReadMode.LATEST)).isInstanceOf(Reply.Failure.class);
+        Context overflowed = token.removeDots()
+                .addDots(ShardDots.mergeDots(
+                                token.getDots(), cluster.getCluster().getMap(), 0)
+                        .toArray(Dot[]::new));
+        assertThat(cluster.sendGet(0, KEY, overflowed, Request.ReadMode.LATEST)).isInstanceOf(Reply.Failure.class);
 
-ScriptedCluster.Session merged = cluster.openSession(3);
+        ScriptedCluster.Session merged = cluster.openSession(3);
         useOtherShard(merged);
         merged.checked.importToken(writer.checked);
         useOtherShard(writer);

@@ -31,8 +31,8 @@ class SkippedRangeBoundsTest {
         cluster.getNode(0).takeBackup();
         cluster.runFor(20 * SECOND);
         loseWrite(compactsToken);
-List.of(1, 5).forEach(nodeId -> cluster.getNode(nodeId).deleteBatchCounter());
-cluster.getCluster().getNodes().forEach(node -> node.getClock().stepWallClock(-18 * SECOND));
+        List.of(1, 5).forEach(nodeId -> cluster.getNode(nodeId).deleteBatchCounter());
+        cluster.getCluster().getNodes().forEach(node -> node.getClock().stepWallClock(-18 * SECOND));
         cluster.getCluster().getNodes().forEach(SimulatedNode::startNode);
         cluster.runFor(30 * SECOND);
 
@@ -44,11 +44,11 @@ cluster.getCluster().getNodes().forEach(node -> node.getClock().stepWallClock(-1
         writer.putValue(KEY);
         cluster.runFor(SECOND);
         List.of(3, 4).forEach(nodeId -> cluster.getNode(nodeId).cutPower());
-cluster.injectFault(NodeAction.PAUSE, 7 * SECOND, 0);
+        cluster.injectFault(NodeAction.PAUSE, 7 * SECOND, 0);
         cluster.runFor(6 * SECOND);
         assertThat(cluster.getCount("event.stream_fenced")).isPositive();
         cluster.getNode(0).takeBackup();
-cluster.getNode(2).cutPower();
+        cluster.getNode(2).cutPower();
         cluster.runFor(6 * SECOND);
         loseWrite(true);
         List.of(0, 1, 3, 4, 5).forEach(nodeId -> cluster.getNode(nodeId).startNode());
@@ -69,6 +69,6 @@ cluster.getNode(2).cutPower();
         List.of(0, 1, 5).forEach(nodeId -> cluster.getNode(nodeId).cutPower());
         List.of(1, 5).forEach(nodeId -> cluster.getNode(nodeId).wipeDisk());
         cluster.getNode(0).restoreBackup();
-cluster.runFor(SECOND);
+        cluster.runFor(SECOND);
     }
 }

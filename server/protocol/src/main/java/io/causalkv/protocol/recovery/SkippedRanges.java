@@ -35,13 +35,14 @@ final class SkippedRanges {
                     boolean reportsLoss =
                             reportsLoss(copies) || replica.getLoss().recordedThrough() > gap.start();
                     // A fence that the origin did not know lets a frontier pass an intact disk.
-                    long maxLimit = Math.clamp(Math.max(stream.getFence().promised(), stream.getFence().end()), gap.maxLimit(), gap.end());
-                    ranges.add(createRange(
-                            stream.getOrigin(),
-                            shard,
+                    long maxLimit = Math.clamp(
+                            Math.max(
+                                    stream.getFence().promised(),
+                                    stream.getFence().end()),
                             gap.maxLimit(),
-                            reportsLoss ? gap.end() : maxLimit,
-                            gap));
+                            gap.end());
+                    ranges.add(createRange(
+                            stream.getOrigin(), shard, gap.maxLimit(), reportsLoss ? gap.end() : maxLimit, gap));
                     if (!reportsLoss && received < gap.end()) {
                         // A frontier can have passed heartbeats that only the lost disk had, so no limit is evidence.
                         ranges.add(createRange(member.nodeId(), shard, received, gap.end(), gap));
@@ -50,6 +51,27 @@ final class SkippedRanges {
             }
         }
         return ranges;
+    }
+
+    /** Returns the skipped ranges of {@code origin} without the entries of {@code gap}, which a volume that counted as lost has brought back. */
+    static List<GapTable.OriginGaps> listShortenedRanges(GapTable table, int origin, int shardId, StreamGap gap) {
+        return table.getSkippedRanges().stream()
+                .filter(entry -> entry.origin() == origin)
+                .map(GapTable.OriginRange::range)
+                .filter(range -> range.shardId() == shardId
+                        && range.maxLimit() == range.end()
+                        && range.start() < gap.held()
+                        && gap.held() < range.end())
+                .map(range -> new GapTable.Range(
+                        shardId,
+                        gap.held(),
+                        range.end(),
+                        range.end(),
+                        false,
+                        range.timeOriginMicros(),
+                        range.rangeEpoch()))
+                .map(range -> new GapTable.OriginGaps(origin, 0, List.of(), List.of(range)))
+                .toList();
     }
 
     /** Returns whether a member has lost its copy, and the shard reports no loss. */

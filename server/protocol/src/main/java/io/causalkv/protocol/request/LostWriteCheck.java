@@ -1,11 +1,11 @@
 package io.causalkv.protocol.request;
 
-import io.causalkv.core.context.Stamp;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
+import io.causalkv.core.context.Stamp;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Shard;
 import io.causalkv.core.wire.Reply;
@@ -28,7 +28,9 @@ final class LostWriteCheck {
         if (skipped.isEmpty()) {
             return List.of();
         }
-        boolean mayDependOnRange = context.getProvenance().stamp().gapEnd() < skipped.getLast().range().end() ||  !context.getProvenance().operands().isEmpty()
+        boolean mayDependOnRange = context.getProvenance().stamp().gapEnd()
+                        < skipped.getLast().range().end()
+                || !context.getProvenance().operands().isEmpty()
                 || (context.getDotCount() > 0
                         && context.getDot(0).position()
                                 < skipped.getLast().range().end())
@@ -77,36 +79,43 @@ final class LostWriteCheck {
                     && range.start() < dot.position()
                     && dot.position() < range.end()
                     && (dot.isShardDot()
-                            ? dot.position() <= range.toListedWriteDot(origin).position() && dot.getShardId() == range.shardId()
+                            ? dot.position() <= range.toListedWriteDot(origin).position()
+                                    && dot.getShardId() == range.shardId()
                             : isInShard(dot.locator(), range.shardId(), range.rangeEpoch(), map))) {
                 return range.toListedWriteDot(origin);
             }
         }
         if (isAboveReusedTime(context, origin, range, map)) {
-return range.toListedWriteDot(origin);
-}
-boolean hasLimit = range.isUnverified(context.getLimit(origin))
+            return range.toListedWriteDot(origin);
+        }
+        boolean hasLimit = range.isUnverified(context.getLimit(origin))
                 || (context.getDotCount() > 0
-                        && range.maxLimit() == range.start() && context.listsDot(range.toLimitDot(origin)))
+                        && range.maxLimit() == range.start()
+                        && context.listsDot(range.toLimitDot(origin)))
                 || context.getProvenance().operands().stream()
                         .anyMatch(operand -> range.isUnverified(operand.limits().getLimit(origin)));
         if (!hasLimit) {
- return null;
- }
- return range.maxLimit() == range.start() ? range.toLimitDot(origin) : range.toListedWriteDot(origin);
- }
+            return null;
+        }
+        return range.maxLimit() == range.start() ? range.toLimitDot(origin) : range.toListedWriteDot(origin);
+    }
 
- /** If time has restarted inside the range, lost writes can lie above it. Any node that issues such positions again knows the range. */
- private static boolean isAboveReusedTime(Context context, int origin, GapTable.Range range, ClusterMap map) {
-   return range.timeOriginMicros() > range.start() && context.listOperands().stream()
-      .filter(operand -> operand.stamp().gapEnd() < range.end()
-          && operand.stamp().timeOriginMicros() > Stamp.OLDEST.timeOriginMicros()
-          && operand.stamp().timeOriginMicros() != range.timeOriginMicros())
-      .anyMatch(operand -> (range.maxLimit() < range.end() && operand.limits().getLimit(origin) >= range.end())
-          || context.getDots().stream().anyMatch(dot -> dot.origin() == origin && !dot.isShardDot()
-               && range.end() <= dot.position() && dot.position() <= operand.maxPosition()
-               && isInShard(dot.locator(), range.shardId(), range.rangeEpoch(), map)));
- }
+    /** If time has restarted inside the range, lost writes can lie above it. Any node that issues such positions again knows the range. */
+    private static boolean isAboveReusedTime(Context context, int origin, GapTable.Range range, ClusterMap map) {
+        return range.timeOriginMicros() > range.start()
+                && context.listOperands().stream()
+                        .filter(operand -> operand.stamp().gapEnd() < range.end()
+                                && operand.stamp().timeOriginMicros() > Stamp.OLDEST.timeOriginMicros()
+                                && operand.stamp().timeOriginMicros() != range.timeOriginMicros())
+                        .anyMatch(operand -> (range.maxLimit() < range.end()
+                                        && operand.limits().getLimit(origin) >= range.end())
+                                || context.getDots().stream()
+                                        .anyMatch(dot -> dot.origin() == origin
+                                                && !dot.isShardDot()
+                                                && range.end() <= dot.position()
+                                                && dot.position() <= operand.maxPosition()
+                                                && isInShard(dot.locator(), range.shardId(), range.rangeEpoch(), map)));
+    }
 
     /** Includes the descendants of the shard whose keys have changed after {@code rangeEpoch}. */
     private static boolean isInShard(long locator, int shardId, int rangeEpoch, ClusterMap map) {
