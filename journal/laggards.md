@@ -1,0 +1,61 @@
+# Leaving slow nodes out of the frontier
+
+*Problem.* Only timeouts removed a node from F: 1 s of silence, or a stream that had stalled for 1.5 to 2 s. A node just inside them set the pace of
+every site. On five node processes, a disk that took 0.9 s a write cut another site's Redis writes without a token from 1,000 to 182 a second.
+Behind an uplink of 500 kbit/s, a node's own replica lacked nothing, so F followed it and passed the healthy ones, which refused up to 2.7% of the reads.
+
+*Choice.* The slow node decides. It compares its round trip to each peer with the delay of that peer's fastest other origin. Both are in the
+statuses, so there is no new message. [The frontier](../docs/frontier.md#laggards) has the rule.
+
+## Options that were only reasoned
+
+| Option | Why not |
+| --- | --- |
+| Shorter timeouts | An overload or a heal would remove every node. |
+| The aggregator caps an origin that most replicas of a shard lack | A slow trunk, or two slow downlinks, would cap all healthy members of some shard. |
+| A laggard stops its streams, and is fenced like a dead node | It saves a cap in each token, but rebuilds, purges and the laggard's own replacement wait for those streams. |
+| Heartbeats with positions in the future | A restart's gap ends at the present. |
+| An origin waits beyond the failure timeout for a laggard that is its only second copy | Its undecided writes would hold F at all sites, and get it capped after 1.5 s. |
+| One-way delays | A topology need not state round trips, and cluster time at a distant site then trails by the transit time. |
+
+## Measurements
+
+The mean lag of F beyond that of a healthy cluster, in the simulator, with one slow disk among six nodes:
+
+| latency of a write | leaving only, as at feature level 4 | also keeping the laggard's cap out of the merge of caps |
+| --- | --- | --- |
+| 100 and 200 ms | | 123 and 117 ms |
+| 300 ms | 297 ms | 1 ms |
+| 900 ms | 1 ms | 0 ms |
+| 250, 500, 1,500 and 4,000 ms | | 1 ms |
+
+Seeds of `SLOW_NODES`, with each step added to those above it:
+
+| step | failed seeds | visibility p99 |
+| --- | --- | --- |
+| timeouts only | 23 of 300 | 1,519 ms |
+| laggards, if each shard has another live member | 16 of 300 | 1,255 ms |
+| silence counts as delay; the other member must hold what F covers of the laggard's stream | 17 of 200 | |
+| that member may be capped; no origin waits for a laggard's slow message; a shard's majority is judged by round trips | 10 of 300 | 1,255 ms |
+| two delayed peers are needed; silence counts only while a message is arriving; the oracle times settling from a late decision | 6 of 300 | 1,255 ms |
+
+The last step changed the oracle too. Six of the ten seeds before it had failed that check, and one does now.
+
+On node processes, which shared a machine with a load of 15 to 95 on 32 cores:
+
+| | before | after |
+| --- | --- | --- |
+| Redis writes a second beside the disk of 0.9 s; healthy, 870 to 1,013 | 182 | 1,055, 968 and 912 |
+| refused reads beside the thin uplink; their p99 | up to 2.7%; 0.7 to 2.4 s | 0 of 30,754 in three runs; 7 to 8 ms |
+| 12 sites at 6,000 operations a second, one disk at 0.9 s and one node at 150 kbit/s a connection, one run each: visibility p99; write p99 | 1,360 ms; 545 ms | 352 ms; 291 ms |
+
+With three nodes of 448517e1 and two new ones, a new node left 0.9 s after its disk became slow. None of 40,411 operations was refused.
+
+## Wrong guesses
+
+- *A laggard must return when a shard has no other live member.* That member was capped because it waited for the laggard's acknowledgments. The laggard's return kept it capped.
+- *A majority of the peers is enough.* A healthy node whose only live peer was slow left too.
+- *A silent peer is a slow one.* Nodes with failed links and no relay left, although the lags had chosen among them already.
+- *A node that has left no longer delays F.* The timestamp stays at any cap within 0.5 s of it, and a laggard's cap keeps rising.
+
+[Some combinations](bugs/slow_links_delay_frontier.md) still fail.
