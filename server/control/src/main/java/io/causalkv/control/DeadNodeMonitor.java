@@ -70,7 +70,13 @@ final class DeadNodeMonitor implements Closeable {
 
     /** Thread-safe. */
     void exportMetrics(Map<String, Long> target) {
-        silentNodes.forEach(silent -> target.merge("silent_nodes{reason=\"" + silent.reason() + "\"}", 1L, Long::sum));
+        for (Reason reason : Reason.values()) {
+            target.put(
+                    "silent_nodes{reason=\"" + reason + "\"}",
+                    silentNodes.stream()
+                            .filter(silent -> silent.reason() == reason)
+                            .count());
+        }
     }
 
     @Override
