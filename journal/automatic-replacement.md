@@ -30,10 +30,12 @@ An older command line drops map sections that it does not know, and would turn `
   was the only registrar, so its replacement left the site waiting for `confirm-stopped`. The planner now also waits for ended terms. The leader had made that window 10 s long, by idling after the map that ended the term.
 - **The gaps of a removed node stayed open**, in 8 of the first 450 `DEAD_NODES` seeds: rebooted sites refused writes without a token for good, and some tokens were refused. An unreleased change added 1 to
   the position through which gaps are closed, which is the maximum value for a removed node.
+- **A replacement ignored evidence of an old image**, and a seed read stale data. The frontier was above a survivor's disk, so its stream waited for the dead node, but its report showed a complete replica.
+  It now reports such a stream, and one whose gap is marked as rolled back, like a recovering one. Manual changes then need `--force` too (`RemovalBesideImageTest`).
 
 ## What it cannot rule out
 
-A machine that was restored from an image looks like one that has rebooted. If the dead node had the only other copy of a write that the image lacks, replacing it
+Without such evidence, a machine that was restored from an image looks like one that has rebooted. If the dead node had the only other copy of a write that the image lacks, replacing it
 [loses that write](bugs/l2_image_and_wipe.md), as a manual replacement does. Waiting whenever a peer has rebooted would never replace a node after a power loss, which is when that matters most.
 
 ## Readiness for Redis

@@ -127,6 +127,14 @@ public final class NodeInspector {
                 recovery.getCatchUp().getRowCount(shardId),
                 replica.getMissingParts(),
                 recovery.getRepair().getLostRanges(shardId).getRangeCount(),
-                !replica.isInitialized() || recovery.getRepair().isCopying(replica));
+                !replica.isInitialized() || recovery.getRepair().isCopying(replica),
+                replica.isSuspended() || hasRolledBackGap(replica));
+    }
+
+    private boolean hasRolledBackGap(Replica replica) {
+        return replica.hasGap()
+                && node.gaps().getTable().getOpenRanges(node.id()).stream()
+                        .anyMatch(range -> range.rolledBack()
+                                && node.getMap().isDescendant(replica.getShard().id(), range.shardId()));
     }
 }

@@ -13,7 +13,7 @@ public record NodeProgress(int epoch, Map<Integer, ReplicaProgress> replicas) {
     /**
      * The state of one replica that a change depends on.
      *
-     * @param collecting whether its own stream stands still; false while it waits for the creation of its shard, since it has lost nothing
+     * @param collecting whether its own stream stands still, or there is evidence that its disk is an old image; false while it waits for the creation of its shard, since it has lost nothing
      * @param maxReceived the highest {@code received} watermark of the streams that are not sealed
      * @param awaitsCheckpoint whether a sealed stream has an entry that is not yet durable in the version store
      * @param hasGap whether the watermarks of some stream skip positions of which another member may hold writes
