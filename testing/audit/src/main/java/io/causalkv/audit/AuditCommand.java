@@ -1,5 +1,6 @@
 package io.causalkv.audit;
 
+import io.causalkv.audit.batch.BatchAuditCommand;
 import io.causalkv.audit.check.Findings;
 import io.causalkv.audit.check.Rule;
 import io.causalkv.audit.fault.Scenario;
@@ -22,6 +23,7 @@ import picocli.CommandLine;
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         sortOptions = false,
+        subcommands = BatchAuditCommand.class,
         description = "Runs sessions against a cluster under faults, and checks the guarantees.")
 public final class AuditCommand implements Callable<Integer> {
     private static final int PRINTED_EXAMPLE_COUNT = 20;

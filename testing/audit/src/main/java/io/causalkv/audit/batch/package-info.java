@@ -1,0 +1,5 @@
+/** Records and checks atomic batches and expiry, under faults that another program injects. */
+@NullMarked
+package io.causalkv.audit.batch;
+
+import org.jspecify.annotations.NullMarked;
