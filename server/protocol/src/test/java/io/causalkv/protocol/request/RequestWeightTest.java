@@ -17,7 +17,7 @@ class RequestWeightTest {
     @Test
     void countsPartitionKeyOfEachBatchItem() {
         List<WriteItem> deletes = IntStream.range(0, Limits.MAX_BATCH_ITEMS)
-                .mapToObj(index -> Key.of("orders", null, "p".repeat(1000), "%04d".formatted(index)))
+                .mapToObj(index -> Key.of("orders", null, "p".repeat(1000), Integer.toString(1000 + index)))
                 .map(key -> new WriteItem(key, new Version(1, 1), null, Versioned.NO_EXPIRY))
                 .toList();
         int keyBytes = deletes.stream()
