@@ -51,6 +51,9 @@ On node processes, which shared a machine with a load of 15 to 95 on 32 cores:
 
 With three nodes of 448517e1 and two new ones, a new node left 0.9 s after its disk became slow. None of 40,411 operations was refused.
 
+The main job, at 6,000 operations a second for 75 s, had no violation with real reboots. Its avoidable refusals could not be compared, because the machine's load was 50 to 130:
+there were 2, 243 and 72 in separate runs, and 71 and 143 at 448517e1 without reboots.
+
 ## Wrong guesses
 
 - *A laggard must return when a shard has no other live member.* That member was capped because it waited for the laggard's acknowledgments. The laggard's return kept it capped.

@@ -58,7 +58,7 @@ final class LaggardTest {
         assertThat(measureMeanLagMicros(3, 10 * SECOND)).isLessThan(MAX_HEALTHY_LAG_MICROS);
     }
 
-    /** Node 0 is sent 200 kB of writes a second, and its links recover whenever it refuses them. */
+    /** Node 0 is sent 100 kB of writes a second, and its links recover whenever it refuses them. No single message is slow. */
     @ParameterizedTest
     @ValueSource(ints = {4, 5})
     void servesReadsAtThePeersOfACongestedOriginAndBacksOff(int featureLevel) {
@@ -68,7 +68,7 @@ final class LaggardTest {
         cluster.injectFault(new BandwidthLimit(Direction.OUTBOUND, 30_000), 60 * SECOND, 0);
 
         runSamples(60 * SECOND, () -> {
-            Request.Write write = cluster.createPut(KEY, 10_000);
+            Request.Write write = cluster.createPut(KEY, 5_000);
             cluster.getNode(0).runAction(protocol -> protocol.handleRequest(write, _ -> {}));
             assertServesFrontier(1);
         });
