@@ -47,7 +47,7 @@ A probe that fails at once would move all clients to another site, and so to ano
 
 Of `DEAD_NODES` seeds 0 to 599, with 449 replacements, seed 568 failed. A gap that waited for the dead node still refused some tokens 3 s after that node became `DEAD`. It has not been fixed.
 
-`bin/bench-routine-failures DIR --topology workloads/seven-sites.yaml` ran 21 nodes at 3,000 operations a second on 8 shared cores, with a load average of 22 to 75 on 32 cores.
+`bin/bench-routine-failures DIR --topology workloads/seven-sites.yaml` ran 21 nodes at 3,000 operations a second on 8 shared cores, with a load average of 22 to 139 on 32 cores.
 Each run had about 516,000 operations and no violation, and replaced the dead node after the outage. **None met the target of 1 avoidable refusal in 100,000.**
 
 | run | slow disk | avoidable refusals | replacement, in seconds of the run | longest time without a Redis write |
@@ -55,11 +55,12 @@ Each run had about 516,000 operations and no violation, and replaced the dead no
 | 1 | 900 ms | 12,515 | 132 to 141 | 124 s |
 | 2 | 900 ms | 5,213 | 131 to 137 | 6.6 s |
 | 3 | 300 ms | 655 | 131 to 137 | 6.3 s |
+| 4 | 300 ms | 1,191 | 127 to 135 | 6.5 s |
 
-Runs 2 and 3 had a draft of the rule that leaves slow nodes out of the frontier, and run 3 had the ahead-of-time cache.
+Runs 2 and 3 had a draft of the rule that leaves slow nodes out of the frontier, and run 4 its final form. Runs 3 and 4 had the ahead-of-time cache.
 
 - Run 1 judged refusals by the final map, in which the dead node's shards had a live replica more. `bench` now uses the map of each operation's time.
 - In run 1, HAProxy had one backup site: that of the dead node. Its two remote registrars were in the two failed groups, so it had two of five and refused too. The example now has two backup sites.
   Choosing remote registrars outside the large groups would avoid this, but the first term is derived from the map, so all releases must choose alike.
 - A disk at 900 ms acknowledges after the failure timeout, so it is no second copy. Writes whose only other survivor it is are refused throughout the outage.
-- All 655 refusals of run 3 were within 11 s of a heal. `bench` counts a node as live 3 s after its heal, and six JVMs took 9 to 18 s to serve on those cores.
+- All avoidable refusals of runs 3 and 4 were within 12 s of a heal. `bench` counts a node as live 3 s after its heal, and six JVMs took 9 to 18 s to serve on those cores.
