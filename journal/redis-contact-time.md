@@ -25,6 +25,9 @@ The entries in bugs/ that name those, or former methods of `ClientPresenceTest`,
 The first form took the node's own record of a full send buffer as proof that the client has unread replies, and would therefore close with a reset.
 That record can predate a pause in which the client read them all. By reading, this would date an abandoned pipeline at the present, so the node now asks the kernel.
 
+It also distrusted a socket for 250 ms after any read of 32 KiB. Every second `SET` of 40 KB, at intervals of 120 to 200 ms, then took 270 ms, and the next small write
+lost to an independent session's write from 3 ms before it in 40 of 40 trials. An acknowledged reply now ends that period, since it has taken the round trip that the 250 ms estimate.
+
 ## What remains
 
 - A command that a proxy [delivers late](bugs/delayed_write_overwrites_later_write.md) is a new command.

@@ -131,6 +131,21 @@ class ClientPresenceTest {
         assertThat(presence.checkConnected()).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"16, true, 0", "65536, true, 80", "16, false, 161", "65536, false, 161"})
+    void endsABacklogWithAnAcknowledgedReply(int nextByteCount, boolean acknowledged, int expectedAgeMillis) {
+        receiveData(WINDOW_BYTES);
+        readInput();
+        pauseLoop(1);
+        sendReply();
+        hasUnacknowledgedOutput = !acknowledged;
+        runLoop(160);
+        receiveData(nextByteCount);
+        readInput();
+
+        assertThat(nowMillis - readContactMillis()).isEqualTo(expectedAgeMillis);
+    }
+
     @Test
     void takesNoProofFromPollsThatSkippedTheSocket() {
         long backlogStartMillis = startBacklog();
