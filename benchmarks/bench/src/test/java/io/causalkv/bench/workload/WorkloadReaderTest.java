@@ -106,9 +106,13 @@ final class WorkloadReaderTest {
     }
 
     private static Workload readBundledFile(Path file) {
-        ClusterMap map = file.endsWith("large-cluster.yaml")
-                ? Placement.createMap(TopologyReader.readDefault(), 84, 1, AddressAllocator.NONE)
-                : MAP;
+        ClusterMap map = switch (file.getFileName().toString()) {
+            case "large-cluster.yaml" ->
+                Placement.createMap(TopologyReader.readDefault(), 84, 1, AddressAllocator.NONE);
+            case "routine-failures.yaml" ->
+                Placement.createMap(TopologyReader.readDefault(), 3, 1, AddressAllocator.NONE);
+            default -> MAP;
+        };
         return new WorkloadReader(map, WorkloadOverrides.NONE).readWorkload(YamlParser.readFile(file));
     }
 
