@@ -73,5 +73,6 @@ and a salvaged volume, and a node of that commit then ran on the result.
 - A removed node logs no `lost_writes_returned`, and returns nothing by itself. `force_removed_volume_is_erased` waits for that, and so reports a
   reproduction. It must pass `--source`, as must the scripts of the first and the last case above.
 - A session from before an acceptance gets `DATA_LOST`, so the scripts of the last two cases must read in a new one.
+- `l4_leaving_member_seal` gives no verdict: its member never becomes `LEAVING`. By reading, the script's link faults now also stop the control plane, whose polling they did not affect before.
 - A volume that returns after an acceptance always stops its node, whatever its clocks were.
 - `accept-loss` fails while a member is down, and a restore no longer fails when the members' own copy stalls.
