@@ -283,3 +283,14 @@ They failed at fcbce80d, and were traced at fe1e2a17. Seed 94000208 passes there
 | A site's only node reboots, and another node fails 0.7 s later. The site's session is refused a shard whose fence is incomplete | default mix 94000068 | [open](bugs/rebooted_site_refuses_session.md) |
 | Two nodes restart the time a minute ahead, and both are destroyed: `TOKEN_FROM_FUTURE` | `VOLUME_FAULTS` 94000499 | [open](bugs/lost_cluster_time_refuses_token.md) |
 | Writes above a cap have used their share of a table of 16 KiB: `CONTEXT_EXCEEDS_CAP` | `HIDDEN_ROLLBACK` 94000570 | [open](bugs/write_above_cap_stays_hidden.md) |
+
+## Disk scenarios at feature level 5
+
+Each scenario ran 2,000 new seeds at each of 0405693c, 30c06d89, 6f7c93d9, 9d97a4c6 and 78dae753, in that order. The refusals and hidden writes are mostly not traced.
+
+| scenario | first seed | refusals | hidden writes | other |
+| --- | --- | --- | --- | --- |
+| `DISK_LOSSES` | 301000000 | 9 | 2 | a lost write that was an error of the oracle; unbounded state, fixed |
+| `VOLUME_FAULTS` | 302000000 | 18 | 1 | a destroyed copy and unbounded state, both fixed |
+| `HIDDEN_ROLLBACK` | 303000000 | 42 | 154 | a [stale read](bugs/fenced_requirement_lost_with_image.md), fixed |
+| `REPEATED_DAMAGE` | 304000000 | 6 | 1 | |
