@@ -24,9 +24,6 @@ public final class FaultPeriod {
     /** A site that reaches fewer failure groups than this, and no majority of the sites, is cut off. */
     private static final int MIN_CONNECTED_GROUPS = 3;
 
-    /** An acknowledgment can take two log writes and a round trip, and a write is aborted after 1 s. */
-    private static final int MAX_WRITABLE_LATENCY_MILLIS = 400;
-
     private final long startMicros;
     private final List<Fault> faults;
     private final Set<Integer> downNodeIds;
@@ -111,12 +108,7 @@ public final class FaultPeriod {
                 .filter(Member::isActive)
                 .map(member -> map.getNode(member.nodeId()))
                 .anyMatch(origin -> canReach(map, site, origin)
-                        && logsInTime(origin)
-                        && findAcknowledgers(map, origin, shard).stream().anyMatch(this::logsInTime));
-    }
-
-    private boolean logsInTime(Node node) {
-        return rules.diskLatencyMillis().getOrDefault(node.id(), 0) <= MAX_WRITABLE_LATENCY_MILLIS;
+                        && !findAcknowledgers(map, origin, shard).isEmpty());
     }
 
     private boolean canReach(ClusterMap map, Site site, Node node) {

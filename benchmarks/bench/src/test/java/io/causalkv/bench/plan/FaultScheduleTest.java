@@ -4,9 +4,6 @@ import static io.causalkv.bench.TestPlans.MAP;
 import static io.causalkv.bench.TestPlans.createPlan;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causalkv.cluster.Fault;
-import io.causalkv.cluster.FaultAction;
-import io.causalkv.cluster.FaultTarget;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
 import io.causalkv.core.map.Site;
@@ -67,21 +64,6 @@ final class FaultScheduleTest {
                 .isEqualTo(new LatencyBudget(false, getSite("na4").id(), true, 182_000, 172_000 + 132_000 + 15_000));
         assertThat(computeBudget("sa1", 25).writable()).isFalse();
         assertThat(computeBudget("na1", 55).writeMicros()).isEqualTo(78_000 + 15_000);
-    }
-
-    @Test
-    void expectsWritesOnlyFromASlowDiskThatAcknowledgesInTime() {
-        Shard shard = createShard("na1", "eu1", "ap1");
-        for (int latencyMillis : new int[] {300, 900}) {
-            var slowDisk = new Fault(
-                    FaultAction.SLOW_DISK, FaultTarget.parseText("site:ap1"), List.of(), 0, latencyMillis, null);
-            var period = new FaultPeriod(0, List.of(slowDisk, Fault.of(FaultAction.KILL, "site:eu1")), MAP);
-
-            assertThat(new FaultPeriod(0, List.of(slowDisk), MAP).isWritable(MAP, getSite("na1"), shard))
-                    .isTrue();
-            assertThat(period.isWritable(MAP, getSite("na1"), shard)).isEqualTo(latencyMillis == 300);
-            assertThat(period.findReachableReplicas(MAP, getSite("na1"), shard)).hasSize(2);
-        }
     }
 
     private LatencyBudget computeBudget(String siteName, int second) {
