@@ -147,6 +147,15 @@ class ClientPresenceTest {
     }
 
     @Test
+    void distrustsASocketThatTheNodeDoesNotReadEvenWithLittleUnreadInput() {
+        long backlogStartMillis = startBacklog();
+        unreadBytes = 1000;
+        pauseLoop(500);
+
+        assertThat(readContactMillis()).isEqualTo(backlogStartMillis);
+    }
+
+    @Test
     void takesNoProofFromPollsThatSkippedTheSocket() {
         long backlogStartMillis = startBacklog();
         runLoop(1200);
