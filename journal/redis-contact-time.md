@@ -28,8 +28,12 @@ That record can predate a pause in which the client read them all. By reading, t
 It also distrusted a socket for 250 ms after any read of 32 KiB. Every second `SET` of 40 KB, at intervals of 120 to 200 ms, then took 270 ms, and the next small write
 lost to an independent session's write from 3 ms before it in 40 of 40 trials. An acknowledged reply now ends that period, since it has taken the round trip that the 250 ms estimate.
 
+A socket with under 32 KiB unread counted as open even while the node did not read it. After a pause of 0.5 s, the whole rest of an abandoned pipeline then won in 5 of 72 trials.
+The wrong guess was the previous change: without it, 8 of 72 failed. Such a socket now proves nothing, and none of 144 failed. That its window had stayed closed is inferred.
+
 ## What remains
 
+- A client that half-closes a pipeline and keeps its socket counts as present, so that pipeline can overwrite what it writes on another connection.
 - A command that a proxy [delivers late](bugs/delayed_write_overwrites_later_write.md) is a new command.
 - The proofs assume Linux's defaults: a receive window of at least 32 KiB, a send buffer of at most 5 MiB, and a client within a round trip of 250 ms.
 - The half-closed write of a client that is still there is refused if another connection wrote the key in the preceding 20 ms, since the kernel's receive time is no more exact.
