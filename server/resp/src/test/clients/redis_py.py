@@ -18,11 +18,13 @@ assert client.hgetall("carts/py-hash") == fields
 assert dict(client.hscan_iter("carts/py-hash", count=10)) == fields
 assert client.pipeline(transaction=False).delete("carts/py1").exists("carts/py1").execute() == [1, 0]
 try:
-    client.pipeline().set("carts/py1", "atomic").execute()
-    sys.exit("a transaction was accepted")
+    client.pipeline().set("carts/py1", "atomic").set("carts/py2", "atomic").execute()
+    sys.exit("a transaction on two keys was accepted")
 except redis.ResponseError as error:
-    assert "not supported" in str(error), error
-assert client.get("carts/py1") is None
+    assert "one key" in str(error), error
+assert client.mget("carts/py1", "carts/py2") == [None, "two"]
+assert client.pipeline().set("carts/py1", "atomic").execute() == [True]
+assert client.get("carts/py1") == "atomic"
 
 
 def verify_reads_own_writes(thread_index):
