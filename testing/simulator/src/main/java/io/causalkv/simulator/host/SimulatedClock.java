@@ -37,13 +37,17 @@ public final class SimulatedClock implements HostClock {
     public void setMonotonicRate(double rate) {
         long previousMicros = getMonotonicMicros();
         monotonicRate = rate;
-        monotonicOffsetMicros += previousMicros - getMonotonicMicros();
+        setMonotonicMicros(previousMicros);
     }
 
     /** Restarts the monotonic clock at zero or at an arbitrary value. */
     void resetMonotonicClock() {
         long originMicros =
                 environment.random().nextBoolean() ? 0 : environment.random().nextLong(1L << 44);
-        monotonicOffsetMicros += originMicros - getMonotonicMicros();
+        setMonotonicMicros(originMicros);
+    }
+
+    void setMonotonicMicros(long micros) {
+        monotonicOffsetMicros += micros - getMonotonicMicros();
     }
 }
