@@ -149,7 +149,7 @@ public final class BenchRun {
     private boolean reportProgress(RunClock clock, NodeMonitor monitor) throws InterruptedException {
         for (int second = -plan.warmUpSeconds(); second < plan.workload().durationSeconds(); second++) {
             clock.sleepUntil((second + 1) * RunClock.MICROS_PER_SECOND + PROGRESS_DELAY_MICROS);
-            listener.handleSecond(TimelinePoint.of(second, timeline.getSample(second), 0, monitor));
+            listener.handleSecond(TimelinePoint.of(second, timeline.getSample(second), monitor));
         }
         return true;
     }

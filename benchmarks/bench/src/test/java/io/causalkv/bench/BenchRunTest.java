@@ -19,7 +19,9 @@ import io.causalkv.bench.remote.Collector;
 import io.causalkv.bench.remote.RemoteGenerator;
 import io.causalkv.bench.report.BenchReport;
 import io.causalkv.bench.report.HtmlReport;
+import io.causalkv.bench.report.NodePoint;
 import io.causalkv.bench.report.ReportSummary;
+import io.causalkv.bench.report.TimelinePoint;
 import io.causalkv.checker.ViolationType;
 import io.causalkv.checker.history.History;
 import io.causalkv.client.CausalKvClient;
@@ -101,6 +103,19 @@ final class BenchRunTest {
         assertThat(report.replayedSessions()).isEqualTo(100);
         assertThat(report.rebindMs().count()).isPositive();
         assertThat(report.timeline()).hasSize(8);
+        assertThat(report.steadySeconds()).isNotNull().satisfies(steady -> {
+            assertThat(steady.worstSecond()).isIn(0, 1);
+            assertThat(steady.servableWithinBudgetFraction()).isBetween(steady.worstSecondFraction(), 1.0);
+        });
+        for (TimelinePoint point : report.timeline()) {
+            assertThat(point.nodes().stream().mapToLong(NodePoint::withinBudget).sum())
+                    .isEqualTo(point.withinBudget());
+            assertThat(point.servable()).isBetween(point.throughput(), point.throughput() + point.refusals());
+        }
+        assertThat(report.timeline().stream()
+                        .flatMap(point -> point.nodes().stream())
+                        .map(NodePoint::node))
+                .containsAll(report.nodes().stream().map(NodeUsage::node).toList());
         assertThat(report.nodes()).extracting(NodeUsage::cpuCores).allMatch(cores -> cores > 0);
         assertThat(HtmlReport.renderPage(report))
                 .contains("<rect class=\"fault\"", "&lt;script&gt;")

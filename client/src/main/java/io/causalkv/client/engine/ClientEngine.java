@@ -38,6 +38,8 @@ public final class ClientEngine {
     /** The interval at which the host calls {@link #handleTick}. */
     public static final long TICK_MICROS = 10_000;
 
+    public static final int NO_NODE = -1;
+
     public static final int MAX_MULTI_GET_KEYS = 4096;
     public static final int MAX_MULTI_GET_BYTES = 64 << 20;
 
@@ -97,7 +99,12 @@ public final class ClientEngine {
 
     /** Within a success callback, returns whether the cache answered the operation without a node. */
     public boolean wasServedFromCache() {
-        return dispatcher.servedFromCache;
+        return dispatcher.outcomeNodeId == NO_NODE;
+    }
+
+    /** Within a callback, returns the node at which the last request succeeded or failed, or {@link #NO_NODE}. */
+    public int getOutcomeNodeId() {
+        return dispatcher.outcomeNodeId;
     }
 
     public EngineCounters getCounters() {

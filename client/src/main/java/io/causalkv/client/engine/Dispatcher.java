@@ -45,8 +45,8 @@ final class Dispatcher {
     /** The site of the attempt that succeeded last. */
     @Nullable
     Site servingSite;
-    /** Whether the operation that succeeded last needed no node. */
-    boolean servedFromCache;
+    /** The node at which the last operation succeeded or failed. */
+    int outcomeNodeId = ClientEngine.NO_NODE;
 
     private final TimerTable<Attempt> attempts = new TimerTable<>();
 
@@ -118,7 +118,7 @@ final class Dispatcher {
         // Otherwise hits would withhold the retries that the same reads earn without the cache.
         retryBudget.recordOperation();
         servingSite = Objects.requireNonNull(selector).getCurrent().getSite();
-        servedFromCache = true;
+        outcomeNodeId = ClientEngine.NO_NODE;
     }
 
     /** Returns why the engine has stopped, or null if it is running. */

@@ -34,8 +34,9 @@ final class LoadShedder {
         }
     }
 
-    /** Fails an operation that overflowed a queue, and records that for each of its replicas. */
-    static void failOverloaded(Operation operation) {
+    /** Fails an operation that overflowed the queue of {@code link}, and records that for each of its replicas. */
+    static void failOverloaded(Operation operation, NodeLink link) {
+        operation.failedNodeId = link.node.id();
         for (Member member : Objects.requireNonNull(operation.shard).members()) {
             // The map may have changed while the operation was queued.
             if (operation.dispatcher.getMap().findNode(member.nodeId()) != null) {

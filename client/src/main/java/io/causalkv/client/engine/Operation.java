@@ -30,7 +30,7 @@ abstract class Operation {
     private static final long MIN_BACKOFF_MICROS = 20_000;
     private static final long MAX_BACKOFF_MICROS = 320_000;
 
-    static final int NO_NODE = -1;
+    static final int NO_NODE = ClientEngine.NO_NODE;
     private static final int INACTIVE = -1;
 
     final Dispatcher dispatcher;
@@ -73,6 +73,9 @@ abstract class Operation {
     NodeLink queueLink;
 
     long queuedMicros;
+
+    /** The node that {@link #lastFailure} is from, or whose queue overflowed. */
+    int failedNodeId = NO_NODE;
 
     private int slot = INACTIVE;
     private long startMicros;
@@ -156,6 +159,7 @@ abstract class Operation {
         if (terminal != null) {
             reportFailure(terminal.code(), terminal.message());
         } else if (!quota.tryAcquire()) {
+            dispatcher.outcomeNodeId = NO_NODE;
             reportFailure(OperationQuota.EXHAUSTED.code(), OperationQuota.EXHAUSTED.message());
         } else {
             startMicros = nowMicros;
@@ -215,7 +219,7 @@ abstract class Operation {
         if (slot != INACTIVE) {
             deactivateOperation();
             dispatcher.servingSite = Objects.requireNonNull(binding).getSite();
-            dispatcher.servedFromCache = false;
+            dispatcher.outcomeNodeId = attempt.link.node.id();
             preferredNodeId = attempt.link.node.id();
             servedLocally = attempt.link.node.siteId() == binding.getSite().id();
             try {
@@ -263,6 +267,7 @@ abstract class Operation {
                 || (code == ErrorCode.RECOVERING && lastFailure != null && lastFailure.code() == ErrorCode.OVERLOADED);
         if (lastFailure == null || (!explainsLess && !refusedPermanently)) {
             lastFailure = new Failure(code, describeNode(attempt.link) + ": " + message);
+            failedNodeId = attempt.link.node.id();
         }
         // A replica that is behind may still answer as the last resort.
         boolean needsLastResort = code == ErrorCode.REPLICA_BEHIND && !attempt.lastResort;
@@ -298,6 +303,7 @@ abstract class Operation {
 
     final void failOperation(ErrorCode code, String message) {
         deactivateOperation();
+        dispatcher.outcomeNodeId = failedNodeId;
         reportFailure(code, message);
     }
 

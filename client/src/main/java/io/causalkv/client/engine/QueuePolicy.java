@@ -13,7 +13,7 @@ final class QueuePolicy {
                 && !operation.hasAttemptInFlight()
                 && (operation.queueLink == null || !operation.queueLink.isUsable())) {
             if (link.queue.isQueueFull(nowMicros)) {
-                LoadShedder.failOverloaded(operation);
+                LoadShedder.failOverloaded(operation, link);
                 return;
             }
             leaveQueue(operation);
@@ -29,7 +29,7 @@ final class QueuePolicy {
         if (nowMicros >= operation.deadlineMicros
                 || nowMicros - operation.queuedMicros
                         > link.queue.getMaxQueueWaitMicros(operation.dispatcher.config.timeoutMicros())) {
-            LoadShedder.failOverloaded(operation);
+            LoadShedder.failOverloaded(operation, link);
         } else {
             Router.routeAttempt(operation, nowMicros);
         }

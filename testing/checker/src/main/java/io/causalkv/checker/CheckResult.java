@@ -25,13 +25,15 @@ public record CheckResult(
     /**
      * The failed operations that a {@link FaultTimeline} judged; all 0 without one.
      *
-     * @param avoidableCountsBySecond by the second in which the operation ended
+     * @param judgedCountsBySecond by the second in which the operation ended
+     * @param avoidableCountsBySecond by the same second
      * @param examples the first few avoidable ones
      */
     public record Refusals(
             long judgedCount,
             long avoidableReadCount,
             long avoidableWriteCount,
+            Map<Long, Long> judgedCountsBySecond,
             Map<Long, Long> avoidableCountsBySecond,
             List<String> examples) {
         public long getAvoidableCount() {

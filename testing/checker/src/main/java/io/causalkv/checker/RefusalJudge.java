@@ -55,7 +55,7 @@ final class RefusalJudge {
     }
 
     CheckResult.Refusals countRefusals(CausalOrder order, Findings findings) {
-        long judgedCount = 0;
+        var judgedCounts = new TreeMap<Long, Long>();
         long readCount = 0;
         long writeCount = 0;
         var countsBySecond = new TreeMap<Long, Long>();
@@ -69,18 +69,25 @@ final class RefusalJudge {
                     || !timeline.isJudged(startMicros, endMicros)) {
                 continue;
             }
-            judgedCount++;
+            long second = Math.floorDiv(endMicros, 1_000_000);
+            judgedCounts.merge(second, 1L, Long::sum);
             boolean isRead = rows.getType(row).isRead();
             boolean isAvoidable = isRead
                     ? !necessaryReads.get(rows.findOperationStart(row))
                     : timeline.isWritable(rows.getSite(row), rows.getKey(row), startMicros, endMicros);
             if (isAvoidable) {
-                countsBySecond.merge(Math.floorDiv(endMicros, 1_000_000), 1L, Long::sum);
+                countsBySecond.merge(second, 1L, Long::sum);
                 if ((isRead ? ++readCount : ++writeCount) <= Findings.MAX_EXAMPLES) {
                     examples.add(findings.describeRow(row));
                 }
             }
         }
-        return new CheckResult.Refusals(judgedCount, readCount, writeCount, countsBySecond, List.copyOf(examples));
+        return new CheckResult.Refusals(
+                judgedCounts.values().stream().mapToLong(Long::longValue).sum(),
+                readCount,
+                writeCount,
+                judgedCounts,
+                countsBySecond,
+                List.copyOf(examples));
     }
 }

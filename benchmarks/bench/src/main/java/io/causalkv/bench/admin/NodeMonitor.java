@@ -29,7 +29,6 @@ public final class NodeMonitor implements AutoCloseable {
     private final TargetCluster cluster;
     private final RunClock clock;
     private final int durationSeconds;
-    private final AtomicLongArray cpuNanosBySecond;
     private final AtomicLongArray residentBytesBySecond;
     private final AtomicLongArray heapBytesBySecond;
     private final FutureTask<Double> stealFraction;
@@ -39,7 +38,6 @@ public final class NodeMonitor implements AutoCloseable {
         this.cluster = cluster;
         this.clock = clock;
         this.durationSeconds = durationSeconds;
-        cpuNanosBySecond = new AtomicLongArray(durationSeconds);
         residentBytesBySecond = new AtomicLongArray(durationSeconds);
         heapBytesBySecond = new AtomicLongArray(durationSeconds);
         stealFraction = new FutureTask<>(new StealMeter(clock, durationSeconds));
@@ -49,7 +47,21 @@ public final class NodeMonitor implements AutoCloseable {
 
     /** Returns the CPU time of all nodes in one second of the run, in seconds. */
     public double getCpuCores(int second) {
-        return cpuNanosBySecond.get(second) / 1e9;
+        return pollers.keySet().stream()
+                .mapToDouble(nodeId -> getCpuCores(nodeId, second))
+                .sum();
+    }
+
+    /** As {@link #getCpuCores(int)}, for one node. */
+    public double getCpuCores(int nodeId, int second) {
+        Poller poller = pollers.get(nodeId);
+        return poller == null ? 0 : poller.cpuNanosBySecond.get(second) / 1e9;
+    }
+
+    /** Returns {@code SITE/INDEX}, or the id of a node that the monitor has not seen in a map. */
+    public String formatNode(int nodeId) {
+        Poller poller = pollers.get(nodeId);
+        return poller == null ? Integer.toString(nodeId) : cluster.formatNode(poller.node);
     }
 
     /** Returns the resident memory of the nodes that answered at the end of {@code second}. */
@@ -98,6 +110,7 @@ public final class NodeMonitor implements AutoCloseable {
     private final class Poller {
         private final Node node;
         private final Thread thread = Thread.ofVirtual().unstarted(this::pollNode);
+        private final AtomicLongArray cpuNanosBySecond = new AtomicLongArray(durationSeconds);
         private @Nullable NodeStatus previous;
         private int previousSecond = Integer.MIN_VALUE;
         private long cpuNanos;

@@ -1,9 +1,11 @@
 package io.causalkv.bench.load;
 
 import io.causalkv.bench.measure.Counter;
+import io.causalkv.bench.measure.NodeOutcomes.Kind;
 import io.causalkv.bench.measure.Sample;
 import io.causalkv.bench.measure.Series;
 import io.causalkv.bench.plan.FaultSchedule;
+import io.causalkv.client.engine.ClientEngine;
 import io.causalkv.client.model.Failure;
 import io.causalkv.core.map.Site;
 
@@ -14,10 +16,12 @@ final class OperationMeter {
 
     private final Worker worker;
     private final Site ownSite;
+    private final ClientEngine engine;
     private final FaultSchedule schedule;
     private int successCount;
 
-    OperationMeter(Worker worker, Site ownSite) {
+    OperationMeter(Worker worker, Site ownSite, ClientEngine engine) {
+        this.engine = engine;
         this.worker = worker;
         this.ownSite = ownSite;
         schedule = worker.shared.plan.schedule();
@@ -29,12 +33,8 @@ final class OperationMeter {
         Sample sample = worker.getSample(endMicros);
         sample.incrementCount(Counter.OK);
         sample.recordValue(series, endMicros - startMicros);
-        if (endMicros - startMicros > budgetMicros) {
-            sample.incrementCount(
-                    series == Series.WRITE
-                            ? Counter.SLOW_WRITES
-                            : series == Series.LOCAL_READ ? Counter.SLOW_LOCAL_READS : Counter.SLOW_REMOTE_READS);
-        }
+        sample.getNodeOutcomes(engine.getOutcomeNodeId())
+                .incrementCount(endMicros - startMicros > budgetMicros ? getSlowKind(series) : Kind.WITHIN_BUDGET);
         if (++successCount % TOKEN_SAMPLING_INTERVAL == 0) {
             sample.recordValue(Series.TOKEN_BYTES, worker.shared.tokenCodec.encodeBytes(session.state).length);
         }
@@ -55,10 +55,11 @@ final class OperationMeter {
      *
      * @param hadReplicas false if too few replicas were live for the operation, which then starts no rebind time
      */
-    void recordFailure(UserSession session, Failure failure, boolean hadReplicas, long startMicros, long endMicros) {
+    void recordFailure(
+            UserSession session, Kind kind, Failure failure, boolean hadReplicas, long startMicros, long endMicros) {
         Sample sample = worker.getSample(endMicros);
         sample.incrementCount(failure.isIndeterminate() ? Counter.INDETERMINATE : Counter.REFUSED);
-        sample.recordError(failure.code());
+        sample.getNodeOutcomes(engine.getOutcomeNodeId()).recordFailure(kind, failure.code());
         if (!hadReplicas
                 && schedule.getPeriodAt(startMicros) == schedule.getPeriodAt(endMicros)
                 && !schedule.isJudged(startMicros, endMicros)) {
@@ -69,5 +70,13 @@ final class OperationMeter {
                 && schedule.getPeriodAt(endMicros).isSiteDown(ownSite.id())) {
             session.firstFailureMicros = startMicros;
         }
+    }
+
+    private static Kind getSlowKind(Series series) {
+        return switch (series) {
+            case LOCAL_READ -> Kind.SLOW_LOCAL_READ;
+            case REMOTE_READ -> Kind.SLOW_REMOTE_READ;
+            default -> Kind.SLOW_WRITE;
+        };
     }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.causalkv.bench.data.KeyspaceData;
 import io.causalkv.bench.data.ValueCodec;
 import io.causalkv.bench.measure.Counter;
+import io.causalkv.bench.measure.NodeOutcomes.Kind;
 import io.causalkv.bench.measure.Sample;
 import io.causalkv.bench.measure.Series;
 import io.causalkv.bench.plan.LatencyBudget;
@@ -45,7 +46,7 @@ final class RecordingClient {
         this.site = site;
         this.engine = engine;
         this.probes = probes;
-        meter = new OperationMeter(worker, site);
+        meter = new OperationMeter(worker, site, engine);
     }
 
     int getInFlightCount() {
@@ -238,7 +239,7 @@ final class RecordingClient {
         final void failRead(Failure failure, Key key, int... keyIds) {
             Recorder recorder = beginRecord(engine.getBoundSite());
             boolean hadReplicas = getBudget(key).nearestSiteId() != LatencyBudget.NO_SITE;
-            meter.recordFailure(session, failure, hadReplicas, startMicros, endMicros);
+            meter.recordFailure(session, Kind.FAILED_READ, failure, hadReplicas, startMicros, endMicros);
             for (int keyId : keyIds) {
                 recorder.recordRefusedRead(keyId);
                 worker.addRefusedKey(keyId);
@@ -290,7 +291,7 @@ final class RecordingClient {
                     failure.isIndeterminate() ? Outcome.INDETERMINATE : Outcome.REJECTED);
             boolean hadReplicas =
                     worker.budgets.getBudget(currentSite, key, endMicros).writable();
-            meter.recordFailure(session, failure, hadReplicas, startMicros, endMicros);
+            meter.recordFailure(session, Kind.FAILED_WRITE, failure, hadReplicas, startMicros, endMicros);
             completeWith(null);
         }
 

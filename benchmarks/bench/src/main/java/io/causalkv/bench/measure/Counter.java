@@ -9,9 +9,6 @@ public enum Counter {
     NOT_STARTED,
     /** Failures for lack of live replicas that came too soon after a fault or a heal for the checker to judge them. */
     UNJUDGED_REQUIRED_FAILURES,
-    SLOW_LOCAL_READS,
-    SLOW_REMOTE_READS,
-    SLOW_WRITES,
     CHAINS_STARTED,
     CHAINS_OBSERVED,
     /** Visibility probes whose write was still not readable at their deadline. */

@@ -1,13 +1,15 @@
 package io.causalkv.bench.measure;
 
 import io.causalkv.core.ErrorCode;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 
@@ -19,7 +21,7 @@ public final class Sample {
     private static final int MAX_ENCODED_HISTOGRAM_BYTES = 1 << 20;
 
     private final long[] counts = new long[Counter.values().length];
-    private final long[] errorCounts = new long[ErrorCode.values().length];
+    private final Int2ObjectMap<NodeOutcomes> outcomesByNodeId = new Int2ObjectOpenHashMap<>();
     private final Histogram[] histograms = new Histogram[Series.values().length];
 
     public Sample() {
@@ -34,8 +36,19 @@ public final class Sample {
         counts[counter.ordinal()] += amount;
     }
 
-    public void recordError(ErrorCode code) {
-        errorCounts[code.ordinal()]++;
+    /** Returns the mutable outcomes of {@code nodeId}, which is negative for operations that reached no node. */
+    public NodeOutcomes getNodeOutcomes(int nodeId) {
+        return outcomesByNodeId.computeIfAbsent(nodeId, (int _) -> new NodeOutcomes());
+    }
+
+    public IntStream getNodeIds() {
+        return outcomesByNodeId.keySet().intStream().sorted();
+    }
+
+    public NodeOutcomes sumOutcomes() {
+        var sum = new NodeOutcomes();
+        outcomesByNodeId.values().forEach(sum::addOutcomes);
+        return sum;
     }
 
     /** Records {@code value}, or 0 if it is negative. */
@@ -53,13 +66,7 @@ public final class Sample {
 
     /** Returns the codes of failed operations with their counts, omitting zeros. */
     public Map<ErrorCode, Long> getErrorCounts() {
-        var result = new LinkedHashMap<ErrorCode, Long>();
-        for (ErrorCode code : ErrorCode.values()) {
-            if (errorCounts[code.ordinal()] > 0) {
-                result.put(code, errorCounts[code.ordinal()]);
-            }
-        }
-        return result;
+        return sumOutcomes().getErrorCounts();
     }
 
     public long countFailures() {
@@ -68,10 +75,7 @@ public final class Sample {
 
     /** Returns the number of operations that succeeded within their latency budget. */
     public long countWithinBudget() {
-        return getCount(Counter.OK)
-                - getCount(Counter.SLOW_LOCAL_READS)
-                - getCount(Counter.SLOW_REMOTE_READS)
-                - getCount(Counter.SLOW_WRITES);
+        return sumOutcomes().getCount(NodeOutcomes.Kind.WITHIN_BUDGET);
     }
 
     /** Returns their share of all operations, or 0 if there was none. */
@@ -90,7 +94,7 @@ public final class Sample {
 
     public void addSample(Sample other) {
         Arrays.setAll(counts, index -> counts[index] + other.counts[index]);
-        Arrays.setAll(errorCounts, index -> errorCounts[index] + other.errorCounts[index]);
+        other.getNodeIds().forEach(nodeId -> getNodeOutcomes(nodeId).addOutcomes(other.getNodeOutcomes(nodeId)));
         for (int index = 0; index < histograms.length; index++) {
             histograms[index].add(other.histograms[index]);
         }
@@ -100,8 +104,10 @@ public final class Sample {
         for (long count : counts) {
             output.writeLong(count);
         }
-        for (long count : errorCounts) {
-            output.writeLong(count);
+        output.writeInt(outcomesByNodeId.size());
+        for (int nodeId : getNodeIds().toArray()) {
+            output.writeShort(nodeId);
+            getNodeOutcomes(nodeId).writeTo(output);
         }
         for (Histogram histogram : histograms) {
             ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
@@ -116,8 +122,8 @@ public final class Sample {
         for (int index = 0; index < sample.counts.length; index++) {
             sample.counts[index] = input.readLong();
         }
-        for (int index = 0; index < sample.errorCounts.length; index++) {
-            sample.errorCounts[index] = input.readLong();
+        for (int remainingCount = input.readInt(); remainingCount > 0; remainingCount--) {
+            sample.outcomesByNodeId.put(input.readShort(), NodeOutcomes.readFrom(input));
         }
         for (Histogram histogram : sample.histograms) {
             int byteCount = input.readInt();

@@ -14,6 +14,8 @@ public final class FaultSchedule {
     /** Failures this soon after a fault or a heal are not judged. */
     private static final long GRACE_MICROS = 3_000_000;
 
+    private static final int UNSTEADY_SECOND_COUNT = 5;
+
     private final Workload workload;
     private final List<Event> events = new ArrayList<>();
     private final List<FaultPeriod> periods = new ArrayList<>();
@@ -55,6 +57,13 @@ public final class FaultSchedule {
     /** Returns whether an interval lies after time 0 and within one period, past its grace time. */
     public boolean isJudged(long startMicros, long endMicros) {
         return startMicros >= 0 && getPeriodAt(endMicros).getStartMicros() <= startMicros - GRACE_MICROS;
+    }
+
+    /** Returns false for the five seconds that begin with the second of each fault and heal. */
+    public boolean isSteady(int second) {
+        return events.stream()
+                .mapToInt(event -> second - RunClock.toSecond(event.timeMicros()))
+                .noneMatch(age -> age >= 0 && age < UNSTEADY_SECOND_COUNT);
     }
 
     public static long getStartMicros(ScheduledFault fault) {

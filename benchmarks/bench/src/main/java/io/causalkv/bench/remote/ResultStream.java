@@ -35,7 +35,7 @@ import java.util.List;
  */
 final class ResultStream implements Closeable {
     /** "ckvb" and the version of this format. */
-    static final long MAGIC = 0x636B7662_00000001L;
+    static final long MAGIC = 0x636B7662_00000002L;
 
     static final int PROGRESS = 1;
     static final int PRELOADED = 2;

@@ -1,6 +1,8 @@
 package io.causalkv.bench.report;
 
 import io.causalkv.bench.admin.NodeUsage;
+import io.causalkv.bench.measure.NodeOutcomes;
+import io.causalkv.bench.measure.NodeOutcomes.Kind;
 import io.causalkv.bench.verify.Convergence;
 import io.causalkv.checker.Violation;
 import io.causalkv.checker.ViolationType;
@@ -21,6 +23,7 @@ public record BenchReport(
         Latencies latencyMs,
         double withinBudgetFraction,
         double servableWithinBudgetFraction,
+        @Nullable SteadySeconds steadySeconds,
         double cachedReadFraction,
         BudgetMisses budgetMisses,
         Percentiles visibilityMs,
@@ -64,7 +67,18 @@ public record BenchReport(
     public record Latencies(Percentiles localRead, Percentiles remoteRead, Percentiles write) {}
 
     /** Successful operations that took longer than their budget. */
-    public record BudgetMisses(long localRead, long remoteRead, long write) {}
+    public record BudgetMisses(long localRead, long remoteRead, long write) {
+        static BudgetMisses of(NodeOutcomes outcomes) {
+            return new BudgetMisses(
+                    outcomes.getCount(Kind.SLOW_LOCAL_READ),
+                    outcomes.getCount(Kind.SLOW_REMOTE_READ),
+                    outcomes.getCount(Kind.SLOW_WRITE));
+        }
+    }
+
+    /** The seconds with a servable operation, other than the five after each fault and heal. */
+    public record SteadySeconds(
+            int count, double servableWithinBudgetFraction, int worstSecond, double worstSecondFraction) {}
 
     /**
      * The seconds in which a fault was active.

@@ -15,6 +15,7 @@ import io.causalkv.bench.workload.Workload;
 import io.causalkv.checker.CheckResult;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -53,6 +54,9 @@ public final class ReportBuilder {
         long readCount = total.getHistogram(Series.LOCAL_READ).getTotalCount()
                 + total.getHistogram(Series.REMOTE_READ).getTotalCount();
         Resources resources = summarizeResources();
+        List<TimelinePoint> points = IntStream.range(0, durationSeconds)
+                .mapToObj(this::summarizeSecond)
+                .toList();
         return new BenchReport(
                 describeRun(startTime),
                 check.getViolationCount() == 0 && problems.isEmpty(),
@@ -70,12 +74,10 @@ public final class ReportBuilder {
                         resources.serverCores()),
                 summarizeLatencies(total),
                 total.computeWithinBudgetFraction(),
-                divideOrZero((double) total.countWithinBudget(), (double) countServable()),
+                divideOrZero((double) total.countWithinBudget(), (double) countServable(total, second -> true)),
+                summarizeSteadySeconds(points),
                 divideOrZero((double) total.getCount(Counter.CACHED_READS), (double) readCount),
-                new BenchReport.BudgetMisses(
-                        total.getCount(Counter.SLOW_LOCAL_READS),
-                        total.getCount(Counter.SLOW_REMOTE_READS),
-                        total.getCount(Counter.SLOW_WRITES)),
+                BenchReport.BudgetMisses.of(total.sumOutcomes()),
                 summarizeDurations(total, Series.VISIBILITY),
                 summarizeDurations(total, Series.VISIBILITY_EXCESS),
                 summarizeDurations(total, Series.REBIND),
@@ -100,10 +102,7 @@ public final class ReportBuilder {
                         List.copyOf(problems)),
                 listFaults(),
                 nodes,
-                IntStream.range(0, durationSeconds)
-                        .mapToObj(second -> TimelinePoint.of(
-                                second, timeline.getSample(second), countAvoidable(other -> other == second), monitor))
-                        .toList());
+                points);
     }
 
     private BenchReport.Run describeRun(Instant startTime) {
@@ -123,23 +122,50 @@ public final class ReportBuilder {
 
     /** An operation that was never sent is not in the history. It counts as avoidable in any second that is judged. */
     private long countAvoidable(IntPredicate secondFilter) {
-        long judgedCount = check.refusals().avoidableCountsBySecond().entrySet().stream()
-                .filter(entry -> secondFilter.test(entry.getKey().intValue()))
-                .mapToLong(Map.Entry::getValue)
-                .sum();
+        long judgedCount = sumCounts(check.refusals().avoidableCountsBySecond(), secondFilter);
         IntPredicate isJudged = second ->
                 plan.schedule().isJudged(second * RunClock.MICROS_PER_SECOND, second * RunClock.MICROS_PER_SECOND);
         return judgedCount + timeline.sumSamples(secondFilter.and(isJudged)).getCount(Counter.NOT_STARTED);
     }
 
-    /** Counts all operations but the refusals that the guarantees require. */
-    private long countServable() {
-        long avoidableCount = check.refusals().avoidableCountsBySecond().values().stream()
-                .mapToLong(Long::longValue)
+    /** Counts the operations of {@code sample}, the sum of the seconds in {@code secondFilter}, without required refusals. */
+    private long countServable(Sample sample, IntPredicate secondFilter) {
+        long requiredCount = sumCounts(check.refusals().judgedCountsBySecond(), secondFilter)
+                - sumCounts(check.refusals().avoidableCountsBySecond(), secondFilter)
+                + sample.getCount(Counter.UNJUDGED_REQUIRED_FAILURES);
+        return sample.getCount(Counter.OK) + sample.countFailures() - requiredCount;
+    }
+
+    private static long sumCounts(Map<Long, Long> countsBySecond, IntPredicate secondFilter) {
+        return countsBySecond.entrySet().stream()
+                .filter(entry -> secondFilter.test(entry.getKey().intValue()))
+                .mapToLong(Map.Entry::getValue)
                 .sum();
-        long requiredCount =
-                check.refusals().judgedCount() - avoidableCount + total.getCount(Counter.UNJUDGED_REQUIRED_FAILURES);
-        return total.getCount(Counter.OK) + total.countFailures() - requiredCount;
+    }
+
+    private TimelinePoint summarizeSecond(int second) {
+        Sample sample = timeline.getSample(second);
+        IntPredicate secondFilter = other -> other == second;
+        return TimelinePoint.of(
+                second, sample, countAvoidable(secondFilter), countServable(sample, secondFilter), monitor);
+    }
+
+    private BenchReport.@Nullable SteadySeconds summarizeSteadySeconds(List<TimelinePoint> points) {
+        List<TimelinePoint> steadyPoints = points.stream()
+                .filter(point -> point.servable() > 0 && plan.schedule().isSteady(point.second()))
+                .toList();
+        long servableCount =
+                steadyPoints.stream().mapToLong(TimelinePoint::servable).sum();
+        long withinBudgetCount =
+                steadyPoints.stream().mapToLong(TimelinePoint::withinBudget).sum();
+        return steadyPoints.stream()
+                .min(Comparator.comparingDouble(TimelinePoint::servableWithinBudgetFraction))
+                .map(worst -> new BenchReport.SteadySeconds(
+                        steadyPoints.size(),
+                        (double) withinBudgetCount / servableCount,
+                        worst.second(),
+                        worst.servableWithinBudgetFraction()))
+                .orElse(null);
     }
 
     private Resources summarizeResources() {

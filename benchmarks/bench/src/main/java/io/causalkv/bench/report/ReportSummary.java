@@ -100,6 +100,16 @@ public final class ReportSummary {
                 formatValues(
                         "%.2f%% of all operations, %.2f%% of the servable ones",
                         100 * report.withinBudgetFraction(), 100 * report.servableWithinBudgetFraction()));
+        BenchReport.SteadySeconds steady = report.steadySeconds();
+        if (steady != null) {
+            figures.put(
+                    "  in steady seconds",
+                    formatValues(
+                            "%.2f%% of the servable ones, %.2f%% in the worst (second %d)",
+                            100 * steady.servableWithinBudgetFraction(),
+                            100 * steady.worstSecondFraction(),
+                            steady.worstSecond()));
+        }
         addDurations(figures, "local read", report.latencyMs().localRead());
         addDurations(figures, "remote read", report.latencyMs().remoteRead());
         addDurations(figures, "write", report.latencyMs().write());

@@ -9,6 +9,7 @@ import io.causalkv.core.map.Shard;
 import io.causalkv.core.map.Site;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class FaultScheduleTest {
@@ -37,6 +38,12 @@ final class FaultScheduleTest {
         assertThat(schedule.isJudged(9 * SECOND, 14 * SECOND)).isFalse();
         assertThat(schedule.isJudged(13 * SECOND - 1, 14 * SECOND)).isFalse();
         assertThat(schedule.isJudged(13 * SECOND, 14 * SECOND)).isTrue();
+    }
+
+    @Test
+    void excludesFiveSecondsAfterEachEventFromTheSteadyOnes() {
+        assertThat(IntStream.range(0, 30).filter(second -> !schedule.isSteady(second)))
+                .containsExactly(10, 11, 12, 13, 14, 20, 21, 22, 23, 24);
     }
 
     @Test
