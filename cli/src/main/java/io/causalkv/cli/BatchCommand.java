@@ -1,9 +1,9 @@
 package io.causalkv.cli;
 
 import io.causalkv.client.Session;
-import io.causalkv.client.model.Expiration;
 import io.causalkv.client.model.KeyText;
 import io.causalkv.client.model.Mutation;
+import io.causalkv.core.Expiration;
 import io.causalkv.core.Key;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

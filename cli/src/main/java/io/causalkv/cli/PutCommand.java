@@ -1,8 +1,8 @@
 package io.causalkv.cli;
 
 import io.causalkv.client.Session;
-import io.causalkv.client.model.Expiration;
 import io.causalkv.client.model.KeyText;
+import io.causalkv.core.Expiration;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
 import java.io.IOException;

@@ -2,13 +2,13 @@ package io.causalkv.client;
 
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.client.model.CausalKvException;
-import io.causalkv.client.model.Expiration;
 import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.Mutation;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.client.model.ScanPage;
 import io.causalkv.client.model.WriteOutcome;
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Expiration;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Utf8;

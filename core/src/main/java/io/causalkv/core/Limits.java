@@ -19,6 +19,13 @@ public final class Limits {
     /** An atomic batch of several items, as counted by {@link #computeBatchItemBytes}. */
     public static final int MAX_BATCH_BYTES = 4 << 20;
 
+    /** The conditions and steps of a transaction together. What it writes must also fit an atomic batch. */
+    public static final int MAX_TRANSACTION_ELEMENTS = 4096;
+    /** The rows, deleted ones included, of a partition that a transaction reads as a whole; also the items that it returns. */
+    public static final int MAX_TRANSACTION_READ_ITEMS = 10_000;
+    /** The sort keys and values that a transaction contains, reads or returns: two of the largest values, and some more. */
+    public static final int MAX_TRANSACTION_BYTES = 9 << 20;
+
     /** A range that is read from one snapshot, as counted by {@link #computeItemBytes}. */
     public static final int MAX_RANGE_BYTES = 64 << 20;
 
@@ -63,6 +70,29 @@ public final class Limits {
                             byteCount,
                             MAX_BATCH_ITEMS,
                             MAX_BATCH_BYTES));
+        }
+    }
+
+    public static void checkTransactionSize(int elementCount, long byteCount) {
+        checkTransactionLimits("has %d conditions and steps", elementCount, MAX_TRANSACTION_ELEMENTS, byteCount);
+    }
+
+    public static void checkTransactionReadSize(int itemCount, long byteCount) {
+        checkTransactionLimits("reads at least %d items", itemCount, MAX_TRANSACTION_READ_ITEMS, byteCount);
+    }
+
+    private static void checkTransactionLimits(String countFormat, int count, int maxCount, long byteCount) {
+        if (count > maxCount || byteCount > MAX_TRANSACTION_BYTES) {
+            throw new InvalidInputException(
+                    ErrorCode.BATCH_TOO_LARGE,
+                    String.format(
+                            Locale.ROOT,
+                            "the transaction " + countFormat
+                                    + ", with %d bytes of sort keys and values; the limits are %d and %d",
+                            count,
+                            byteCount,
+                            maxCount,
+                            MAX_TRANSACTION_BYTES));
         }
     }
 

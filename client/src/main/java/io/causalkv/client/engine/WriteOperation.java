@@ -1,10 +1,10 @@
 package io.causalkv.client.engine;
 
-import io.causalkv.client.model.Expiration;
 import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.Mutation;
 import io.causalkv.client.model.VersionedValue;
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Expiration;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
 import io.causalkv.core.Version;

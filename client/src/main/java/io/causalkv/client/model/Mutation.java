@@ -1,5 +1,6 @@
 package io.causalkv.client.model;
 
+import io.causalkv.core.Expiration;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
 import java.util.List;

@@ -85,7 +85,8 @@ final class RequestWriter {
     }
 
     private static boolean isLargeWrite(Request request) {
-        return request instanceof Request.Write && getPayloadSize(request) >= CHUNK_BYTES;
+        return (request instanceof Request.Write || request instanceof Request.Transact)
+                && getPayloadSize(request) >= CHUNK_BYTES;
     }
 
     /** Writes {@code first}, if there is one, and then as much as the socket accepts. */
@@ -142,6 +143,9 @@ final class RequestWriter {
     private static int getPayloadSize(Request request) {
         if (request instanceof Request.Write write) {
             return write.countItemBytes();
+        }
+        if (request instanceof Request.Transact transact) {
+            return (int) transact.transaction().countBytes();
         }
         return request instanceof Request.Admin admin ? admin.payload().length : 0;
     }

@@ -7,6 +7,7 @@ import io.causalkv.core.context.CappedValidity;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.transaction.TransactionOutcome;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -182,6 +183,22 @@ public sealed interface Reply {
     }
 
     record Done(long id, Context context) implements Reply {}
+
+    /** The result of a transaction. The context covers all that it read and wrote. */
+    record Transacted(long id, Context context, TransactionOutcome outcome, long lossMicros) implements Reply {
+        public Transacted(long id, Context context, TransactionOutcome outcome) {
+            this(id, context, outcome, 0);
+        }
+
+        public Transacted withContext(Context changed) {
+            return new Transacted(id, changed, outcome, lossMicros);
+        }
+
+        @Override
+        public Transacted withLossMicros(long timeMicros) {
+            return new Transacted(id, context, outcome, timeMicros);
+        }
+    }
 
     record AdminResult(long id, byte[] payload) implements Reply {}
 

@@ -39,6 +39,7 @@ public final class ReplyCodec {
     private static final int FAILURE = 7;
     private static final int MAP_CHUNKS = 8;
     private static final int SNAPSHOT_PAGE = 10;
+    private static final int TRANSACTED = 170;
 
     /** The id is followed by {@link Reply#lossMicros} and the whole reply, so that other replies need no field for it. */
     private static final int AFTER_LOSS = 105;
@@ -79,6 +80,9 @@ public final class ReplyCodec {
                     writeHeader(output, SNAPSHOT_PAGE, reply).writeLong(snapshot.snapshotId()),
                     snapshot.page(),
                     wireVersion);
+        } else if (reply instanceof Reply.Transacted transacted) {
+            writeContext(writeHeader(output, TRANSACTED, reply), transacted.context());
+            OutcomeCodec.writeOutcome(output, transacted.outcome());
         } else if (reply instanceof Reply.Failure failure) {
             writeString(
                     writeHeader(output, FAILURE, reply).writeByte(failure.code().getNumber()), failure.message());
@@ -123,6 +127,7 @@ public final class ReplyCodec {
             case DONE -> new Reply.Done(id, readContext(input));
             case PAGE -> readPage(input, id);
             case SNAPSHOT_PAGE -> new Reply.SnapshotPage(input.readLong(), readPage(input, id));
+            case TRANSACTED -> new Reply.Transacted(id, readContext(input), OutcomeCodec.readOutcome(input));
             case FAILURE -> readFailure(input, id);
             case NODE_STATE ->
                 new Reply.NodeState(

@@ -6,6 +6,7 @@ import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
 import io.causalkv.core.WriteItem;
 import io.causalkv.core.context.Context;
+import io.causalkv.core.transaction.Transaction;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -168,6 +169,22 @@ public sealed interface Request {
         @Override
         public Request withContext(Context changed) {
             return new Write(id, items, changed, backdated);
+        }
+    }
+
+    /**
+     * Answered by {@link Reply.Transacted}. Every failure other than {@link io.causalkv.core.ErrorCode#WRITE_ABORTED}
+     * means that this attempt has no effect, now or later.
+     */
+    record Transact(long id, Transaction transaction, Context context) implements WithContext {
+        /** Returns the key that determines the shard and the access rights. */
+        public Key key() {
+            return transaction.getKey();
+        }
+
+        @Override
+        public Request withContext(Context changed) {
+            return new Transact(id, transaction, changed);
         }
     }
 

@@ -45,6 +45,7 @@ public final class RequestCodec {
     private static final int ADMIN = 8;
     private static final int FETCH_MAP_CHUNKS = 9;
     private static final int WRITE_BATCH = 80;
+    private static final int TRANSACT = 170;
     private static final int LAST_RESORT_FLAG = 1;
     private static final int STABLE_FLAG = 2;
     private static final List<Request.ReadMode> READ_MODES = List.of(Request.ReadMode.values());
@@ -79,6 +80,9 @@ public final class RequestCodec {
             if (scan.snapshotId() != Request.Scan.SINGLE_PAGE) {
                 output.writeLong(scan.snapshotId());
             }
+        } else if (request instanceof Request.Transact transact) {
+            TransactionCodec.writeTransaction(writeHeader(output, TRANSACT, request), transact.transaction());
+            writeContext(output, transact.context());
         } else if (request instanceof Request.Compact compact) {
             writeContext(writeHeader(output, COMPACT, request), compact.context());
         } else if (request instanceof Request.Hello hello) {
@@ -118,6 +122,8 @@ public final class RequestCodec {
                         readClientContext(input),
                         input.isReadable() && input.readBoolean());
             case SCAN -> readScan(input, id);
+            case TRANSACT ->
+                new Request.Transact(id, TransactionCodec.readTransaction(input), readClientContext(input));
             case COMPACT -> new Request.Compact(id, readClientContext(input));
             case HELLO -> readHello(input, id);
             case PING -> new Request.Ping(id);
@@ -133,9 +139,14 @@ public final class RequestCodec {
         return input.readUnsignedByte() == GET ? readKey(input.skipBytes(Long.BYTES)) : null;
     }
 
-    /** Returns whether {@code type}, the first byte of a request, is that of a get, scan, write or compaction. */
+    /** Returns whether {@code type}, the first byte of a request, is that of a get, scan, write, transaction or compaction. */
     public static boolean isDataRequest(int type) {
-        return type == GET || type == SCAN || type == WRITE || type == WRITE_BATCH || type == COMPACT;
+        return type == GET
+                || type == SCAN
+                || type == WRITE
+                || type == WRITE_BATCH
+                || type == TRANSACT
+                || type == COMPACT;
     }
 
     private static Request.Hello readHello(ByteBuf input, long id) {

@@ -2,8 +2,8 @@ package io.causalkv.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.causalkv.client.model.Expiration;
 import io.causalkv.client.model.KeyText;
+import io.causalkv.core.Expiration;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
 import io.causalkv.core.Utf8;

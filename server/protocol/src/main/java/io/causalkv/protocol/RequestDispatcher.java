@@ -1,5 +1,6 @@
 package io.causalkv.protocol;
 
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
@@ -83,6 +84,9 @@ final class RequestDispatcher {
             case Request.Get get -> gets.handleGet(get, onReply);
             case Request.Write write -> writes.handleWrite(write, onReply);
             case Request.Scan scan -> scans.handleScan(scan, onReply);
+            case Request.Transact _ ->
+                onReply.accept(new Reply.Failure(
+                        request.id(), ErrorCode.FEATURE_NOT_ENABLED, "this node runs no transactions"));
             case Request.Compact compact ->
                 onReply.accept(new Reply.Done(request.id(), compactor.compactContext(compact.context(), 0)));
             case Request.Hello _, Request.Ping _ ->

@@ -1,7 +1,7 @@
 package io.causalkv.resp;
 
-import io.causalkv.client.model.Expiration;
 import io.causalkv.client.model.Mutation;
+import io.causalkv.core.Expiration;
 import io.causalkv.core.Key;
 import io.causalkv.core.Versioned;
 import io.causalkv.core.wire.Fields;

@@ -5,10 +5,10 @@ import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.client.engine.Callback;
-import io.causalkv.client.model.Expiration;
 import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Expiration;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Version;

@@ -36,6 +36,8 @@ public final class Principal {
             case Request.Get get -> checkRight(get.key(), Right.READ);
             case Request.Write write -> checkRight(write.key(), Right.WRITE);
             case Request.Scan scan -> checkRight(scan.range().start(), Right.READ);
+            case Request.Transact transact ->
+                checkRight(transact.key(), transact.transaction().isReadOnly() ? Right.READ : Right.WRITE);
             case Request.Compact _ -> checkAnyRight();
             case Request.Hello _, Request.Ping _, Request.FetchMap _, Request.Admin _ -> checkNotRevoked();
         }

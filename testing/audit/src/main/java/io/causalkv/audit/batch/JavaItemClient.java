@@ -2,9 +2,9 @@ package io.causalkv.audit.batch;
 
 import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.Session;
-import io.causalkv.client.model.Expiration;
 import io.causalkv.client.model.Mutation;
 import io.causalkv.client.model.ReadResult;
+import io.causalkv.core.Expiration;
 import io.causalkv.core.Key;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

@@ -1,27 +1,24 @@
-package io.causalkv.client.model;
+package io.causalkv.core;
 
-import io.causalkv.core.ErrorCode;
-import io.causalkv.core.InvalidInputException;
-import io.causalkv.core.Versioned;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
-/** When a written value expires: never, after a time to live, or at a given cluster time. Immutable. */
-public final class Expiration {
+/**
+ * When a written value expires: never, after a time to live, or at a given cluster time.
+ *
+ * @param micros the time to live if {@code isRelative}, and otherwise the cluster time
+ */
+public record Expiration(long micros, boolean isRelative) {
     public static final Expiration NEVER = new Expiration(Versioned.NO_EXPIRY, false);
 
     /** About 290,000 years, so that the sum with the cluster time fits 63 bits of microseconds. */
     public static final Duration MAX_TIME_TO_LIVE = Duration.ofDays(106_000_000);
 
-    private final long micros;
-    private final boolean relative;
-
-    private Expiration(long micros, boolean relative) {
-        this.micros = micros;
-        this.relative = relative;
+    public Expiration {
+        if (micros <= 0 || (isRelative && micros > TimeUnit.MICROSECONDS.convert(MAX_TIME_TO_LIVE))) {
+            throw new IllegalArgumentException("an expiration of micros=" + micros + " is out of range");
+        }
     }
 
     /**
@@ -34,7 +31,7 @@ public final class Expiration {
     }
 
     /**
-     * Returns an expiration at {@code clusterTime}, such as the {@link ReadResult#getExpiryTime} of another value.
+     * Returns an expiration at {@code clusterTime}, such as the expiry time of another value.
      *
      * @throws InvalidInputException unless {@code clusterTime} is after 1970, by at most {@link #MAX_TIME_TO_LIVE}
      */
@@ -44,7 +41,7 @@ public final class Expiration {
 
     /** Returns the {@link Versioned#expiry} of a write that is sent at the cluster time {@code nowMicros}. */
     public long computeExpiry(long nowMicros) {
-        return relative ? nowMicros + micros : micros;
+        return isRelative ? nowMicros + micros : micros;
     }
 
     private static long toMicros(String name, Duration duration) {
@@ -58,17 +55,7 @@ public final class Expiration {
     }
 
     @Override
-    public boolean equals(@Nullable Object other) {
-        return other instanceof Expiration expiration && micros == expiration.micros && relative == expiration.relative;
-    }
-
-    @Override
-    public int hashCode() {
-        return Objects.hash(micros, relative);
-    }
-
-    @Override
     public String toString() {
-        return equals(NEVER) ? "never" : (relative ? "after " : "at ") + micros + " microseconds";
+        return equals(NEVER) ? "never" : (isRelative ? "after " : "at ") + micros + " microseconds";
     }
 }

@@ -1,0 +1,37 @@
+package io.causalkv.core.transaction;
+
+import io.causalkv.core.Expiration;
+import io.causalkv.core.Key;
+import io.causalkv.core.Version;
+
+/** A predicate on the latest state of an item or a partition. A deleted or expired item is absent. */
+public sealed interface Condition {
+    /** Returns the item, or any key of the partition. */
+    Key key();
+
+    record Absent(Key key) implements Condition {}
+
+    record Present(Key key) implements Condition {}
+
+    @SuppressWarnings("ArrayRecordComponent")
+    record ValueEquals(Key key, byte[] value) implements Condition {}
+
+    /** The item is present and has {@code version}. */
+    record VersionEquals(Key key, Version version) implements Condition {}
+
+    /** The item is present, and its expiry is in {@code relation} to {@code bound}. Never is the highest expiry. */
+    record ExpiryCompares(Key key, Relation relation, Expiration bound) implements Condition {}
+
+    /** No item of the partition has been written since a {@link Step.DigestPartition} returned {@code digest}. */
+    record PartitionUnchanged(Key key, long digest) implements Condition {}
+
+    enum Relation {
+        BELOW,
+        EQUAL,
+        ABOVE;
+
+        static Relation compareValues(long left, long right) {
+            return left == right ? EQUAL : left < right ? BELOW : ABOVE;
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package io.causalkv.core.transaction;
+
+import io.causalkv.core.Expiration;
+import io.causalkv.core.Key;
+import io.causalkv.core.Limits;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A read or a mutation in a {@link Transaction}. It sees the steps before it, and has one {@link StepResult}. */
+public sealed interface Step {
+    /** Returns the item, or any key of the partition. */
+    Key key();
+
+    /** Returns the item if it is present. Without {@code includesValue}, the returned value is empty. */
+    record Read(Key key, boolean includesValue) implements Step {
+        public Read(Key key) {
+            this(key, true);
+        }
+    }
+
+    /** Stores a value. If {@code expiration} is null, a present item keeps its expiry. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Put(Key key, byte[] value, @Nullable Expiration expiration) implements Step {
+        public Put {
+            Limits.checkValueSize(value.length);
+        }
+
+        public Put(Key key, byte[] value) {
+            this(key, value, Expiration.NEVER);
+        }
+    }
+
+    record Delete(Key key) implements Step {}
+
+    /**
+     * Adds to a signed 64-bit integer in decimal ASCII, and keeps its expiry. An absent item counts as 0. The step fails
+     * if the sum is below {@code minimum}.
+     */
+    record Add(Key key, long delta, long minimum) implements Step {
+        public Add(Key key, long delta) {
+            this(key, delta, Long.MIN_VALUE);
+        }
+    }
+
+    /** Changes the expiry of the item if it is present. An expiry that has passed deletes it. */
+    record SetExpiry(Key key, Expiration expiration) implements Step {}
+
+    /** As {@link Read}, for all items of the partition in key order. */
+    record ReadPartition(Key key, boolean includesValues) implements Step {}
+
+    record DeletePartition(Key key) implements Step {}
+
+    /** Returns the digest for a later {@link Condition.PartitionUnchanged}. */
+    record DigestPartition(Key key) implements Step {}
+
+    /** Runs {@code step} if {@code conditions} hold. The transaction continues if they do not, or if it fails. */
+    record Try(List<Condition> conditions, Step step) implements Step {
+        public Try {
+            if (step instanceof Try) {
+                throw new IllegalArgumentException("a Try step cannot contain another");
+            }
+            conditions = List.copyOf(conditions);
+        }
+
+        @Override
+        public Key key() {
+            return step.key();
+        }
+    }
+}
