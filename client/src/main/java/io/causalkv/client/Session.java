@@ -13,12 +13,16 @@ import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Utf8;
 import io.causalkv.core.Version;
+import io.causalkv.core.transaction.Receipt;
+import io.causalkv.core.transaction.Transaction;
+import io.causalkv.core.transaction.TransactionOutcome;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.concurrent.CompletableFuture;
@@ -221,6 +225,94 @@ public final class Session {
     }
 
     /**
+     * Runs a linearizable transaction on one partition. It sees every write that was acknowledged before the call, and
+     * needs all replicas but one. The caller must not modify its values until it has ended.
+     *
+     * @return the outcome, also if a condition was false
+     * @throws CausalKvException whose {@code isIndeterminate} tells whether it may take effect. If so, repeat it only with
+     *     the same {@link Receipt}
+     */
+    public TransactionOutcome runTransaction(Transaction transaction) {
+        return thread.runTask(createTransaction(TransactionCall.of(transaction)));
+    }
+
+    public CompletableFuture<TransactionOutcome> runTransactionAsync(Transaction transaction) {
+        return thread.submitTask(createTransaction(TransactionCall.of(transaction)));
+    }
+
+    /** As {@link #getValue}, but sees every acknowledged write of any session. See {@link #runTransaction}. */
+    public ReadResult getLatest(Key key) {
+        return thread.runTask(createTransaction(TransactionCall.getLatest(key)));
+    }
+
+    public CompletableFuture<ReadResult> getLatestAsync(Key key) {
+        return thread.submitTask(createTransaction(TransactionCall.getLatest(key)));
+    }
+
+    /** Writes {@code value} unless the key is present, and returns whether it did. See {@link #runTransaction}. */
+    public boolean putIfAbsent(Key key, byte[] value) {
+        return compareAndSet(key, null, value);
+    }
+
+    public CompletableFuture<Boolean> putIfAbsentAsync(Key key, byte[] value) {
+        return compareAndSetAsync(key, null, value);
+    }
+
+    public boolean putIfAbsent(Key key, byte[] value, Duration timeToLive) {
+        return thread.runTask(createTransaction(
+                TransactionCall.compareAndSet(key, null, value, Expiration.ofTimeToLive(timeToLive))));
+    }
+
+    public CompletableFuture<Boolean> putIfAbsentAsync(Key key, byte[] value, Duration timeToLive) {
+        return thread.submitTask(createTransaction(
+                TransactionCall.compareAndSet(key, null, value, Expiration.ofTimeToLive(timeToLive))));
+    }
+
+    /**
+     * Writes {@code value} if the key holds {@code expected}, and returns whether it did. Null stands for an absent key in
+     * both. The key keeps its expiry. See {@link #runTransaction}.
+     */
+    public boolean compareAndSet(Key key, byte @Nullable [] expected, byte @Nullable [] value) {
+        return thread.runTask(createTransaction(TransactionCall.compareAndSet(key, expected, value, null)));
+    }
+
+    public CompletableFuture<Boolean> compareAndSetAsync(Key key, byte @Nullable [] expected, byte @Nullable [] value) {
+        return thread.submitTask(createTransaction(TransactionCall.compareAndSet(key, expected, value, null)));
+    }
+
+    /**
+     * Adds {@code delta} to a decimal integer, and returns the sum. An absent key counts as 0, and a present one keeps
+     * its expiry. See {@link #runTransaction}.
+     *
+     * @throws CausalKvException with the code INVALID_REQUEST if the value is no integer, or the sum overflows 64 bits
+     */
+    public long addToCounter(Key key, long delta) {
+        return addToCounter(key, delta, Long.MIN_VALUE).orElseThrow();
+    }
+
+    public CompletableFuture<Long> addToCounterAsync(Key key, long delta) {
+        return addToCounterAsync(key, delta, Long.MIN_VALUE).thenApply(OptionalLong::orElseThrow);
+    }
+
+    /** As {@link #addToCounter(Key, long)}. If the sum is below {@code minimum}, nothing changes and the result is empty. */
+    public OptionalLong addToCounter(Key key, long delta, long minimum) {
+        return thread.runTask(createTransaction(TransactionCall.addToCounter(key, delta, minimum)));
+    }
+
+    public CompletableFuture<OptionalLong> addToCounterAsync(Key key, long delta, long minimum) {
+        return thread.submitTask(createTransaction(TransactionCall.addToCounter(key, delta, minimum)));
+    }
+
+    /** Changes the expiry of a key, and returns whether the key is present. See {@link #runTransaction}. */
+    public boolean setExpiry(Key key, Expiration expiration) {
+        return thread.runTask(createTransaction(TransactionCall.setExpiry(key, expiration)));
+    }
+
+    public CompletableFuture<Boolean> setExpiryAsync(Key key, Expiration expiration) {
+        return thread.submitTask(createTransaction(TransactionCall.setExpiry(key, expiration)));
+    }
+
+    /**
      * Returns the session's causal past as URL-safe text of under 1,024 characters, for a cookie, a header or a message.
      * If the past has more than about 50 writes that are not replicated everywhere yet, or 35 with sort keys, this waits
      * for them: normally for under half a second, and in an outage for up to 3 seconds.
@@ -310,6 +402,10 @@ public final class Session {
     private EngineThread.Task<Version> createAtomicWrite(List<Mutation> mutations) {
         List<Mutation> copy = copyMutations(mutations);
         return (engine, callback) -> engine.writeAtomically(state, copy, callback);
+    }
+
+    private <T> EngineThread.Task<T> createTransaction(TransactionCall<T> call) {
+        return (engine, callback) -> engine.runTransaction(state, call.transaction(), call.adaptCallback(callback));
     }
 
     private static List<Mutation> copyMutations(List<Mutation> mutations) {

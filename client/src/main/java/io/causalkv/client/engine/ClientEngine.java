@@ -16,6 +16,8 @@ import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Site;
+import io.causalkv.core.transaction.Transaction;
+import io.causalkv.core.transaction.TransactionOutcome;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -239,6 +241,13 @@ public final class ClientEngine {
         }
         if (checkSession(session, operation.key, callback)) {
             operation.startOperation();
+        }
+    }
+
+    /** Runs {@code transaction} at the leader of its partition. Its values are not copied. */
+    public void runTransaction(SessionState session, Transaction transaction, Callback<TransactionOutcome> callback) {
+        if (checkSession(session, transaction.getKey(), callback)) {
+            new TransactionOperation(dispatcher, session, transaction, callback).startOperation();
         }
     }
 

@@ -30,6 +30,14 @@ final class CompactOperation extends Operation {
                                 .toArray(Dot[]::new));
     }
 
+    /** Compacts {@code session} if {@code code} calls for it. The next attempt of {@code refused} shows whether that helped. */
+    static void compactIfRefused(Operation refused, SessionState session, ErrorCode code) {
+        if (code == ErrorCode.TOO_MANY_DEPENDENCIES) {
+            new CompactOperation(refused.dispatcher, session, refused.key, Callback.of(compacted -> {}, failure -> {}))
+                    .startOperation();
+        }
+    }
+
     @Override
     Request createRequest(long id, boolean lastResort, long nowMicros) {
         return new Request.Compact(id, context);

@@ -127,6 +127,16 @@ abstract class Operation {
         return true;
     }
 
+    /** Returns whether another attempt may follow one that may have run. */
+    boolean isIdempotent() {
+        return true;
+    }
+
+    /** Returns the member of {@code target} to try first, or {@link #NO_NODE}. */
+    int selectPreferredNode(Shard target) {
+        return preferredNodeId;
+    }
+
     /** Returns the expected latency at {@code origin} beyond the round trip to it. */
     long getServiceMicros(Shard target, Node origin) {
         return 0;
@@ -278,7 +288,7 @@ abstract class Operation {
                 : lastingRefusalMask & ~memberBit;
         // A pass that began while this attempt was in flight need not repeat it.
         triedMask |= lastingRefusalMask & memberBit;
-        refusedPermanently |= !code.isRetryable();
+        refusedPermanently |= !code.isRetryable() || (mayHaveRun && !isIdempotent());
         recordAttemptFailure(code, mayHaveRun);
         if (slot == INACTIVE || (!refusedPermanently && !wasLatest)) {
             return;

@@ -85,6 +85,7 @@ final class Router {
         Dispatcher dispatcher = operation.dispatcher;
         NodeLink best = null;
         long bestCost = Long.MAX_VALUE;
+        int preferredNodeId = operation.selectPreferredNode(target);
         List<Member> members = target.members();
         for (int index = 0; index < members.size(); index++) {
             Member member = members.get(index);
@@ -102,7 +103,7 @@ final class Router {
                     && (live || link.isReady())
                     && !operation.hasAttemptAt(link)
                     && !OutagePolicy.isWriteFutile(operation, link, nowMicros)) {
-                if (member.nodeId() == operation.preferredNodeId) {
+                if (member.nodeId() == preferredNodeId) {
                     return link;
                 }
                 long cost = link.computeCost(route.getSite(), nowMicros)

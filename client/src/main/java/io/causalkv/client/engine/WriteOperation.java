@@ -142,7 +142,12 @@ final class WriteOperation extends Operation {
             }
         }
         // If no follower is live, any of them may acknowledge: a node whose replicas all lag is not in the live set.
-        return Math.min(nearestMicros, farthestMicros) + LOG_MICROS + byteCount / BYTES_PER_MICROSECOND;
+        return Math.min(nearestMicros, farthestMicros) + estimateLocalMicros(byteCount);
+    }
+
+    /** Returns the time to transfer and log a write of {@code byteCount} bytes. */
+    static long estimateLocalMicros(int byteCount) {
+        return LOG_MICROS + byteCount / BYTES_PER_MICROSECOND;
     }
 
     @Override
@@ -180,11 +185,7 @@ final class WriteOperation extends Operation {
     @Override
     void recordAttemptFailure(ErrorCode code, boolean mayHaveRun) {
         mayBeStored |= mayHaveRun;
-        if (code == ErrorCode.TOO_MANY_DEPENDENCIES) {
-            // The next attempt shows whether this helped.
-            new CompactOperation(dispatcher, session, key, Callback.of(compacted -> {}, failure -> {}))
-                    .startOperation();
-        }
+        CompactOperation.compactIfRefused(this, session, code);
     }
 
     @Override

@@ -28,7 +28,7 @@ public final class CausalKvException extends RuntimeException {
 
     /**
      * Returns true for a write that may still appear, and false for a read or for a write that never will. A later
-     * write of the same session to the same key always supersedes an indeterminate one.
+     * write of the same session to the same key always supersedes an indeterminate one, unless that is a transaction.
      */
     public boolean isIndeterminate() {
         return indeterminate;

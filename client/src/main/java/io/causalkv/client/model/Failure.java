@@ -7,16 +7,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * The final outcome of a failed operation, after all retries.
  *
- * @param indeterminateVersion the version under which a write may still appear; null for a read, and for a rejected
- *     write, which never appears
+ * @param indeterminateVersion the version under which a write may still appear; null for a read, a transaction, and a rejected
+ *     write
+ * @param isIndeterminate whether the write or transaction may have taken effect, or still may
  */
 public record Failure(
-        ErrorCode code, String message, @Nullable Version indeterminateVersion) {
-    public Failure(ErrorCode code, String message) {
-        this(code, message, null);
+        ErrorCode code, String message, @Nullable Version indeterminateVersion, boolean isIndeterminate) {
+    public Failure(ErrorCode code, String message, @Nullable Version indeterminateVersion) {
+        this(code, message, indeterminateVersion, indeterminateVersion != null);
     }
 
-    public boolean isIndeterminate() {
-        return indeterminateVersion != null;
+    public Failure(ErrorCode code, String message) {
+        this(code, message, null);
     }
 }

@@ -1,0 +1,124 @@
+package io.causalkv.client.engine;
+
+import io.causalkv.client.model.Failure;
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Member;
+import io.causalkv.core.map.Node;
+import io.causalkv.core.map.Shard;
+import io.causalkv.core.transaction.Transaction;
+import io.causalkv.core.transaction.TransactionOutcome;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.core.wire.Request;
+
+/**
+ * Runs a transaction for a session. It is never hedged. An attempt that may have run is repeated only if the transaction
+ * has a receipt or changes nothing.
+ */
+final class TransactionOperation extends Operation {
+    /** Forwarding to the leader, and two round trips each for the partition's current decision and for this one. */
+    private static final int MAX_ROUND_TRIP_COUNT = 5;
+
+    private final SessionState session;
+    private final Transaction transaction;
+    private final int byteCount;
+    private final Callback<TransactionOutcome> callback;
+    private Context context = Context.EMPTY;
+    private boolean mayHaveRun;
+
+    TransactionOperation(
+            Dispatcher dispatcher,
+            SessionState session,
+            Transaction transaction,
+            Callback<TransactionOutcome> callback) {
+        super(dispatcher, transaction.getKey());
+        this.session = session;
+        this.transaction = transaction;
+        this.callback = callback;
+        byteCount = (int) transaction.countBytes();
+    }
+
+    /** Even a transaction that only reads needs the replicas that a write does. */
+    @Override
+    boolean isWrite() {
+        return true;
+    }
+
+    @Override
+    String findLevel5Feature() {
+        return "a transaction";
+    }
+
+    @Override
+    int getSessionEpoch() {
+        return session.getContext().getEpoch();
+    }
+
+    @Override
+    boolean allowsHedging() {
+        return false;
+    }
+
+    @Override
+    boolean isIdempotent() {
+        return transaction.receipt() != null || transaction.isReadOnly();
+    }
+
+    /** Returns the likely leader: the first active member that is live. Any other member would forward to it. */
+    @Override
+    int selectPreferredNode(Shard target) {
+        for (Member member : target.members()) {
+            if (member.isActive() && dispatcher.view.isLive(member.nodeId())) {
+                return member.nodeId();
+            }
+        }
+        return NO_NODE;
+    }
+
+    @Override
+    long getServiceMicros(Shard target, Node origin) {
+        ClusterMap map = dispatcher.getMap();
+        long farthestMicros = 0;
+        for (Member member : target.members()) {
+            Node node = map.findNode(member.nodeId());
+            if (node != null) {
+                farthestMicros = Math.max(
+                        farthestMicros,
+                        map.getSites().get(origin.siteId()).roundTripMicros().get(node.siteId()));
+            }
+        }
+        return MAX_ROUND_TRIP_COUNT * (farthestMicros + WriteOperation.estimateLocalMicros(byteCount));
+    }
+
+    @Override
+    Request createRequest(long id, boolean lastResort, long nowMicros) {
+        context = session.getContext();
+        dispatcher.recordValueSize(key.getLocator(), byteCount);
+        return new Request.Transact(id, transaction, context);
+    }
+
+    @Override
+    void recordAttemptFailure(ErrorCode code, boolean attemptMayHaveRun) {
+        mayHaveRun |= attemptMayHaveRun;
+        CompactOperation.compactIfRefused(this, session, code);
+    }
+
+    @Override
+    SessionState getSession() {
+        return session;
+    }
+
+    @Override
+    void completeOperation(Reply reply) {
+        var transacted = (Reply.Transacted) reply;
+        session.applyReply(context, transacted.context());
+        callback.handleSuccess(transacted.outcome());
+    }
+
+    @Override
+    void reportFailure(ErrorCode code, String message) {
+        boolean isIndeterminate = (mayHaveRun || hasAttemptInFlight()) && !transaction.isReadOnly();
+        callback.handleFailure(new Failure(code, message, null, isIndeterminate));
+    }
+}
