@@ -59,7 +59,7 @@ final class OperationMeter {
             UserSession session, Kind kind, Failure failure, boolean hadReplicas, long startMicros, long endMicros) {
         Sample sample = worker.getSample(endMicros);
         sample.incrementCount(failure.isIndeterminate() ? Counter.INDETERMINATE : Counter.REFUSED);
-        sample.getNodeOutcomes(engine.getOutcomeNodeId()).recordFailure(kind, failure.code());
+        sample.getNodeOutcomes(engine.getOutcomeNodeId()).recordFailure(kind, failure);
         if (!hadReplicas
                 && schedule.getPeriodAt(startMicros) == schedule.getPeriodAt(endMicros)
                 && !schedule.isJudged(startMicros, endMicros)) {

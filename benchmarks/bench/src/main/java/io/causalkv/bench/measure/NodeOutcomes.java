@@ -1,5 +1,6 @@
 package io.causalkv.bench.measure;
 
+import io.causalkv.client.model.Failure;
 import io.causalkv.core.ErrorCode;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -22,14 +23,16 @@ public final class NodeOutcomes {
 
     private final long[] counts = new long[Kind.values().length];
     private final Map<ErrorCode, Long> errorCounts = new EnumMap<>(ErrorCode.class);
+    private final Map<ErrorCode, String> errorExamples = new EnumMap<>(ErrorCode.class);
 
     public void incrementCount(Kind kind) {
         counts[kind.ordinal()]++;
     }
 
-    public void recordFailure(Kind kind, ErrorCode code) {
+    public void recordFailure(Kind kind, Failure failure) {
         incrementCount(kind);
-        errorCounts.merge(code, 1L, Long::sum);
+        errorCounts.merge(failure.code(), 1L, Long::sum);
+        errorExamples.putIfAbsent(failure.code(), failure.message());
     }
 
     public long getCount(Kind kind) {
@@ -45,7 +48,13 @@ public final class NodeOutcomes {
         return new EnumMap<>(errorCounts);
     }
 
+    /** Returns the message of one failure for each error code. */
+    public Map<ErrorCode, String> getErrorExamples() {
+        return new EnumMap<>(errorExamples);
+    }
+
     void addOutcomes(NodeOutcomes other) {
+        other.errorExamples.forEach(errorExamples::putIfAbsent);
         Arrays.setAll(counts, index -> counts[index] + other.counts[index]);
         other.errorCounts.forEach((code, count) -> errorCounts.merge(code, count, Long::sum));
     }
@@ -58,6 +67,7 @@ public final class NodeOutcomes {
         for (Map.Entry<ErrorCode, Long> entry : errorCounts.entrySet()) {
             output.writeByte(entry.getKey().ordinal());
             output.writeLong(entry.getValue());
+            output.writeUTF(errorExamples.getOrDefault(entry.getKey(), ""));
         }
     }
 
@@ -72,6 +82,7 @@ public final class NodeOutcomes {
                 throw new IOException("error code has ordinal=" + ordinal);
             }
             outcomes.errorCounts.put(ErrorCode.values()[ordinal], input.readLong());
+            outcomes.errorExamples.put(ErrorCode.values()[ordinal], input.readUTF());
         }
         return outcomes;
     }

@@ -23,6 +23,7 @@ public record NodePoint(
         long failedReads,
         long failedWrites,
         Map<ErrorCode, Long> errors,
+        Map<ErrorCode, String> errorExamples,
         double cpuCores) {
     /** Bounds the size of a large cluster's report. */
     private static final int MAX_NODE_COUNT = 16;
@@ -43,6 +44,7 @@ public record NodePoint(
                             outcomes.getCount(Kind.FAILED_READ),
                             outcomes.getCount(Kind.FAILED_WRITE),
                             outcomes.getErrorCounts(),
+outcomes.getErrorExamples(),
                             second < 0 ? 0 : monitor.getCpuCores(nodeId, second));
                 })
                 .toList();
