@@ -44,7 +44,7 @@ public record NodePoint(
                             outcomes.getCount(Kind.FAILED_READ),
                             outcomes.getCount(Kind.FAILED_WRITE),
                             outcomes.getErrorCounts(),
-outcomes.getErrorExamples(),
+                            outcomes.getErrorExamples(),
                             second < 0 ? 0 : monitor.getCpuCores(nodeId, second));
                 })
                 .toList();

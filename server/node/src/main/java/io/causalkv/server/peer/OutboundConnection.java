@@ -2,6 +2,7 @@ package io.causalkv.server.peer;
 
 import io.causalkv.client.transport.HostResolver;
 import io.causalkv.client.transport.Sockets;
+import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.wire.Frames;
 import io.causalkv.core.wire.Reply;
@@ -55,7 +56,7 @@ final class OutboundConnection implements ByteStream.Listener {
     private @Nullable ByteBuf heldFrames = ByteBufAllocator.DEFAULT.ioBuffer();
 
     private boolean established;
-    private boolean refused;
+    private @Nullable ErrorCode refusalCode;
     private long remainingTimeoutNanos;
     private long lastCheckNanos;
     private long slowUntilNanos = Long.MIN_VALUE;
@@ -126,9 +127,10 @@ final class OutboundConnection implements ByteStream.Listener {
         return established;
     }
 
-    /** Returns whether the process at the address has rejected the hello. */
-    boolean isRefused() {
-        return refused;
+    /** Returns why the process at the address has rejected the hello, or null if it has not. */
+    @Nullable
+    ErrorCode getRefusalCode() {
+        return refusalCode;
     }
 
     /** Returns why the connection is closed, or null if it is not. */
@@ -171,7 +173,7 @@ final class OutboundConnection implements ByteStream.Listener {
                     slowUntilNanos = loop.getNanos() + environment.silenceTimeoutNanos() / 2;
                 }
                 if (reply instanceof Reply.Failure failure) {
-                    refused = true;
+                    refusalCode = failure.code();
                     close(failure.code() + ": " + failure.message());
                 } else {
                     handleAcknowledgment();

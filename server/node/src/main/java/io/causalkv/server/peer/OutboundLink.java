@@ -1,5 +1,6 @@
 package io.causalkv.server.peer;
 
+import io.causalkv.core.ErrorCode;
 import io.causalkv.protocol.message.PeerMessage;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ThreadLocalRandom;
@@ -25,6 +26,7 @@ final class OutboundLink {
     private final PeerEnvironment environment;
     private final Supplier<PeerHello> helloSupplier;
     private final InetSocketAddress address;
+    private final Runnable onPeerStarting;
     private final String description;
     private @Nullable OutboundConnection connection;
     /** Selects among the IP addresses of the host. Each failed attempt increments it. */
@@ -36,7 +38,12 @@ final class OutboundLink {
     private boolean failing;
     private boolean refusalLogged;
 
-    OutboundLink(PeerEnvironment environment, Supplier<PeerHello> helloSupplier, InetSocketAddress address) {
+    OutboundLink(
+            PeerEnvironment environment,
+            Supplier<PeerHello> helloSupplier,
+            InetSocketAddress address,
+            Runnable onPeerStarting) {
+        this.onPeerStarting = onPeerStarting;
         this.environment = environment;
         this.helloSupplier = helloSupplier;
         this.address = address;
@@ -104,10 +111,13 @@ final class OutboundLink {
             return;
         }
         // A refusal needs an operator, so it is logged even if the link has already failed for another cause.
-        if (!failing || (connection.isRefused() && !refusalLogged)) {
+        if (!failing || (connection.getRefusalCode() != null && !refusalLogged)) {
             failing = true;
-            refusalLogged = connection.isRefused();
+            refusalLogged = connection.getRefusalCode() != null;
             LOGGER.warn("event=peer_disconnected {} cause=\"{}\"", description, connection.getCloseCause());
+        }
+        if (connection.getRefusalCode() == ErrorCode.RECOVERING) {
+            onPeerStarting.run();
         }
         addressIndex += connection.isEstablished() ? 0 : 1;
         backoffNanos =

@@ -33,6 +33,8 @@ public final class PeerTransport implements PeerNetwork {
 
         @Nullable
         PeerHello lastHello;
+
+        long startingUntilNanos = Long.MIN_VALUE;
     }
 
     private final PeerEnvironment environment;
@@ -60,6 +62,12 @@ public final class PeerTransport implements PeerNetwork {
     @Override
     public void sendDeferrableMessage(int nodeId, PeerMessage message) {
         submitMessage(nodeId, message, true);
+    }
+
+    @Override
+    public boolean isPeerStarting(int nodeId) {
+        Peer peer = peers.get(nodeId);
+        return peer != null && environment.loop().getNanos() < peer.startingUntilNanos;
     }
 
     @Override
@@ -181,6 +189,9 @@ public final class PeerTransport implements PeerNetwork {
             }
         }
         peer.inbound.put(hello.lane(), connection);
+        if (peer.lastHello == null || peer.lastHello.incarnation() != hello.incarnation()) {
+            markStarting(peer);
+        }
         peer.lastHello = hello;
         closeOutdatedLinks(hello.senderId(), peer);
         peer.outbound.values().forEach(OutboundLink::cancelBackoff);
@@ -196,11 +207,16 @@ public final class PeerTransport implements PeerNetwork {
         if (link == null) {
             InetSocketAddress address = findAddress(nodeId, peer);
             if (address != null) {
-                link = new OutboundLink(environment, () -> createHello(nodeId, lane), address);
+                link = new OutboundLink(
+                        environment, () -> createHello(nodeId, lane), address, () -> markStarting(peer));
                 peer.outbound.put(lane, link);
             }
         }
         return link;
+    }
+
+    private void markStarting(Peer peer) {
+        peer.startingUntilNanos = environment.loop().getNanos() + environment.silenceTimeoutNanos() * 3 / 2;
     }
 
     private Peer getPeer(int nodeId) {

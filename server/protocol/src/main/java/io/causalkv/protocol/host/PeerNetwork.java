@@ -30,6 +30,11 @@ public interface PeerNetwork {
         sendMessage(nodeId, message);
     }
 
+    /** Returns whether the process of {@code nodeId} is starting, or has first connected within the last three failure timeouts. */
+    default boolean isPeerStarting(int nodeId) {
+        return false;
+    }
+
     /** Returns whether part of a message from {@code nodeId} has just arrived. A large message takes long on a slow link. */
     default boolean isReceivingMessage(int nodeId, Lane lane) {
         return false;
