@@ -27,6 +27,16 @@ public record Version(long timestamp, long id, long revision) implements Compara
         return id != other.id ? Long.compare(id, other.id) : Long.compare(revision, other.revision);
     }
 
+    /** Returns whether a transaction wrote this version. Its timestamp then gives only its order, and may be of any age. */
+    public boolean isResult() {
+        return revision != 0;
+    }
+
+    /** Returns the cluster time of the write, in microseconds. It is below the position of every entry with this version. */
+    public long getWriteTime() {
+        return Math.max(timestamp, revision);
+    }
+
     public boolean isNewerThan(Version other) {
         return compareTo(other) > 0;
     }

@@ -79,7 +79,7 @@ final class HotKeyDetector {
         slot.lastReadMicros = nowMicros;
         long elapsedMicros = nowMicros - slot.firstReadMicros;
         if (++slot.readCount < WINDOW_READ_COUNT) {
-            long ageMicros = clusterTimeMicros - TRANSIT_MICROS - (version == null ? 0 : version.timestamp());
+            long ageMicros = clusterTimeMicros - TRANSIT_MICROS - (version == null ? 0 : version.getWriteTime());
             return threshold == Threshold.LOW
                     && slot.readCount >= MIN_READ_COUNT
                     && reachesRate(slot.readCount, elapsedMicros, threshold.minReadsPerSecond)

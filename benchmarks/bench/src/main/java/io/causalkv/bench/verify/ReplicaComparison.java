@@ -71,7 +71,8 @@ final class ReplicaComparison {
             }
             if (version.equals(required)) {
                 valuesDiffer |= valueChecksum != requiredChecksum;
-            } else if (version.timestamp() <= cutoffTimestamp && (required == null || version.isNewerThan(required))) {
+            } else if (version.getWriteTime() <= cutoffTimestamp
+                    && (required == null || version.isNewerThan(required))) {
                 required = version;
                 requiredIsPurgeable = isPurgeable;
                 requiredChecksum = valueChecksum;
@@ -79,7 +80,7 @@ final class ReplicaComparison {
         }
 
         synchronized boolean isDifferentUpTo(long maxTimestamp) {
-            return required != null && required.timestamp() <= maxTimestamp && isDifferent();
+            return required != null && required.getWriteTime() <= maxTimestamp && isDifferent();
         }
 
         /** A replica may lack a tombstone, because replicas purge them at different times. */

@@ -99,7 +99,7 @@ final class ChangeTable {
     void mergeEntry(DumpEntry entry) {
         long locator = entry.key().getLocator();
         Shard shard = findShard.apply(locator);
-        if (shard == null || entry.version().timestamp() <= scope.sinceTimestamp() || hasOverflowed()) {
+        if (shard == null || entry.version().getWriteTime() <= scope.sinceTimestamp() || hasOverflowed()) {
             return;
         }
         Range range = ranges.computeIfAbsent(

@@ -1,7 +1,5 @@
 package io.causalkv.protocol.message;
 
-import io.causalkv.core.Key;
-import io.causalkv.core.Version;
 import io.causalkv.core.map.LocatorRanges;
 import io.netty.buffer.ByteBuf;
 
@@ -18,11 +16,6 @@ public record IntactRanges(int shardId, LocatorRanges ranges, long purgeHorizon)
 
     public boolean isEmpty() {
         return ranges.isEmpty() || purgeHorizon == 0;
-    }
-
-    /** Returns whether {@code version} was deleted if the replica has no row for {@code key}. */
-    public boolean coversVersion(Key key, Version version) {
-        return version.timestamp() <= purgeHorizon && ranges.contains(key.getLocator());
     }
 
     public IntactRanges subtractRanges(LocatorRanges damagedRanges) {
