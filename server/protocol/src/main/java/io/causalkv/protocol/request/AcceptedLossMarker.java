@@ -17,6 +17,9 @@ public final class AcceptedLossMarker {
             Version version = value.version();
             lossMicros = findLossMicros(state, get.key().getLocator(), 1);
             lossMicros = version != null && version.timestamp() > lossMicros ? 0 : lossMicros;
+        } else if (request instanceof Request.Transact transact) {
+            lossMicros =
+                    findLossMicros(state, Locator.toPartition(transact.key().getLocator()), Locator.SORT_HASH_COUNT);
         } else if (request instanceof Request.Scan scan) {
             // A lost write may have created any key of the partition.
             long firstLocator = Locator.toPartition(scan.range().start().getLocator());
