@@ -52,7 +52,7 @@ record TransactionCall<T>(Transaction transaction, Function<TransactionOutcome, 
             return switch (result.status()) {
                 case DONE -> OptionalLong.of(result.number());
                 case BELOW_MINIMUM, SKIPPED -> OptionalLong.empty();
-                case NOT_AN_INTEGER ->
+                case NOT_AN_INTEGER, NOT_A_DECIMAL ->
                     throw Fields.createMalformed("the value of key " + key + " is not a decimal 64-bit integer");
                 case OVERFLOW ->
                     throw Fields.createMalformed("adding delta=" + delta + " to the value " + result.number()

@@ -65,15 +65,20 @@ final class TransactionOperation extends Operation {
         return transaction.receipt() != null || transaction.isReadOnly();
     }
 
-    /** Returns the likely leader: the first active member that is live. Any other member would forward to it. */
+    /** Returns the likely leader: the first active member that is live, the home's before others. Any other member would forward to it. */
     @Override
     int selectPreferredNode(Shard target) {
+        String home = key.getHome();
+        int leaderId = NO_NODE;
         for (Member member : target.members()) {
             if (member.isActive() && dispatcher.view.isLive(member.nodeId())) {
-                return member.nodeId();
+                if (dispatcher.getMap().getSiteOf(member.nodeId()).name().equals(home)) {
+                    return member.nodeId();
+                }
+                leaderId = leaderId == NO_NODE ? member.nodeId() : leaderId;
             }
         }
-        return NO_NODE;
+        return leaderId;
     }
 
     @Override

@@ -19,8 +19,11 @@ public sealed interface Condition {
     /** The item is present and has {@code version}. */
     record VersionEquals(Key key, Version version) implements Condition {}
 
-    /** The item is present, and its expiry is in {@code relation} to {@code bound}. Never is the highest expiry. */
-    record ExpiryCompares(Key key, Relation relation, Expiration bound) implements Condition {}
+    /** The expiry that {@link Step.ExpirePartition} sets is in {@code relation} to {@code bound}. Never is the highest. */
+    record PartitionExpiryCompares(Key key, Relation relation, Expiration bound) implements Condition {}
+
+    /** No row that the transaction reads, deleted or not, has a version with a higher timestamp or revision. */
+    record NotWrittenAfter(Key key, long timestamp, long revision) implements Condition {}
 
     /** No item of the partition has been written since a {@link Step.DigestPartition} returned {@code digest}. */
     record PartitionUnchanged(Key key, long digest) implements Condition {}

@@ -42,6 +42,16 @@ public sealed interface Step {
         }
     }
 
+    /** As {@link Add}, for a decimal number with up to 17 digits after the point. It returns the new item. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record AddDecimal(Key key, byte[] delta) implements Step {
+        public AddDecimal {
+            if (Counters.parseDecimal(delta) == null) {
+                throw new IllegalArgumentException("the delta for key " + key + " is not a decimal number");
+            }
+        }
+    }
+
     /** Changes the expiry of the item if it is present. An expiry that has passed deletes it. */
     record SetExpiry(Key key, Expiration expiration) implements Step {}
 
@@ -49,6 +59,16 @@ public sealed interface Step {
     record ReadPartition(Key key, boolean includesValues) implements Step {}
 
     record DeletePartition(Key key) implements Step {}
+
+    /**
+     * Redis's EXPIRE: sets the expiry of the item with an empty sort key, and that in the {@link io.causalkv.core.PartitionHeader},
+     * which gets and scans do not apply. Without {@code readsWholePartition}, only the field {@code key} proves that there
+     * are fields.
+     */
+    record ExpirePartition(Key key, Expiration expiration, boolean readsWholePartition) implements Step {}
+
+    /** Returns the first item, with an empty value and the expiry that {@link ExpirePartition} sets. */
+    record DescribePartition(Key key) implements Step {}
 
     /** Returns the digest for a later {@link Condition.PartitionUnchanged}. */
     record DigestPartition(Key key) implements Step {}

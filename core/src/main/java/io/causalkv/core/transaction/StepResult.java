@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param number for {@link Step.Add}, the counter after the step; for {@link Step.DigestPartition}, the digest; otherwise
  *     how many of the step's items were present before it
  * @param version that which the step wrote, or null unless it wrote exactly its own key
- * @param items what a read found
+ * @param items what the step returns
  */
 public record StepResult(
         Status status, long number, @Nullable Version version, List<WriteItem> items) {
@@ -20,6 +20,7 @@ public record StepResult(
         /** A condition of a {@link Step.Try} is false. */
         SKIPPED,
         NOT_AN_INTEGER,
+        NOT_A_DECIMAL,
         OVERFLOW,
         BELOW_MINIMUM
     }

@@ -4,6 +4,7 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
+import io.causalkv.core.PartitionHeader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
@@ -64,6 +65,19 @@ public record Transaction(
         if (receipt != null) {
             keys.add(receipt.key());
         }
+        Key lastKey = keys.last();
+        boolean usesExpiry = listAllConditions().stream()
+                        .anyMatch(condition -> condition instanceof Condition.PartitionExpiryCompares)
+                || steps.stream().anyMatch(step -> unwrapStep(step) instanceof Step.ExpirePartition);
+        if (usesExpiry) {
+            keys.add(lastKey.withSortKey(new byte[0]));
+        }
+        if ((usesExpiry || lastKey.getSortKey().length > 0) && PartitionHeader.fitsPartition(lastKey)) {
+            keys.add(PartitionHeader.createHeaderKey(lastKey));
+            if (usesExpiry) {
+                keys.add(PartitionHeader.createTimerKey(lastKey));
+            }
+        }
         return List.copyOf(keys);
     }
 
@@ -74,6 +88,8 @@ public record Transaction(
                         .map(Transaction::unwrapStep)
                         .anyMatch(step -> step instanceof Step.ReadPartition
                                 || step instanceof Step.DeletePartition
+                                || step instanceof Step.DescribePartition
+                                || (step instanceof Step.ExpirePartition expire && expire.readsWholePartition())
                                 || step instanceof Step.DigestPartition);
     }
 
@@ -84,6 +100,7 @@ public record Transaction(
                         .map(Transaction::unwrapStep)
                         .allMatch(step -> step instanceof Step.Read
                                 || step instanceof Step.ReadPartition
+                                || step instanceof Step.DescribePartition
                                 || step instanceof Step.DigestPartition);
     }
 

@@ -11,12 +11,14 @@ import io.causalkv.core.Versioned;
 import io.causalkv.core.WriteItem;
 import io.causalkv.core.transaction.StepResult.Status;
 import io.causalkv.core.wire.OutcomeCodec;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Defines the meaning of conditions and steps, as a pure function of a partition's rows and the time. */
@@ -31,12 +33,20 @@ public final class TransactionEvaluator {
      */
     public record Evaluation(TransactionOutcome outcome, List<WriteItem> writes) {}
 
+    private final Transaction transaction;
+    private final SortedMap<Key, ? extends Versioned> rows;
     private final PartitionBuffer partition;
     private final long nowMicros;
     private int returnedItemCount;
     private long returnedByteCount;
 
-    private TransactionEvaluator(PartitionBuffer partition, long nowMicros) {
+    private TransactionEvaluator(
+            Transaction transaction,
+            SortedMap<Key, ? extends Versioned> rows,
+            PartitionBuffer partition,
+            long nowMicros) {
+        this.transaction = transaction;
+        this.rows = rows;
         this.partition = partition;
         this.nowMicros = nowMicros;
     }
@@ -55,13 +65,13 @@ public final class TransactionEvaluator {
             SortedMap<Key, ? extends Versioned> rows,
             long nowMicros,
             Function<Key, Version> assignVersion) {
-        var partition = new PartitionBuffer(rows, nowMicros, assignVersion);
+        var partition = new PartitionBuffer(transaction.getKey(), rows, nowMicros, assignVersion);
         Receipt receipt = transaction.receipt();
         WriteItem stored = receipt == null ? null : partition.findItem(receipt.key());
         if (stored != null) {
             return new Evaluation(OutcomeCodec.decodeReceipt(stored), List.of());
         }
-        TransactionOutcome outcome = new TransactionEvaluator(partition, nowMicros).computeOutcome(transaction);
+        TransactionOutcome outcome = new TransactionEvaluator(transaction, rows, partition, nowMicros).computeOutcome();
         if (receipt != null) {
             partition.writeItem(
                     receipt.key(),
@@ -73,7 +83,7 @@ public final class TransactionEvaluator {
         return new Evaluation(outcome, writes);
     }
 
-    private TransactionOutcome computeOutcome(Transaction transaction) {
+    private TransactionOutcome computeOutcome() {
         int falseConditionIndex = findFalseCondition(transaction.conditions());
         if (falseConditionIndex != NO_FALSE_CONDITION) {
             return new TransactionOutcome(false, falseConditionIndex, List.of(), false);
@@ -102,6 +112,17 @@ public final class TransactionEvaluator {
     private boolean testCondition(Condition condition) {
         if (condition instanceof Condition.PartitionUnchanged unchanged) {
             return partition.computeDigest() == unchanged.digest();
+        } else if (condition instanceof Condition.PartitionExpiryCompares expected) {
+            return expected.relation()
+                    == Condition.Relation.compareValues(
+                            partition.getPartitionExpiry(), expected.bound().computeExpiry(nowMicros));
+        } else if (condition instanceof Condition.NotWrittenAfter bound) {
+            return (transaction.readsWholePartition() ? rows.keySet() : transaction.listReadKeys())
+                    .stream()
+                            .map(rows::get)
+                            .allMatch(row -> row == null
+                                    || (row.version().timestamp() <= bound.timestamp()
+                                            && row.version().revision() <= bound.revision()));
         }
         WriteItem item = partition.findItem(condition.key());
         if (item == null) {
@@ -110,10 +131,6 @@ public final class TransactionEvaluator {
             return Arrays.equals(item.value(), expected.value());
         } else if (condition instanceof Condition.VersionEquals expected) {
             return item.version().equals(expected.version());
-        } else if (condition instanceof Condition.ExpiryCompares expected) {
-            return Condition.Relation.compareValues(
-                            item.expiry(), expected.bound().computeExpiry(nowMicros))
-                    == expected.relation();
         }
         return condition instanceof Condition.Present;
     }
@@ -128,11 +145,47 @@ public final class TransactionEvaluator {
         } else if (step instanceof Step.DigestPartition) {
             return createResult(Status.DONE, partition.computeDigest());
         } else if (step instanceof Step.DeletePartition) {
-            List<WriteItem> items = partition.listItems();
-            items.forEach(item -> partition.deleteItem(item.key()));
-            return createResult(Status.DONE, items.size());
+            return deletePartition();
+        } else if (step instanceof Step.ExpirePartition change) {
+            return expirePartition(change);
+        } else if (step instanceof Step.DescribePartition) {
+            return describePartition();
         }
         return runItemStep(step, partition.findItem(step.key()));
+    }
+
+    private StepResult deletePartition() {
+        List<WriteItem> items = partition.listItems();
+        items.forEach(item -> partition.deleteItem(item.key()));
+        partition.removeFieldExpiry();
+        return createResult(Status.DONE, items.size());
+    }
+
+    private StepResult expirePartition(Step.ExpirePartition change) {
+        long expiry = change.expiration().computeExpiry(nowMicros);
+        if (change.readsWholePartition() && expiry <= nowMicros) {
+            return deletePartition();
+        }
+        List<WriteItem> items = change.readsWholePartition()
+                ? partition.listItems()
+                : Stream.ofNullable(partition.findItem(change.key())).toList();
+        if (!items.isEmpty()) {
+            partition.setPartitionExpiry(items, expiry);
+        }
+        return createResult(Status.DONE, items.size());
+    }
+
+    /** As in Redis, an empty partition loses its expiry. */
+    private StepResult describePartition() {
+        List<WriteItem> items = partition.listItems();
+        if (items.isEmpty()) {
+            partition.removeFieldExpiry();
+            return createResult(Status.DONE, 0);
+        }
+        WriteItem first = items.get(0);
+        return createReadResult(
+                List.of(new WriteItem(first.key(), first.version(), OMITTED_VALUE, partition.getPartitionExpiry())),
+                true);
     }
 
     private StepResult runItemStep(Step step, @Nullable WriteItem item) {
@@ -147,6 +200,9 @@ public final class TransactionEvaluator {
             return counter.isEmpty()
                     ? createResult(Status.NOT_AN_INTEGER, 0)
                     : addToCounter(add, counter.getAsLong(), currentExpiry);
+        } else if (step instanceof Step.AddDecimal add) {
+            BigDecimal number = item == null ? BigDecimal.ZERO : Counters.parseDecimal(requireNonNull(item.value()));
+            return number == null ? createResult(Status.NOT_A_DECIMAL, 0) : addToDecimal(add, number, currentExpiry);
         } else if (item == null) {
             return createResult(Status.DONE, 0);
         } else if (step instanceof Step.Read read) {
@@ -168,6 +224,15 @@ public final class TransactionEvaluator {
         return sum < add.minimum()
                 ? createResult(Status.BELOW_MINIMUM, counter)
                 : createWriteResult(sum, partition.writeItem(add.key(), Counters.encodeCounter(sum), expiry));
+    }
+
+    private StepResult addToDecimal(Step.AddDecimal add, BigDecimal number, long expiry) {
+        byte[] sum = Counters.encodeDecimal(number.add(requireNonNull(Counters.parseDecimal(add.delta()))));
+        if (sum == null) {
+            return createResult(Status.OVERFLOW, 0);
+        }
+        WriteItem written = partition.writeItem(add.key(), sum, expiry);
+        return new StepResult(Status.DONE, 1, written.version(), List.of(written));
     }
 
     private StepResult createReadResult(List<WriteItem> items, boolean includesValues) {

@@ -25,8 +25,9 @@ public final class TransactionCodec {
     private static final int PRESENT = 2;
     private static final int VALUE_EQUALS = 3;
     private static final int VERSION_EQUALS = 4;
-    private static final int EXPIRY_COMPARES = 5;
+    private static final int PARTITION_EXPIRY_COMPARES = 5;
     private static final int PARTITION_UNCHANGED = 6;
+    private static final int NOT_WRITTEN_AFTER = 7;
 
     /** Conditions and another step follow this type byte. */
     private static final int TRY = 0;
@@ -39,6 +40,9 @@ public final class TransactionCodec {
     private static final int READ_PARTITION = 6;
     private static final int DELETE_PARTITION = 7;
     private static final int DIGEST_PARTITION = 8;
+    private static final int EXPIRE_PARTITION = 9;
+    private static final int DESCRIBE_PARTITION = 10;
+    private static final int ADD_DECIMAL = 11;
 
     private static final List<Condition.Relation> RELATIONS = List.of(Condition.Relation.values());
 
@@ -78,12 +82,16 @@ public final class TransactionCodec {
             writeBytes(writeHeader(output, VALUE_EQUALS, key), expected.value());
         } else if (condition instanceof Condition.VersionEquals expected) {
             Fields.writeVersion(writeHeader(output, VERSION_EQUALS, key), expected.version());
-        } else if (condition instanceof Condition.ExpiryCompares expected) {
-            writeHeader(output, EXPIRY_COMPARES, key)
+        } else if (condition instanceof Condition.PartitionExpiryCompares expected) {
+            writeHeader(output, PARTITION_EXPIRY_COMPARES, key)
                     .writeByte(expected.relation().ordinal());
             writeExpiration(output, expected.bound());
         } else if (condition instanceof Condition.PartitionUnchanged expected) {
             writeHeader(output, PARTITION_UNCHANGED, key).writeLong(expected.digest());
+        } else if (condition instanceof Condition.NotWrittenAfter bound) {
+            writeHeader(output, NOT_WRITTEN_AFTER, key)
+                    .writeLong(bound.timestamp())
+                    .writeLong(bound.revision());
         } else {
             writeHeader(output, condition instanceof Condition.Absent ? ABSENT : PRESENT, key);
         }
@@ -97,9 +105,10 @@ public final class TransactionCodec {
             case PRESENT -> new Condition.Present(key);
             case VALUE_EQUALS -> new Condition.ValueEquals(key, readBytes(input));
             case VERSION_EQUALS -> new Condition.VersionEquals(key, Fields.readVersion(input));
-            case EXPIRY_COMPARES ->
-                new Condition.ExpiryCompares(key, Fields.readEnum(input, RELATIONS), readExpiration(input));
+            case PARTITION_EXPIRY_COMPARES ->
+                new Condition.PartitionExpiryCompares(key, Fields.readEnum(input, RELATIONS), readExpiration(input));
             case PARTITION_UNCHANGED -> new Condition.PartitionUnchanged(key, input.readLong());
+            case NOT_WRITTEN_AFTER -> new Condition.NotWrittenAfter(key, input.readLong(), input.readLong());
             default -> throw createMalformed("unknown condition type " + type);
         };
     }
@@ -124,6 +133,13 @@ public final class TransactionCodec {
             writeExpiration(writeHeader(output, SET_EXPIRY, key), change.expiration());
         } else if (step instanceof Step.ReadPartition read) {
             writeHeader(output, READ_PARTITION, key).writeBoolean(read.includesValues());
+        } else if (step instanceof Step.ExpirePartition change) {
+            writeExpiration(writeHeader(output, EXPIRE_PARTITION, key), change.expiration());
+            output.writeBoolean(change.readsWholePartition());
+        } else if (step instanceof Step.AddDecimal add) {
+            writeBytes(writeHeader(output, ADD_DECIMAL, key), add.delta());
+        } else if (step instanceof Step.DescribePartition) {
+            writeHeader(output, DESCRIBE_PARTITION, key);
         } else if (step instanceof Step.Delete) {
             writeHeader(output, DELETE, key);
         } else {
@@ -149,6 +165,9 @@ public final class TransactionCodec {
             case READ_PARTITION -> new Step.ReadPartition(key, input.readBoolean());
             case DELETE_PARTITION -> new Step.DeletePartition(key);
             case DIGEST_PARTITION -> new Step.DigestPartition(key);
+            case EXPIRE_PARTITION -> new Step.ExpirePartition(key, readExpiration(input), input.readBoolean());
+            case DESCRIBE_PARTITION -> new Step.DescribePartition(key);
+            case ADD_DECIMAL -> new Step.AddDecimal(key, readBytes(input));
             default -> throw createMalformed("unknown step type " + type);
         };
     }
