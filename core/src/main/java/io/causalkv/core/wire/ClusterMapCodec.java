@@ -164,14 +164,14 @@ public final class ClusterMapCodec {
         return new Keyspace(readString(input), readVarInt(input), readList(input, Fields::readString));
     }
 
-    private static void writeShard(ByteBuf output, Shard shard) {
+    public static void writeShard(ByteBuf output, Shard shard) {
         writeVarLong(output, shard.id());
         writeVarLong(output, shard.parentId() + 1L);
         writeVarLong(output, shard.rangeEpoch());
         writeList(output, shard.members(), ClusterMapCodec::writeMember);
     }
 
-    private static Shard readShard(ByteBuf input) {
+    public static Shard readShard(ByteBuf input) {
         return new Shard(
                 readVarInt(input),
                 readVarInt(input) - 1,

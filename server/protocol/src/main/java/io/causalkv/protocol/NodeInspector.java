@@ -2,6 +2,7 @@ package io.causalkv.protocol;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
+import io.causalkv.protocol.consensus.ConsensusService;
 import io.causalkv.protocol.frontier.FrontierTracker;
 import io.causalkv.protocol.model.Entry;
 import io.causalkv.protocol.model.HeldEntry;
@@ -122,7 +123,7 @@ public final class NodeInspector {
                 replica.getTable().getByteCount(),
                 replica.getUnmetRequirements().size(),
                 replica.getPurgeHorizon(),
-                Checkpointer.awaitsCheckpoint(replica),
+                Checkpointer.awaitsCheckpoint(replica) || ConsensusService.awaitsRegisterCopy(node, replica),
                 recovery.getCatchUp().getSourceId(shardId),
                 recovery.getCatchUp().getRowCount(shardId),
                 replica.getMissingParts(),

@@ -15,6 +15,8 @@ public record NodeEvent(Type type, String detail) {
         ISOLATED,
         RECONNECTED,
         BECAME_AGGREGATOR,
+        /** The node has won the election for the transactions of a shard. */
+        BECAME_LEADER,
         /** The messages for a peer now take another relay, or the direct link again. */
         ROUTE_CHANGED,
         CLOCK_CORRECTED,

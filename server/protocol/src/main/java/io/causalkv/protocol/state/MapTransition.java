@@ -130,6 +130,7 @@ final class MapTransition {
     static void retainCopy(Replica old, Replica replica, LocatorSet locators) {
         replica.getMissingData().addMissingRanges(LocatorRanges.FULL, 0);
         replica.getMissingData().retainWrites(listWrites(old, locators));
+        replica.getRegisterState().inheritFrom(old.getRegisterState(), locators, replica.getPhase());
     }
 
     /** Returns the retained and the unsettled writes of {@code locators}. */

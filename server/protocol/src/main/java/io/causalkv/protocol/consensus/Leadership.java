@@ -1,0 +1,219 @@
+package io.causalkv.protocol.consensus;
+
+import static io.causalkv.core.Invariants.checkInvariant;
+
+import io.causalkv.core.WriteItem;
+import io.causalkv.core.context.Context;
+import io.causalkv.protocol.message.ReadSet;
+import io.causalkv.protocol.message.WriteReport;
+import io.causalkv.protocol.model.Ballot;
+import io.causalkv.protocol.model.Decision;
+import io.causalkv.protocol.model.RegisterChange;
+import io.causalkv.protocol.model.RegisterVersion;
+import io.causalkv.protocol.model.ReplicaStatus;
+import io.causalkv.protocol.model.Watermarks;
+import io.causalkv.protocol.state.Replica;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's leadership of one shard under one ballot. It gets decisions chosen, and closes those that are published. The caller must
+ * publish or replace every decision that is chosen.
+ */
+public final class Leadership {
+    /** Keeps the whole value of a register within one log record. */
+    static final int MAX_REGISTER_BYTES = 12 << 20;
+
+    private record Proposal(@Nullable Decision added, ReadSet reads, Consumer<List<WriteReport>> onChosen) {}
+
+    private final ShardConsensus owner;
+    private final ConsensusGroup group;
+    private final TransactionHandler handler;
+    private final Ballot ballot;
+    private final Rounds rounds;
+    private final Queue<Proposal> proposals = new ArrayDeque<>();
+
+    /** The open decisions, without those of {@link #removedIds}. */
+    private final Map<Long, Decision> decisionsById = new HashMap<>();
+
+    /** The stream positions of the open decisions that have committed, in that order. */
+    private final SequencedMap<Long, Long> positionsByDecisionId = new LinkedHashMap<>();
+
+    /** The decisions that the next round removes. */
+    private final List<Long> removedIds = new ArrayList<>();
+
+    private long registerBytes;
+    private long sequence = 1;
+    private long lastDecisionId;
+    private boolean started;
+    private boolean ended;
+
+    Leadership(ShardConsensus owner, ConsensusGroup group, TransactionHandler handler, Ballot ballot) {
+        this.owner = owner;
+        this.group = group;
+        this.handler = handler;
+        this.ballot = ballot;
+        rounds = new Rounds(group, ballot, handler, this::isActive);
+    }
+
+    public Replica getReplica() {
+        return group.replica();
+    }
+
+    /** Once this is false, no decision may enter the stream, and {@link TransactionHandler#handleLeadershipEnded} follows within a tick. */
+    public boolean isActive() {
+        ended = ended || !owner.canUseBallot(ballot);
+        return !ended;
+    }
+
+    /** Returns a decision with a new id. */
+    public Decision createDecision(long readPosition, List<WriteItem> items, Context dependencies) {
+        return new Decision(++lastDecisionId, readPosition, items, dependencies);
+    }
+
+    /**
+     * Starts a round with the next log batch, or once the register has room for {@code added}.
+     *
+     * @param added null if the round only confirms the leadership and {@code reads}
+     * @param replaced a chosen decision that will not be published
+     * @param onChosen gets the reports of a quorum, which includes this node. It never runs once the leadership has ended
+     */
+    public void propose(
+            @Nullable Decision added,
+            @Nullable Decision replaced,
+            ReadSet reads,
+            Consumer<List<WriteReport>> onChosen) {
+        checkInvariant(started, "a proposal precedes the publication of the recovered decisions");
+        if (replaced != null) {
+            checkInvariant(!positionsByDecisionId.containsKey(replaced.id()), "a published decision was replaced");
+            removeDecision(replaced.id());
+        }
+        proposals.add(new Proposal(added, reads, onChosen));
+        owner.requestService();
+        group.node().commits().requestFlush();
+    }
+
+    /** Records that the entry of {@code decision}, at {@code position} of this node's stream, has committed. */
+    public void markPublished(Decision decision, long position) {
+        if (isActive()) {
+            checkInvariant(decisionsById.containsKey(decision.id()), "a published decision is not in the register");
+            positionsByDecisionId.put(decision.id(), position);
+            owner.requestService();
+            startIfRecovered();
+        }
+    }
+
+    /** Ends the leadership. A later leader publishes the open decisions. */
+    public void resign() {
+        ended = true;
+        owner.dropUnusableBallot();
+    }
+
+    /** C2: gets the decisions of earlier leaders chosen under this ballot, and published. */
+    void recoverDecisions(List<Decision> decisions) {
+        decisions.forEach(this::addDecision);
+        lastDecisionId = decisions.stream().mapToLong(Decision::id).max().orElse(0);
+        rounds.startRound(
+                RegisterChange.createWhole(new RegisterVersion(ballot, sequence), decisions),
+                List.of(),
+                _ -> decisions.forEach(decision -> handler.publishDecision(this, decision)));
+        startIfRecovered();
+    }
+
+    boolean hasStarted() {
+        return started;
+    }
+
+    Rounds getRounds() {
+        return rounds;
+    }
+
+    boolean isIdle() {
+        return decisionsById.isEmpty() && removedIds.isEmpty() && proposals.isEmpty() && rounds.isIdle();
+    }
+
+    /** C7: a decision closes once a quorum knows its entry to be committed, since the next leader reaches one of those members. */
+    void closeDecisions() {
+        while (!positionsByDecisionId.isEmpty()
+                && isCommittedAtQuorum(positionsByDecisionId.firstEntry().getValue())) {
+            removeDecision(positionsByDecisionId.pollFirstEntry().getKey());
+            group.node().commits().requestFlush();
+        }
+    }
+
+    /** Starts one round for the proposals and removals since the last. */
+    void stageRound() {
+        if ((proposals.isEmpty() && removedIds.isEmpty()) || !isActive()) {
+            return;
+        }
+        var included = new ArrayList<Proposal>();
+        var addedDecisions = new ArrayList<Decision>();
+        while (!proposals.isEmpty()) {
+            Decision added = proposals.element().added;
+            if (added != null) {
+                if (registerBytes + added.getByteCount() > MAX_REGISTER_BYTES) {
+                    break;
+                }
+                addDecision(added);
+                addedDecisions.add(added);
+            }
+            included.add(proposals.remove());
+        }
+        long baseSequence = sequence;
+        if (!addedDecisions.isEmpty() || !removedIds.isEmpty()) {
+            sequence++;
+        } else if (included.isEmpty()) {
+            return;
+        }
+        var change = new RegisterChange(
+                new RegisterVersion(ballot, sequence), baseSequence, addedDecisions, List.copyOf(removedIds));
+        removedIds.clear();
+        rounds.startRound(change, included.stream().map(Proposal::reads).toList(), votes -> {
+            for (int index = 0; index < included.size() && isActive(); index++) {
+                int proposalIndex = index;
+                included.get(index)
+                        .onChosen
+                        .accept(votes.stream()
+                                .map(reports -> reports.get(proposalIndex))
+                                .toList());
+            }
+        });
+    }
+
+    private void startIfRecovered() {
+        if (!started && positionsByDecisionId.size() == decisionsById.size()) {
+            started = true;
+            handler.handleLeadershipStarted(this);
+        }
+    }
+
+    private void addDecision(Decision decision) {
+        checkInvariant(decisionsById.put(decision.id(), decision) == null, "a decision was proposed twice");
+        registerBytes += decision.getByteCount();
+    }
+
+    private void removeDecision(long decisionId) {
+        registerBytes -= Objects.requireNonNull(decisionsById.remove(decisionId), "the decision is not open")
+                .getByteCount();
+        removedIds.add(decisionId);
+    }
+
+    private boolean isCommittedAtQuorum(long position) {
+        int nodeId = group.node().id();
+        return Objects.requireNonNull(getReplica().findStream(nodeId)).getComplete() >= position
+                && group.hasQuorumWith(peerId -> {
+                    ReplicaStatus status = group.peers().findLatestStatus(peerId, getReplica());
+                    Watermarks theirs = status == null || !status.initialized() ? null : status.findStream(nodeId);
+                    return theirs != null && theirs.complete() >= position && !theirs.isInsideGap(position);
+                });
+    }
+}

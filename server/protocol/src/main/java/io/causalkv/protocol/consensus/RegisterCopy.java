@@ -1,0 +1,81 @@
+package io.causalkv.protocol.consensus;
+
+import io.causalkv.core.map.Shard;
+import io.causalkv.protocol.message.ConsensusMessage;
+import io.causalkv.protocol.message.LogRecord;
+import io.causalkv.protocol.model.Register;
+import io.causalkv.protocol.model.ReplicaStatus;
+import io.causalkv.protocol.model.Watermarks;
+import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.state.OriginStream;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * C8: verifies the register of a member that is new, or whose disk may be empty or old. A leader logs each promise and vote before
+ * it requests it, so the other participants together have all that this member has forgotten. The member also reaches their
+ * watermarks, since its votes and promises stand for the writes that it has acknowledged.
+ *
+ * <p>The status of a peer whose register is unused serves as its answer.
+ */
+final class RegisterCopy {
+    private final ConsensusGroup group;
+    private final LocalNode node;
+    private final long copyId;
+    private final Map<Integer, List<Watermarks>> watermarksByPeerId = new HashMap<>();
+    private final Map<Integer, Long> sentAtMicrosByPeerId = new HashMap<>();
+    private Register highest = Register.UNUSED;
+
+    RegisterCopy(ConsensusGroup group) {
+        this.group = group;
+        node = group.node();
+        copyId = node.router().getIncarnation() + node.getMonotonicMicros();
+    }
+
+    void handleReply(int peerId, ConsensusMessage.CopyReply reply) {
+        if (reply.copyId() == copyId) {
+            highest = highest.uniteWith(reply.register());
+            watermarksByPeerId.putIfAbsent(peerId, reply.watermarks());
+        }
+    }
+
+    /** Requests the missing answers, or stages the result and returns true. */
+    boolean tryFinish() {
+        group.peerIds().stream()
+                .filter(peerId -> !watermarksByPeerId.containsKey(peerId))
+                .forEach(this::requestAnswer);
+        if (node.disk().canDetectNextReboot() && group.peerIds().stream().allMatch(this::hasReachedPeer)) {
+            Shard shard = group.replica().getShard();
+            node.commits()
+                    .stageRecord(new LogRecord.RegisterCopied(
+                            shard.id(), shard.rangeEpoch(), highest, node.disk().getUnverifiedTimeMicros()));
+            return true;
+        }
+        return false;
+    }
+
+    private void requestAnswer(int peerId) {
+        ReplicaStatus status = group.peers().findStatus(peerId, group.replica());
+        if (status == null || !group.peers().isResponsive(peerId)) {
+            return;
+        }
+        Long sentAtMicros = sentAtMicrosByPeerId.get(peerId);
+        if (!status.hasUsedRegister()) {
+            watermarksByPeerId.put(peerId, status.initialized() ? status.streams() : List.of());
+        } else if (sentAtMicros == null || group.isResendDue(peerId, sentAtMicros)) {
+            sentAtMicrosByPeerId.put(peerId, node.getMonotonicMicros());
+            group.sendMessage(peerId, new ConsensusMessage.CopyRequest(copyId));
+        }
+    }
+
+    private boolean hasReachedPeer(int peerId) {
+        List<Watermarks> watermarks = watermarksByPeerId.get(peerId);
+        return watermarks != null
+                && group.hasReachedCommits(peerId, watermarks)
+                && watermarks.stream().allMatch(theirs -> {
+                    OriginStream stream = group.replica().findStream(theirs.origin());
+                    return stream != null && stream.getReceived() >= theirs.received();
+                });
+    }
+}

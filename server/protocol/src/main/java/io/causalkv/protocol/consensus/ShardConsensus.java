@@ -1,0 +1,276 @@
+package io.causalkv.protocol.consensus;
+
+import io.causalkv.protocol.frontier.FrontierTracker;
+import io.causalkv.protocol.host.NodeEvent;
+import io.causalkv.protocol.message.ConsensusMessage;
+import io.causalkv.protocol.model.Ballot;
+import io.causalkv.protocol.model.RegisterChange;
+import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.node.PeerRouter;
+import io.causalkv.protocol.recovery.LossMonitor;
+import io.causalkv.protocol.recovery.StreamCollector;
+import io.causalkv.protocol.state.Replica;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The roles of one replica in its shard's register: voter, candidate and leader. A change of the shard replaces the instance. */
+final class ShardConsensus {
+    /** An election that has no quorum after this many failure timeouts is abandoned. */
+    private static final int ELECTION_TIMEOUT_COUNT = 2;
+
+    private final ConsensusGroup group;
+    private final LocalNode node;
+    private final Replica replica;
+    private final LossMonitor losses;
+    private final ConsensusService service;
+    private final LeaderSelector selector;
+
+    /** The highest ballot that this process has used, or has seen in a refusal. */
+    private Ballot highestBallot = Ballot.NONE;
+
+    private @Nullable RegisterCopy copy;
+    private @Nullable Election election;
+    private @Nullable Leadership leadership;
+
+    // Monotonic times.
+    private long electionStartMicros;
+    private long nextElectionMicros;
+    private long leaderHeardAtMicros;
+
+    ShardConsensus(ConsensusGroup group, FrontierTracker frontier, LossMonitor losses, ConsensusService service) {
+        this.group = group;
+        node = group.node();
+        replica = group.replica();
+        this.losses = losses;
+        this.service = service;
+        selector = new LeaderSelector(group, frontier);
+        nextElectionMicros = node.getMonotonicMicros();
+        leaderHeardAtMicros = node.getMonotonicMicros();
+    }
+
+    ConsensusGroup getGroup() {
+        return group;
+    }
+
+    int findLeaderId() {
+        return selector.findLeaderId(canStartElection());
+    }
+
+    @Nullable
+    Leadership acquireLeadership() {
+        if (leadership != null) {
+            requestService();
+            return leadership.hasStarted() && leadership.isActive() ? leadership : null;
+        }
+        if (election == null
+                && node.getMonotonicMicros() >= nextElectionMicros
+                && canStartElection()
+                && group.hasQuorumWith(group.peers()::isResponsive)) {
+            startElection();
+        }
+        return null;
+    }
+
+    void handleMessage(int senderId, ConsensusMessage message) {
+        switch (message) {
+            case ConsensusMessage.Prepare prepare ->
+                answerLeader(
+                        senderId,
+                        RegisterChange.createPromise(prepare.ballot()),
+                        () -> new ConsensusMessage.Promise(group.getRegister(), replica.listWatermarks()));
+            case ConsensusMessage.Accept accept ->
+                answerLeader(senderId, accept.change(), () -> Rounds.createVote(group, service.getHandler(), accept));
+            case ConsensusMessage.Promise promise -> {
+                observeBallot(promise.register().promised());
+                if (election != null) {
+                    election.handlePromise(senderId, promise);
+                    advanceElection();
+                }
+            }
+            case ConsensusMessage.Vote vote -> {
+                observeBallot(vote.promised());
+                if (leadership != null) {
+                    leadership.getRounds().handleVote(senderId, vote);
+                }
+            }
+            case ConsensusMessage.LeaderRequest _ -> {
+                if (leadership != null && leadership.isActive()) {
+                    leadership.getRounds().resendValue(senderId);
+                } else {
+                    acquireLeadership();
+                }
+            }
+            case ConsensusMessage.CopyRequest request ->
+                // The commit applies all that was accepted from earlier starts of the sender.
+                node.commits().runAfterCommit(() -> {
+                    if (!replica.isReplaced()) {
+                        group.sendMessage(
+                                senderId,
+                                new ConsensusMessage.CopyReply(
+                                        request.copyId(),
+                                        group.getRegister(),
+                                        replica.isInitialized() ? replica.listWatermarks() : List.of()));
+                    }
+                });
+            case ConsensusMessage.CopyReply reply -> {
+                if (copy != null) {
+                    copy.handleReply(senderId, reply);
+                }
+            }
+        }
+    }
+
+    /** Must run after a commit, so that the records of its previous run have been applied. */
+    void handleTick() {
+        advanceElection();
+        if (ConsensusService.isRegisterVerified(node, replica) || !replica.isInitialized()) {
+            copy = null;
+        } else {
+            copy = copy == null ? new RegisterCopy(group) : copy;
+            copy = copy.tryFinish() ? null : copy;
+        }
+        if (election != null) {
+            int timeoutCount = election.hasQuorum() ? PeerRouter.SLOW_LINK_TIMEOUT_COUNT : ELECTION_TIMEOUT_COUNT;
+            election.resendPrepares();
+            if (node.getMonotonicMicros() - electionStartMicros > timeoutCount * node.getTimeoutMicros()) {
+                election = null;
+            }
+        } else if (leadership == null) {
+            requestLeaderIfDue();
+        } else if (leadership.getRounds().hasTimedOut()) {
+            leadership.resign();
+        } else {
+            leadership.getRounds().resendAccepts();
+            leadership.closeDecisions();
+        }
+    }
+
+    void advanceElection() {
+        dropUnusableBallot();
+        Election current = election;
+        if (current != null && current.isWon()) {
+            election = null;
+            node.reportEvent(
+                    NodeEvent.Type.BECAME_LEADER,
+                    "shard=" + replica.getShard().id() + " ballot="
+                            + current.getBallot().position());
+            leadership = new Leadership(this, group, service.getHandler(), current.getBallot());
+            leadership.recoverDecisions(current.listOpenDecisions());
+        }
+    }
+
+    void stageRound() {
+        if (leadership != null) {
+            leadership.stageRound();
+        }
+    }
+
+    /** Returns whether only a message or a request can cause further work. */
+    boolean isIdle() {
+        return election == null
+                && (leadership == null || (leadership.isActive() && leadership.isIdle()))
+                && (replica.isReplaced() || !ConsensusService.needsService(node, replica));
+    }
+
+    /** Requests the calls for ticks and batches until {@link #isIdle}. */
+    void requestService() {
+        service.markBusy(this);
+    }
+
+    /** Returns whether this node may continue as the candidate or the leader with {@code ballot}. */
+    boolean canUseBallot(Ballot ballot) {
+        return canVote(ballot) && !replica.isCollecting() && !getHighestBallot().isAbove(ballot);
+    }
+
+    void dropUnusableBallot() {
+        if (election != null && !canUseBallot(election.getBallot())) {
+            election = null;
+            delayNextElection();
+        }
+        Leadership current = leadership;
+        if (current != null && !current.isActive()) {
+            leadership = null;
+            delayNextElection();
+            if (current.hasStarted()) {
+                service.getHandler().handleLeadershipEnded(current);
+            }
+        }
+    }
+
+    private void answerLeader(int leaderId, RegisterChange change, Supplier<ConsensusMessage> answer) {
+        Ballot ballot = change.version().ballot();
+        if (!canVote(ballot)) {
+            return;
+        }
+        leaderHeardAtMicros = node.getMonotonicMicros();
+        group.logChange(change, () -> {
+            requestService();
+            dropUnusableBallot();
+            if (canVote(ballot)) {
+                group.sendMessage(leaderId, answer.get());
+            }
+        });
+    }
+
+    /** Open decisions hold back the purge horizon, and one of them may be chosen and unpublished. */
+    private void requestLeaderIfDue() {
+        if (replica.isReplaced()
+                || group.getRegister().decisions().isEmpty()
+                || node.getMonotonicMicros() - leaderHeardAtMicros <= node.getTimeoutMicros()) {
+            return;
+        }
+        leaderHeardAtMicros = node.getMonotonicMicros();
+        int leaderId = findLeaderId();
+        if (leaderId == node.id()) {
+            acquireLeadership();
+        } else if (leaderId != ConsensusService.NO_LEADER) {
+            group.sendMessage(leaderId, new ConsensusMessage.LeaderRequest());
+        }
+    }
+
+    private void startElection() {
+        long floor = Math.max(
+                Math.max(getHighestBallot().position(), replica.getLoss().acceptedThrough()),
+                StreamCollector.computeOwnPositionBound(node));
+        election = new Election(group, new Ballot(node.clock().peekPosition(floor), node.id()));
+        electionStartMicros = node.getMonotonicMicros();
+        highestBallot = election.getBallot();
+        election.start();
+        requestService();
+    }
+
+    /** Lets the member with the higher ballot finish its election and some rounds. */
+    private void delayNextElection() {
+        long minDelayMicros = node.getTimeoutMicros() / 4;
+        nextElectionMicros =
+                node.getMonotonicMicros() + node.host().random().nextLong(minDelayMicros, 3 * minDelayMicros);
+    }
+
+    private void observeBallot(Ballot ballot) {
+        highestBallot = Ballot.selectHigher(highestBallot, ballot);
+        dropUnusableBallot();
+    }
+
+    private Ballot getHighestBallot() {
+        return Ballot.selectHigher(highestBallot, group.getRegister().promised());
+    }
+
+    private boolean canStartElection() {
+        return isVoter()
+                && replica.getSelf().isActive()
+                && !replica.isCollecting()
+                && service.getHandler().canCoordinateWrites(replica);
+    }
+
+    /** An accepted loss ends all earlier ballots, whose promises may be among the lost data. */
+    private boolean canVote(Ballot ballot) {
+        return isVoter() && ballot.position() > replica.getLoss().acceptedThrough();
+    }
+
+    private boolean isVoter() {
+        return replica.isInitialized()
+                && ConsensusService.isRegisterVerified(node, replica)
+                && !losses.getCurrentLoss(replica).isOpen();
+    }
+}

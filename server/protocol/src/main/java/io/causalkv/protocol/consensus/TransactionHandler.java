@@ -1,0 +1,24 @@
+package io.causalkv.protocol.consensus;
+
+import io.causalkv.protocol.message.ReadSet;
+import io.causalkv.protocol.message.WriteReport;
+import io.causalkv.protocol.model.Decision;
+import io.causalkv.protocol.state.Replica;
+
+/** The part of the node that evaluates transactions and publishes their decisions. */
+public interface TransactionHandler {
+    /** Returns whether the node could publish a decision in its stream of {@code replica} now. */
+    boolean canCoordinateWrites(Replica replica);
+
+    /** Appends a decision of an earlier leader until it commits or {@code leadership} ends, and calls {@link Leadership#markPublished} after the commit. */
+    void publishDecision(Leadership leadership, Decision decision);
+
+    /** From now on the replica has every chosen decision as a committed write, and {@code leadership} takes proposals. */
+    void handleLeadershipStarted(Leadership leadership);
+
+    /** Follows {@link #handleLeadershipStarted}. A later leader may publish any decision that was proposed. */
+    void handleLeadershipEnded(Leadership leadership);
+
+    /** Returns the contents of this node's vote on a proposal with {@code reads}. */
+    WriteReport reportWrites(Replica replica, ReadSet reads);
+}

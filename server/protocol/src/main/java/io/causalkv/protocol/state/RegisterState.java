@@ -1,0 +1,89 @@
+package io.causalkv.protocol.state;
+
+import io.causalkv.core.TaggedFields;
+import io.causalkv.core.map.LocatorSet;
+import io.causalkv.core.map.Member;
+import io.causalkv.core.map.Shard;
+import io.causalkv.protocol.message.LogRecord;
+import io.causalkv.protocol.model.Register;
+import io.causalkv.protocol.model.RegisterChange;
+import io.causalkv.protocol.model.ReplicaPhase;
+import io.causalkv.protocol.model.ReplicaStatus;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The durable {@link Register} of a replica, and whether it is <em>verified</em>: known to include all that the member has promised and accepted. */
+public final class RegisterState {
+    private static final long UNVERIFIED = -1;
+
+    /** The {@code bootId} of a machine that has not rebooted since the node's first start. */
+    private static final long FIRST_BOOT_ID = 0;
+
+    private Register register = Register.UNUSED;
+    private long verifiedBootId = UNVERIFIED;
+    private @Nullable TaggedFields statusFields;
+
+    public Register getRegister() {
+        return register;
+    }
+
+    /** {@code bootId} changes at each start at which the disk may be an image. */
+    public boolean isVerified(long bootId) {
+        return verifiedBootId == bootId;
+    }
+
+    /** Returns the register's part of {@link ReplicaStatus#extensions}. */
+    TaggedFields getStatusFields() {
+        if (statusFields == null) {
+            statusFields = register.isUsed()
+                    ? TaggedFields.EMPTY.withValue(
+                            ReplicaStatus.READ_POSITION_TAG, Math.max(1, register.computeReadPosition()))
+                    : TaggedFields.EMPTY;
+        }
+        return statusFields;
+    }
+
+    void applyChange(RegisterChange change) {
+        setRegister(register.applyChange(change));
+    }
+
+    void applyCopy(LogRecord.RegisterCopied copied, ReplicaPhase phase) {
+        setRegister(register.uniteWith(copied.register()));
+        verifiedBootId = phase.isInitialized() ? copied.bootId() : UNVERIFIED;
+    }
+
+    /** A founder that has created the shard needs no copy. One that has lost its disk is never COLLECTING. */
+    void handlePhaseChange(Member self, ReplicaPhase previous, ReplicaPhase next) {
+        if (next.mayLackAcknowledgedWrites()) {
+            verifiedBootId = UNVERIFIED;
+        } else if (self.isFounder() && previous == ReplicaPhase.COLLECTING && next == ReplicaPhase.COLLECTED) {
+            verifiedBootId = Math.max(verifiedBootId, FIRST_BOOT_ID);
+        }
+    }
+
+    /** Takes the state that a checkpoint implies if it has no record of the register. */
+    void restoreDefault(ReplicaPhase phase) {
+        verifiedBootId = getDefaultBootId(phase);
+    }
+
+    /** Call it only from feature level 5. No member has voted below it, so the default is safe there. */
+    void addSnapshotRecord(List<LogRecord> records, Shard shard, ReplicaPhase phase) {
+        if (register.isUsed() || verifiedBootId != getDefaultBootId(phase)) {
+            records.add(new LogRecord.RegisterCopied(shard.id(), shard.rangeEpoch(), register, verifiedBootId));
+        }
+    }
+
+    void inheritFrom(RegisterState old, LocatorSet locators, ReplicaPhase phase) {
+        setRegister(old.register.selectDecisions(locators));
+        verifiedBootId = phase.isInitialized() ? old.verifiedBootId : UNVERIFIED;
+    }
+
+    private static long getDefaultBootId(ReplicaPhase phase) {
+        return phase == ReplicaPhase.OPEN ? FIRST_BOOT_ID : UNVERIFIED;
+    }
+
+    private void setRegister(Register changed) {
+        register = changed;
+        statusFields = null;
+    }
+}
