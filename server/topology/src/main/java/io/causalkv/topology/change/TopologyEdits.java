@@ -35,7 +35,7 @@ final class TopologyEdits {
         }
         List<Keyspace> keyspaces = new ArrayList<>(topology.keyspaces());
         keyspaces.removeIf(other -> other.name().equals(keyspace.name()));
-        keyspaces.add(keyspace.withRegions(List.copyOf(new TreeSet<>(keyspace.regions()))));
+        keyspaces.add(keepSettings(topology, keyspace).withRegions(List.copyOf(new TreeSet<>(keyspace.regions()))));
         keyspaces.sort(Comparator.comparing(Keyspace::name));
         return new Topology(topology.name(), topology.sites(), keyspaces);
     }
@@ -81,7 +81,17 @@ final class TopologyEdits {
             sites.add(new Site(
                     sites.size(), site.name(), site.region(), site.failureGroups(), roundTrips, site.homePolicy()));
         }
-        return new Topology(desired.name(), sites, desired.keyspaces());
+        List<Keyspace> keyspaces = desired.keyspaces().stream()
+                .map(keyspace -> keepSettings(topology, keyspace))
+                .toList();
+        return new Topology(desired.name(), sites, keyspaces);
+    }
+
+    /** Unless {@code keyspace} has settings, it takes those that apply to its keys in {@code topology}. */
+    private static Keyspace keepSettings(Topology topology, Keyspace keyspace) {
+        return keyspace.settings().isEmpty()
+                ? keyspace.withSettings(topology.getKeyspace(keyspace.name()).settings())
+                : keyspace;
     }
 
     private static void checkAllListed(String noun, List<String> existingNames, List<String> desiredNames) {

@@ -1,5 +1,6 @@
 package io.causalkv.topology.change;
 
+import io.causalkv.core.TaggedFields;
 import static io.causalkv.topology.AddressAllocator.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -167,6 +168,22 @@ class ChangePlannerTest {
 
         assertThat(summary.copyCount() + summary.splitCount()).isZero();
         assertThat(cluster.map.getEpoch()).isEqualTo(1);
+    }
+
+    @Test
+    void keepsTheSettingsOfAKeyspaceWhosePolicyIsReplaced() {
+        TaggedFields settings = TaggedFields.EMPTY.withValue(1, 7);
+        List<Keyspace> keyspaces = REFERENCE.keyspaces().stream()
+                .map(keyspace -> keyspace.withSettings(settings))
+                .toList();
+        var cluster = createCluster(new Topology(REFERENCE.name(), REFERENCE.sites(), keyspaces), 1);
+
+        cluster.runChange(cluster.createPlanner().applyTopology(REFERENCE, 1, NONE));
+        cluster.runChange(cluster.createPlanner()
+                .setKeyspace(new Keyspace("carts", 4, List.of()))
+                .setKeyspace(new Keyspace("reviews", 3, List.of())));
+
+        assertThat(cluster.map.getKeyspaces()).map(Keyspace::settings).containsOnly(settings);
     }
 
     @Test
