@@ -29,6 +29,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules E1 to E6 of docs/protocol.md, and the effect of wrong clocks. */
@@ -192,6 +193,51 @@ class ExpiryTest {
         cluster.runFor(60 * SECOND);
 
         assertThat(cluster.getCluster().getReplicas(KEY)).allMatch(replica -> replica.findRow(KEY) != null);
+    }
+
+    /** Nodes 0 and 1 are a majority of the key's replicas, and a minority of the cluster. */
+    @ParameterizedTest
+    @CsvSource({"1, 0", "-1, 0", "1, 5", "-1, 5"})
+    void keepsAValueThroughARebootOfAllNodesWithAMinorityOfWrongClocks(int errorHours, int lateStartSeconds) {
+        putValue(KEY, 50 * SECOND);
+        cluster.runFor(2 * SECOND);
+        cluster.injectFault(new Fault.ClockSkew(errorHours * HOUR), HOUR, 0, 1);
+
+        cluster.injectFault(Fault.NodeAction.POWER_LOSS, SECOND, 0, 1, 2);
+        cluster.injectFault(Fault.NodeAction.POWER_LOSS, (1 + lateStartSeconds) * SECOND, 3, 4, 5);
+        cluster.runFor(20 * SECOND);
+
+        assertThat(writer.getValue(KEY).isFound()).isTrue();
+        assertThat(cluster.getFrontierLagMicros(0)).isBetween(0L, SECOND);
+    }
+
+    @Test
+    void ignoresAMinorityOfClocksThatAreAheadWhenItSlews() {
+        cluster.injectFault(new Fault.ClockSkew(HOUR), HOUR, 0, 1);
+
+        cluster.runFor(100 * SECOND);
+
+        assertThat(cluster.getDiagnostics(0).timeMicros() - cluster.getCluster().getTrueTimeMicros())
+                .isLessThan(20 * MILLISECOND);
+    }
+
+    /** In both executions the nodes have the same logs, and start with the same readings of all their clocks. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 60 * SECOND})
+    void countsAnErrorOfAllClocksAtARebootAsDowntime(long wallErrorMicros) {
+        putValue(KEY, 30 * SECOND);
+        Key laterKey = ScriptedCluster.getKeys(0).getLast();
+        putValue(laterKey, 90 * SECOND);
+        cluster.getCluster().getNodes().forEach(SimulatedNode::cutPower);
+        stepWallClocks(wallErrorMicros);
+        cluster.runFor(61 * SECOND - wallErrorMicros);
+
+        cluster.getCluster().getNodes().forEach(SimulatedNode::startNode);
+        cluster.runFor(15 * SECOND);
+
+        assertThat(writer.getValues(List.of(KEY, laterKey)))
+                .map(ReadResult::isFound)
+                .containsExactly(false, true);
     }
 
     @Test

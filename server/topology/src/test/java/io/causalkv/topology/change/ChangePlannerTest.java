@@ -1,11 +1,11 @@
 package io.causalkv.topology.change;
 
-import io.causalkv.core.TaggedFields;
 import static io.causalkv.topology.AddressAllocator.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import io.causalkv.core.TaggedFields;
 import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Site;
