@@ -3,6 +3,7 @@ package io.causalkv.cli;
 import static io.causalkv.cli.PositionText.formatPosition;
 import static io.causalkv.topology.placement.PlacementReport.formatNode;
 
+import io.causalkv.client.engine.SessionState;
 import io.causalkv.client.model.KeyText;
 import io.causalkv.client.token.TokenContents;
 import io.causalkv.client.transport.Endpoint;
@@ -103,9 +104,10 @@ final class ExplainCommand implements Callable<Integer> {
             throw new IllegalArgumentException("the home of key %s is not a site of this cluster".formatted(key));
         }
         var query = new Query(key, token.map(TokenContents::context).orElse(Context.EMPTY));
+        long sessionStartMicros = token.map(TokenContents::startMicros).orElse(SessionState.NOT_STARTED);
         List<CompletableFuture<ReplicaReport>> requests = shard.members().stream()
                 .map(member -> CompletableFuture.supplyAsync(
-                        () -> queryReplica(map, member, liveNodes.contains(member.nodeId()), query),
+                        () -> queryReplica(map, member, liveNodes.contains(member.nodeId()), query, sessionStartMicros),
                         Thread::startVirtualThread))
                 .toList();
         List<ReplicaReport> replicas =
@@ -118,7 +120,8 @@ final class ExplainCommand implements Callable<Integer> {
         return readable ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
     }
 
-    private ReplicaReport queryReplica(ClusterMap map, Member member, boolean live, Query query) {
+    private ReplicaReport queryReplica(
+            ClusterMap map, Member member, boolean live, Query query, long sessionStartMicros) {
         String name = formatNode(map, member.nodeId());
         Duration timeout =
                 live ? connection.getTimeout() : Collections.min(List.of(connection.getTimeout(), NOT_LIVE_TIMEOUT));
@@ -137,7 +140,7 @@ final class ExplainCommand implements Callable<Integer> {
                     member.role(),
                     newest,
                     Json.decode(json, ReplicaExplanation.class)
-                            .applyLoss(newest == null ? 0 : newest.version().timestamp()));
+                            .applyLoss(newest == null ? 0 : newest.version().timestamp(), sessionStartMicros));
         } catch (IOException e) {
             ErrorCode code = e instanceof AdminException refused ? refused.getCode() : ErrorCode.UNREACHABLE;
             String message = String.valueOf(e.getMessage());
@@ -145,7 +148,7 @@ final class ExplainCommand implements Callable<Integer> {
                 throw new IllegalStateException(message, e);
             }
             var explanation = new ReplicaExplanation(
-                    NodeState.UNREACHABLE, new ReadRefusal(code, message), List.of(), List.of(), null);
+                    NodeState.UNREACHABLE, new ReadRefusal(code, message), List.of(), List.of(), null, null);
             return new ReplicaReport(name, member.nodeId(), member.role(), null, explanation);
         }
     }

@@ -3,6 +3,7 @@ package io.causalkv.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.causalkv.backup.source.BackupService;
 import io.causalkv.cluster.NodePorts;
 import io.causalkv.monitoring.MonitoringService;
 import io.causalkv.protocol.recovery.ConflictingDiskException;
@@ -134,6 +135,33 @@ class MissingVolumesTest {
     }
 
     @Test
+    void explainsTheRefusalOfASessionFromBeforeAnAcceptedLoss() throws Exception {
+        String tokenFile = "--token-file=" + directory.resolve("token");
+        startNodes();
+        waitUntilHealthy();
+        assertThat(runCommand("put", "carts/alice", "book", tokenFile).exitStatus())
+                .isZero();
+        stopNodes();
+        Files.move(directory.resolve("data"), directory.resolve("volumes"));
+        startNodes();
+        waitUntilLost();
+        assertThat(runCommand("accept-loss", "--all").exitStatus()).isZero();
+        waitUntilHealthy();
+        assertThat(runCommand("get", "carts/alice", tokenFile).errors()).contains("DATA_LOST");
+
+        CommandResult result = runCommand("explain", "carts/alice", tokenFile);
+
+        assertThat(result.output())
+                .contains("DATA_LOST", "the session started before")
+                .doesNotContain("answers");
+        assertThat(result.exitStatus()).isEqualTo(1);
+        assertThat(runCommand("explain", "carts/alice").exitStatus()).isZero();
+        assertThat(runCommand("put", "carts/alice", "pen", tokenFile).exitStatus())
+                .isZero();
+        assertThat(runCommand("explain", "carts/alice", tokenFile).exitStatus()).isZero();
+    }
+
+    @Test
     void acceptsNoLossWhileAMemberIsDown() throws Exception {
         startNodes();
         waitUntilHealthy();
@@ -156,8 +184,14 @@ class MissingVolumesTest {
     void mergesAndExportsASalvagedVolumeAndStopsItsNodeAfterTheAcceptance() throws Exception {
         startNodes();
         waitUntilHealthy();
-        assertThat(runCommand("put", "carts/alice", "book", "--site=site1").exitStatus())
+        assertThat(runCommand("put", "carts/alice", "book", "--site=site1", "--ttl=3600")
+                        .exitStatus())
                 .isZero();
+        Path expiredLine = Files.writeString(
+                directory.resolve("expired.jsonl"),
+                "{\"key\":\"carts/expired\",\"value\":\"pen\",\"expires_at\":\"2001-01-01T00:00:00Z\"}");
+        CommandResult imported = runCommand("import", expiredLine.toString(), "--progress-directory=" + directory);
+        assertThat(imported.exitStatus()).as("%s", imported).isZero();
         stopNodes();
         Files.move(directory.resolve("data"), directory.resolve("volumes"));
         startNodes();
@@ -173,7 +207,7 @@ class MissingVolumesTest {
             assertThat(CommandResult.runCommand("export", export.toString(), source)
                             .output())
                     .contains("Exported 1 items");
-            assertThat(runCommand("accept-loss", "--all", source).output()).contains("filled 1 keys");
+            assertThat(runCommand("accept-loss", "--all", source).output()).contains("filled 2 keys");
         }
 
         assertThat(export).content().contains("carts/alice", "book");
@@ -199,7 +233,7 @@ class MissingVolumesTest {
     private void startNodes(List<String> sites) throws IOException {
         for (String site : sites) {
             NodeConfig config = NodeConfigFile.readConfig(directory.resolve("config/" + site + "-0.yaml"));
-            nodes.add(NodeServer.start(config, List.of(new MonitoringService())));
+            nodes.add(NodeServer.start(config, List.of(new MonitoringService(), new BackupService())));
         }
     }
 

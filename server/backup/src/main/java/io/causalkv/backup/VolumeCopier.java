@@ -10,7 +10,9 @@ import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.message.MergeReply;
 import io.causalkv.protocol.message.MergeRequest;
+import io.causalkv.protocol.model.DeleteProof;
 import io.causalkv.protocol.model.SourceRow;
+import io.causalkv.protocol.model.Watermarks;
 import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.admin.NodeSource;
 import java.io.IOException;
@@ -24,9 +26,14 @@ public final class VolumeCopier {
 
     private VolumeCopier() {}
 
-    /** Copies the newest version of each key, even if it is an undecided log entry. */
+    /**
+     * Copies the newest version of each key, even if it is an undecided log entry. The manifest's position, by which
+     * values expire, is the node's time, or else the latest that its volume has settled.
+     */
     public static void copyVolume(NodeSource source, BackupDirectory directory, Progress progress) throws IOException {
         ClusterMap map = AdminClient.awaitResult(source.connection().fetchMap());
+        long timeMicros =
+                AdminClient.awaitResult(source.connection().fetchState()).timeMicros();
         long runId = ThreadLocalRandom.current().nextLong();
         long rowCount = 0;
         try (BackupWriter writer = directory.createWriter()) {
@@ -35,7 +42,11 @@ public final class VolumeCopier {
                 Function<MergeRequest.Operation, MergeReply> call =
                         operation -> source.sendRequest(new MergeRequest(List.of(shard.id()), runId, operation))
                                 .join();
-                var _ = call.apply(new MergeRequest.Open(LocatorRanges.FULL));
+                var opened = (MergeReply.State) call.apply(new MergeRequest.Open(LocatorRanges.FULL));
+                timeMicros = opened.state().proofs().stream()
+                        .mapToLong(DeleteProof::settledThrough)
+                        .filter(position -> position != Watermarks.SEALED)
+                        .reduce(timeMicros, Math::max);
                 for (List<SourceRow> rows = readPage(call); !rows.isEmpty(); rows = readPage(call)) {
                     for (SourceRow row : rows) {
                         part.addItem(Item.of(row.row()));
@@ -48,7 +59,7 @@ public final class VolumeCopier {
             List<Manifest.Part> parts = List.of(part.finishPart());
             writer.writeManifest(Manifest.createManifest(
                     map.getClusterId(),
-                    0,
+                    timeMicros,
                     parts,
                     Residency.findRestrictions(map, List.copyOf(part.getKeyspaces())),
                     List.of()));

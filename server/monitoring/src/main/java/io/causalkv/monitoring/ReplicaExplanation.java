@@ -18,19 +18,39 @@ import org.jspecify.annotations.Nullable;
  * @param refusal why the node would refuse the read under the given context, or null
  * @param unsettledVersions the newest ones, if there are many
  * @param loss null unless the shard may have lost writes
+ * @param acceptedLossMicros the time of the last acceptance that may have given up a write of the key; null if none has
  */
 public record ReplicaExplanation(
         NodeState state,
         @Nullable ReadRefusal refusal,
         List<StreamProgress> streams,
         List<UnsettledVersion> unsettledVersions,
-        @Nullable Loss loss) {
+        @Nullable Loss loss,
+        @Nullable Long acceptedLossMicros) {
     public static final String COMMAND = "explain";
 
-    /** Adds the refusal of {@code loss}, given the timestamp of the key's newest version, or 0 if it has none. */
-    public ReplicaExplanation applyLoss(long newestTimestamp) {
-        return refusal == null && loss != null && newestTimestamp <= loss.endPosition()
-                ? new ReplicaExplanation(state, loss.refusal(), streams, unsettledVersions, loss)
+    private static final ReadRefusal SESSION_PRECEDES_LOSS = new ReadRefusal(
+            ErrorCode.DATA_LOST,
+            "the session started before an operator accepted a loss that may include a write of the key");
+
+    /**
+     * Adds the refusal of an open or an accepted loss.
+     *
+     * @param newestTimestamp that of the key's newest version, or 0 if it has none
+     * @param sessionStartMicros {@link Long#MAX_VALUE} for a new session
+     */
+    public ReplicaExplanation applyLoss(long newestTimestamp, long sessionStartMicros) {
+        if (loss != null && newestTimestamp <= loss.endPosition()) {
+            return addRefusal(loss.refusal());
+        }
+        return acceptedLossMicros != null && Math.max(newestTimestamp, sessionStartMicros) <= acceptedLossMicros
+                ? addRefusal(SESSION_PRECEDES_LOSS)
+                : this;
+    }
+
+    private ReplicaExplanation addRefusal(ReadRefusal added) {
+        return refusal == null
+                ? new ReplicaExplanation(state, added, streams, unsettledVersions, loss, acceptedLossMicros)
                 : this;
     }
 
