@@ -66,6 +66,19 @@ A lease was tried later, for [old disks](restart-gaps.md#what-remains): the host
 had restarted from wall clocks stepped to it. It was not kept. After a quick restart of all nodes cluster time is then ahead of correct clocks, which
 `ClockAndIdentityTest` forbids, and its effect on the stale reads was not measured. Ending only the gap at that bound, without moving the time, is untried.
 
+## A minority of wrong clocks
+
+Expiry made a forward step harmful. Two of six sites were the majority among one node's peers. When three sites rebooted 5 s before the others, that node
+stepped all of them by the error of an hour, or by the margin of a minute if the two were behind, and a live value expired.
+
+| Option | Result |
+| --- | --- |
+| Start only with samples from a quorum of the cluster | Two rebooted survivors of six sites got no time: 2 of 859 simulator tests failed |
+| **Start from what most of all sites have reached, or the lowest sample if fewer answer** | Chosen. The margin does not overtake a clock that is above the logs. Without a quorum the earlier limit of 15 s applies |
+
+A node samples one node of each site only while its peers have no time either, or their clocks are over 250 ms ahead. By reading, a local majority that drifts more slowly
+than the slew stays inside that tolerance, and still takes the cluster with it. `ExpiryTest.countsAnErrorOfAllClocksAtARebootAsDowntime` has the two executions that no node can distinguish.
+
 ## Result
 
 On 12 local nodes, with five sites and then seven sites an hour ahead, no probe was refused during the error, after the

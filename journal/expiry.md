@@ -34,7 +34,6 @@ down, and moved once. That costs a second read for each row.
 An idle node never compacts the deletions, so a purge that exceeds the flushes by a third of the store starts a compaction.
 
 Known leftovers: the entries of a deleted key or a dropped shard, which contain the key, stay until they are due. A damaged index block leaves its rows expired but stored.
-After a merge of import holds, a line can lose to an earlier line of its key that has already expired.
 
 ## Measurements
 

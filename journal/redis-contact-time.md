@@ -31,9 +31,19 @@ lost to an independent session's write from 3 ms before it in 40 of 40 trials. A
 A socket with under 32 KiB unread counted as open even while the node did not read it. After a pause of 0.5 s, the whole rest of an abandoned pipeline then won in 5 of 72 trials.
 The wrong guess was the previous change: without it, 8 of 72 failed. Such a socket now proves nothing, and none of 144 failed. That its window had stayed closed is inferred.
 
+## A half-close
+
+Acknowledged replies at first raised the contact time after a half-close too. A `SET` behind 60 slow ones then overwrote its client's later write.
+
+| option | result |
+| --- | --- |
+| no proof after a half-close | Rejected on paper: a pipeline from netcat would fail after 5 s, and wholly after a pause |
+| **replies keep the pipeline running, but the contact time stops 100 ms before its last byte arrived, or at a later proof** | Chosen. Each write reads its key, and is refused if another connection has changed it. Versions trail the replies by at most 5 s, lest they expire |
+
 ## What remains
 
-- A client that half-closes a pipeline and keeps its socket counts as present, so that pipeline can overwrite what it writes on another connection.
+- One client sends 1 MB, half-closes and writes elsewhere. Another writes elsewhere first, and then sends the end of the same pipeline, which must win. Behind a full window, the node receives the same segments at the same times.
+- By reading, a write that starts over 5 s after a half-close relies on its read, and so wins over a later write that its replica does not show yet, as across a partition.
 - A command that a proxy [delivers late](bugs/delayed_write_overwrites_later_write.md) is a new command.
 - The proofs assume Linux's defaults: a receive window of at least 32 KiB, a send buffer of at most 5 MiB, and a client within a round trip of 250 ms.
 - The half-closed write of a client that is still there is refused if another connection wrote the key in the preceding 20 ms, since the kernel's receive time is no more exact.
