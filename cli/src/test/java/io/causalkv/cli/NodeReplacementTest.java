@@ -43,10 +43,14 @@ class NodeReplacementTest {
             Session session = writeKeys(client);
             assertThat(runOn(cluster, "topology", "set-auto-replace", "30").exitStatus())
                     .isEqualTo(ExitStatus.BAD_INPUT);
-            runSuccessfully(cluster, "topology", "set-auto-replace", "5s");
+            runSuccessfully(cluster, "topology", "set-auto-replace", "59s");
             Fault outage = Fault.of(FaultAction.POWER_LOSS, "site:c");
 
-            cluster.injectFaults(List.of(outage, Fault.of(FaultAction.KILL, "node:b/1")));
+            cluster.injectFaults(List.of(Fault.of(FaultAction.KILL, "node:b/1")));
+            await().atMost(TIMEOUT)
+                    .until(() -> fetchTopologyStatus(cluster).at("/silent_nodes/0/silence_seconds").asLong(0) >= 4);
+            cluster.injectFaults(List.of(outage));
+            runSuccessfully(cluster, "topology", "set-auto-replace", "5s", "--no-wait");
             await().atMost(TIMEOUT)
                     .untilAsserted(() -> assertThat(runOn(cluster, "status").output())
                             .containsPattern("b/1 for \\d+ s.*: no node is replaced during the outage"));

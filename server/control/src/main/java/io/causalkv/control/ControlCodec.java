@@ -152,6 +152,8 @@ record ControlCodec<T>(BiConsumer<ByteBuf, T> writer, Function<ByteBuf, T> reade
         // A lacked origin is an entry under the complement of its id, which earlier releases ignore.
         var entries = new TreeMap<>(replica.completeByOrigin());
         replica.lackedOriginIds().stream().forEach(originId -> entries.put(~originId, 0L));
+        // They also ignore the start of a gap, whose key is Integer.MIN_VALUE plus the id of the unanswered member.
+        replica.gapStartByUnansweredId().forEach((nodeId, start) -> entries.put(Integer.MIN_VALUE + nodeId, start));
         writeEntries(output, entries, ByteBuf::writeLong);
     }
 
@@ -172,7 +174,9 @@ record ControlCodec<T>(BiConsumer<ByteBuf, T> writer, Function<ByteBuf, T> reade
                 awaitsCheckpoint,
                 hasGap,
                 Map.copyOf(entries.tailMap(0)),
-                NodeSet.of(lackedOriginIds));
+                NodeSet.of(lackedOriginIds),
+                entries.headMap(Integer.MIN_VALUE + Limits.MAX_NODE_ID, true).entrySet().stream()
+                        .collect(Collectors.toMap(entry -> entry.getKey() - Integer.MIN_VALUE, Map.Entry::getValue)));
     }
 
     private static void writeStart(ByteBuf output, Start start) {

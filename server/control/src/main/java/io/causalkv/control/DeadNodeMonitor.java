@@ -127,8 +127,8 @@ final class DeadNodeMonitor implements Closeable {
             throws ExecutionException, InterruptedException {
         NodeDiagnostics diagnostics =
                 node.queryProtocol(ProtocolNode::getDiagnostics).get();
-        // Such a node is cut off, or its Raft state is outdated.
-        if (!diagnostics.connected() || diagnostics.epoch() > map.getEpoch()) {
+        // Such a node is cut off, has no cluster time, or its Raft state is outdated.
+        if (!diagnostics.connected() || diagnostics.timeMicros() == 0 || diagnostics.epoch() > map.getEpoch()) {
             return List.of();
         }
         NodeSet silentIds = findSilentNodes(map, diagnostics.liveNodes());
@@ -143,6 +143,7 @@ final class DeadNodeMonitor implements Closeable {
                         map,
                         target,
                         silence.getSilenceByNodeId(),
+                        silence.computeSilenceStarts(diagnostics.timeMicros()),
                         NodeReport.toProgress(poller.fetchReports(polledNodes)),
                         usage)
                 .computeDecision();

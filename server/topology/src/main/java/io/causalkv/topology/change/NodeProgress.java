@@ -19,6 +19,7 @@ public record NodeProgress(int epoch, Map<Integer, ReplicaProgress> replicas) {
      * @param hasGap whether the watermarks of some stream skip positions of which another member may hold writes
      * @param completeByOrigin the {@code complete} watermark of each stream; {@link #SEALED} once it has ended
      * @param lackedOriginIds the origins whose writes the node may have acknowledged with another volume, and has not copied since
+     * @param gapStartByUnansweredId for each member that has not verified the disk of a restarted one, the lowest position at which such a disk ended
      */
     public record ReplicaProgress(
             boolean initialized,
@@ -27,7 +28,8 @@ public record NodeProgress(int epoch, Map<Integer, ReplicaProgress> replicas) {
             boolean awaitsCheckpoint,
             boolean hasGap,
             Map<Integer, Long> completeByOrigin,
-            NodeSet lackedOriginIds) {
+            NodeSet lackedOriginIds,
+            Map<Integer, Long> gapStartByUnansweredId) {
         public static final long SEALED = Long.MAX_VALUE;
 
         long getComplete(int origin) {

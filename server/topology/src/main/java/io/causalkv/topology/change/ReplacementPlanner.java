@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param target the cluster's latest target
  * @param silenceByNodeId an entry for each node that does not answer, and from which no node that answers has heard
+ * @param silenceStartByNodeId for those nodes, see {@link SilenceTracker#computeSilenceStarts}
  * @param reports by node id, of all nodes that answer. They are read only if the timeout of some node has passed
  * @param usageByNodeId as {@code reports}
  */
@@ -32,8 +33,11 @@ public record ReplacementPlanner(
         ClusterMap map,
         Target target,
         Map<Integer, Duration> silenceByNodeId,
+        Map<Integer, Long> silenceStartByNodeId,
         Map<Integer, NodeProgress> reports,
         Map<Integer, DiskUsage> usageByNodeId) {
+    /** A stream that ends this far below a peer's had stopped before it: a write is decided within the failure timeout. */
+    private static final long MAX_STREAM_LAG_MICROS = 3_000_000;
 
     /**
      * The result of the planner.
@@ -124,7 +128,27 @@ public record ReplacementPlanner(
         if (mayLoseWrites(nodeId)) {
             return Reason.POSSIBLE_LOSS;
         }
+        if (mayHaveRunBesideLostPeriod(nodeId)) {
+            return Reason.UNVERIFIED_RESTART;
+        }
         return mayServeSiteSession(nodeId) ? Reason.REGISTRARS : null;
+    }
+
+    /**
+     * A peer that has restarted without an answer from {@code nodeId} may be an old image, and then lacks what the two
+     * acknowledged after the end of its disk. That is nothing if the node's stream had stopped by then, and this voter has
+     * observed its silence ever since.
+     */
+    private boolean mayHaveRunBesideLostPeriod(int nodeId) {
+        long silenceStartMicros = silenceStartByNodeId.getOrDefault(nodeId, Long.MAX_VALUE);
+        return reports.values().stream()
+                .flatMap(report -> report.replicas().values().stream())
+                .anyMatch(replica -> {
+                    Long gapStart = replica.gapStartByUnansweredId().get(nodeId);
+                    return gapStart != null
+                            && (silenceStartMicros >= gapStart
+                                    || replica.getComplete(nodeId) >= gapStart - MAX_STREAM_LAG_MICROS);
+                });
     }
 
     /** Counts every member that does not report as dead, since it may never return. */

@@ -1,5 +1,6 @@
 package io.causalkv.topology.change;
 
+import java.util.stream.Collectors;
 import io.causalkv.core.context.NodeSet;
 import java.time.Duration;
 import java.util.Collections;
@@ -13,6 +14,7 @@ public final class SilenceTracker {
             Duration.ofSeconds(30).toNanos();
 
     private Map<Integer, Duration> silenceByNodeId = Map.of();
+    private Map<Integer, Long> firstPollNanosByNodeId = Map.of();
     private NodeSet countedIds = NodeSet.EMPTY;
     private long lastPollNanos;
 
@@ -33,6 +35,11 @@ public final class SilenceTracker {
                                 .getOrDefault(nodeId, Duration.ZERO)
                                 .plusNanos(advancingIds.contains(nodeId) ? intervalNanos : 0)));
         silenceByNodeId = Collections.unmodifiableMap(updated);
+        Map<Integer, Long> continued =
+                nowNanos - lastPollNanos > MAX_COUNTED_INTERVAL_NANOS ? Map.of() : firstPollNanosByNodeId;
+        firstPollNanosByNodeId = silentIds.stream()
+                .boxed()
+                .collect(Collectors.toMap(nodeId -> nodeId, nodeId -> continued.getOrDefault(nodeId, nowNanos)));
         countedIds = nextCountedIds;
         lastPollNanos = nowNanos;
     }
@@ -40,6 +47,17 @@ public final class SilenceTracker {
     /** Returns an entry for each node that was silent at the last poll, in the order of their ids. */
     public Map<Integer, Duration> getSilenceByNodeId() {
         return silenceByNodeId;
+    }
+
+    /**
+     * Returns, for each silent node, the cluster time since which it has been silent in uninterrupted polls.
+     *
+     * @param lastPollMicros the cluster time of the last poll
+     */
+    public Map<Integer, Long> computeSilenceStarts(long lastPollMicros) {
+        return firstPollNanosByNodeId.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> lastPollMicros - (lastPollNanos - entry.getValue()) / 1000));
     }
 
     public boolean isSilentFor(int nodeId, Duration duration) {

@@ -24,6 +24,8 @@ public record SilentNode(int nodeId, String name, long silenceSeconds, Reason re
         OUTAGE("no node is replaced during the outage of a site"),
         POSSIBLE_LOSS(
                 "another replica of one of its shards is down or incomplete, so its replacement could lose writes"),
+        UNVERIFIED_RESTART(
+                "a peer has restarted from a disk that only this node can verify; start it, or run 'topology replace-node' if no machine was restored from an image"),
         REGISTRARS("its replacement waits for a majority of the registrars of a site's session"),
         NO_ROOM("its site has no spare or other nodes with enough free disk space for its replicas"),
         RECEIVER_DOWN("a node that would receive its replicas does not answer"),

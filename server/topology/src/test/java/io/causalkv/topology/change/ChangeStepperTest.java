@@ -129,7 +129,7 @@ class ChangeStepperTest {
                             true,
                             false,
                             replica.completeByOrigin(),
-                            NodeSet.EMPTY));
+                            NodeSet.EMPTY, Map.of()));
         }
 
         cluster.runStep(reports);
@@ -245,12 +245,12 @@ class ChangeStepperTest {
         assertThat(runStepWith(
                         3,
                         replica -> new ReplicaProgress(
-                                false, true, 0, false, false, replica.completeByOrigin(), NodeSet.EMPTY)))
+                                false, true, 0, false, false, replica.completeByOrigin(), NodeSet.EMPTY, Map.of())))
                 .isEqualTo(createWait(3, Condition.COPY));
         assertThat(runStepWith(
                         3,
                         _ -> new ReplicaProgress(
-                                true, true, 0, false, false, Map.of(0, 1L, 1, 1L, 2, 1L), NodeSet.EMPTY)))
+                                true, true, 0, false, false, Map.of(0, 1L, 1, 1L, 2, 1L), NodeSet.EMPTY, Map.of())))
                 .isEqualTo(createWait(3, Condition.COPY));
     }
 
@@ -262,7 +262,7 @@ class ChangeStepperTest {
         runStepWith(
                 1,
                 replica -> new ReplicaProgress(
-                        true, false, maxReceived, false, false, replica.completeByOrigin(), NodeSet.EMPTY));
+                        true, false, maxReceived, false, false, replica.completeByOrigin(), NodeSet.EMPTY, Map.of()));
 
         assertThat(findMember(3)).extracting(Member::startPosition).containsExactly(maxReceived);
     }
@@ -275,7 +275,7 @@ class ChangeStepperTest {
         assertThat(runStepWith(
                         3,
                         replica -> new ReplicaProgress(
-                                true, true, 0, false, false, replica.completeByOrigin(), NodeSet.EMPTY)))
+                                true, true, 0, false, false, replica.completeByOrigin(), NodeSet.EMPTY, Map.of())))
                 .isEqualTo(createWait(3, Condition.STREAM_START));
     }
 
@@ -288,7 +288,7 @@ class ChangeStepperTest {
         assertThat(runStepWith(
                         2,
                         replica -> new ReplicaProgress(
-                                true, false, 0, true, false, replica.completeByOrigin(), NodeSet.EMPTY)))
+                                true, false, 0, true, false, replica.completeByOrigin(), NodeSet.EMPTY, Map.of())))
                 .isEqualTo(createWait(2, Condition.CHECKPOINT));
         cluster.runStep();
         assertThat(findMember(0)).isEmpty();
@@ -302,7 +302,7 @@ class ChangeStepperTest {
         runStepWith(
                 0,
                 replica -> new ReplicaProgress(
-                        true, false, lastPosition, false, false, replica.completeByOrigin(), NodeSet.EMPTY));
+                        true, false, lastPosition, false, false, replica.completeByOrigin(), NodeSet.EMPTY, Map.of()));
 
         while (cluster.nowMicros < lastPosition) {
             assertThat(cluster.runStep()).isEqualTo(createWait(1, Condition.HANDOVER));
@@ -320,7 +320,7 @@ class ChangeStepperTest {
         assertThat(runStepWith(
                         1,
                         replica -> new ReplicaProgress(
-                                true, true, 0, false, false, replica.completeByOrigin(), NodeSet.EMPTY)))
+                                true, true, 0, false, false, replica.completeByOrigin(), NodeSet.EMPTY, Map.of())))
                 .isEqualTo(createWait(1, Condition.STREAM_START));
     }
 
@@ -357,7 +357,7 @@ class ChangeStepperTest {
         assertThat(runStepWith(
                         2,
                         replica -> new ReplicaProgress(
-                                true, false, 0, false, true, replica.completeByOrigin(), NodeSet.EMPTY)))
+                                true, false, 0, false, true, replica.completeByOrigin(), NodeSet.EMPTY, Map.of())))
                 .isEqualTo(createWait(2, Condition.HANDOVER));
     }
 
@@ -384,7 +384,7 @@ class ChangeStepperTest {
                 .createTarget();
 
         for (int stepCount = 0; stepCount < 5; stepCount++) {
-            runStepWith(1, _ -> new ReplicaProgress(false, true, 0, false, false, Map.of(), NodeSet.EMPTY));
+            runStepWith(1, _ -> new ReplicaProgress(false, true, 0, false, false, Map.of(), NodeSet.EMPTY, Map.of()));
         }
         assertThat(findMember(3)).extracting(Member::role).containsExactly(Role.JOINING);
         assertThat(findMember(4)).isNotEmpty();
@@ -447,7 +447,7 @@ class ChangeStepperTest {
                 cluster.createPlanner().replaceNode(0, NONE).markDead(0).createTarget();
         cluster.runStep();
 
-        assertThat(runStepWith(1, _ -> new ReplicaProgress(false, true, 0, false, false, Map.of(), NodeSet.EMPTY)))
+        assertThat(runStepWith(1, _ -> new ReplicaProgress(false, true, 0, false, false, Map.of(), NodeSet.EMPTY, Map.of())))
                 .isEqualTo(createWait(0, Condition.FORCE));
     }
 
@@ -469,7 +469,7 @@ class ChangeStepperTest {
         cluster.target = planner.createTarget();
         cluster.runStep();
 
-        var wiped = new ReplicaProgress(false, true, 0, false, false, Map.of(), NodeSet.EMPTY);
+        var wiped = new ReplicaProgress(false, true, 0, false, false, Map.of(), NodeSet.EMPTY, Map.of());
         for (int stepCount = 0; stepCount < 10; stepCount++) {
             runStepWith(2, _ -> wiped);
         }
@@ -547,12 +547,12 @@ class ChangeStepperTest {
     private static ReplicaProgress withComplete(ReplicaProgress replica, int origin, long complete) {
         var completeByOrigin = new HashMap<>(replica.completeByOrigin());
         completeByOrigin.put(origin, complete);
-        return new ReplicaProgress(true, false, replica.maxReceived(), false, false, completeByOrigin, NodeSet.EMPTY);
+        return new ReplicaProgress(true, false, replica.maxReceived(), false, false, completeByOrigin, NodeSet.EMPTY, Map.of());
     }
 
     private static ReplicaProgress withLackedOrigin(ReplicaProgress replica, int origin) {
         return new ReplicaProgress(
-                true, false, replica.maxReceived(), false, false, replica.completeByOrigin(), NodeSet.of(origin));
+                true, false, replica.maxReceived(), false, false, replica.completeByOrigin(), NodeSet.of(origin), Map.of());
     }
 
     private static Step createWait(int nodeId, Condition condition) {

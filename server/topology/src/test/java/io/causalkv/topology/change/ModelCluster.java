@@ -92,7 +92,7 @@ final class ModelCluster {
                                         false,
                                         false,
                                         streams,
-                                        NodeSet.EMPTY));
+                                        NodeSet.EMPTY, Map.of()));
             }
         }
         reports.keySet().removeAll(downNodeIds);

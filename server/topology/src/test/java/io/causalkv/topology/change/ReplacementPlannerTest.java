@@ -30,6 +30,8 @@ import org.junit.jupiter.api.Test;
 
 /** Sites a, b and c have three nodes each. Nodes whose ids are equal modulo 3 share their shards. */
 class ReplacementPlannerTest {
+    private final Map<Integer, Long> gapStarts = new HashMap<>();
+    private final Map<Integer, Long> silenceStarts = new HashMap<>();
     private static final Duration TIMEOUT = Duration.ofMinutes(30);
 
     private ClusterMap map = createMap(3);
@@ -209,6 +211,29 @@ class ReplacementPlannerTest {
         assertThat(tracker.getSilenceByNodeId()).containsEntry(0, Duration.ZERO);
     }
 
+    @Test
+    void waitsUnlessTheSilenceWasObservedBeforeTheDiskOfARestartedPeerEnded() {
+        silence.put(0, Duration.ofHours(1));
+        gapStarts.put(0, 60_000_000L);
+        silenceStarts.put(0, 61_000_000L);
+        assertWaits(Reason.UNVERIFIED_RESTART);
+
+        silenceStarts.put(0, 59_000_000L);
+        assertThat(computeDecision().nextTarget()).isNotNull();
+    }
+
+    @Test
+    void restartsTheObservationAfterAnInterruptionButNotAfterAnOutage() {
+        var tracker = new SilenceTracker();
+        NodeSet node = NodeSet.of(0);
+        tracker.recordPoll(node, NodeSet.EMPTY, 100_000_000_000L);
+        tracker.recordPoll(node, node, 110_000_000_000L);
+        assertThat(tracker.computeSilenceStarts(110_000_000)).containsEntry(0, 100_000_000L);
+
+        tracker.recordPoll(node, NodeSet.EMPTY, 150_000_000_000L);
+        assertThat(tracker.computeSilenceStarts(150_000_000)).containsEntry(0, 150_000_000L);
+    }
+
     private void assertWaits(Reason... expectedReasons) {
         Decision decision = computeDecision();
         assertThat(decision.nextTarget()).isNull();
@@ -221,7 +246,7 @@ class ReplacementPlannerTest {
         for (Node node : map.getNodes()) {
             if (!silence.containsKey(node.id()) && !unreachableIds.contains(node.id())) {
                 boolean isWiped = wipedIds.contains(node.id());
-                var replica = new ReplicaProgress(!isWiped, isWiped, 0, false, false, Map.of(), NodeSet.EMPTY);
+                var replica = new ReplicaProgress(!isWiped, isWiped, 0, false, false, Map.of(), NodeSet.EMPTY, gapStarts);
                 reports.put(
                         node.id(),
                         new NodeProgress(
@@ -231,7 +256,7 @@ class ReplacementPlannerTest {
                 usage.put(node.id(), usageOverrides.getOrDefault(node.id(), new DiskUsage(1000, 5000)));
             }
         }
-        return new ReplacementPlanner(map, target, silence, reports, usage).computeDecision();
+        return new ReplacementPlanner(map, target, silence, silenceStarts, reports, usage).computeDecision();
     }
 
     private void useMap(ClusterMap initialMap) {

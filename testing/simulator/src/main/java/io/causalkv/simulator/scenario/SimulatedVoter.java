@@ -58,7 +58,7 @@ final class SimulatedVoter {
                 1000 * environment.getNowMicros());
         Map<Integer, DiskUsage> usage = reports.keySet().stream().collect(Collectors.toMap(id -> id, _ -> DISK_USAGE));
         ReplacementPlanner.Decision decision =
-                new ReplacementPlanner(map, target, silence.getSilenceByNodeId(), reports, usage).computeDecision();
+                new ReplacementPlanner(map, target, silence.getSilenceByNodeId(), silence.computeSilenceStarts(cluster.getClusterTimeMicros()), reports, usage).computeDecision();
         decision.silentNodes().forEach(silent -> environment.counters().incrementSum("replacement", silent.reason()));
         Target next = decision.nextTarget();
         if (next != null) {
