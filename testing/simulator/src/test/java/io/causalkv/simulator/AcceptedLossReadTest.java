@@ -1,5 +1,9 @@
 package io.causalkv.simulator;
 
+import io.causalkv.protocol.host.ProtocolConfig;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedClass;
+import io.causalkv.core.map.ClusterMap;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,17 +28,25 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Reads after an operator has accepted the loss of the writer's newest version of {@code KEY}. */
+@ParameterizedClass
+@ValueSource(ints = {4, 5})
 class AcceptedLossReadTest {
     private static final Key KEY = ScriptedCluster.getKeys(0).getFirst();
     private static final Key OTHER_SHARD_KEY = ScriptedCluster.getKeys(1).getFirst();
 
-    private final ScriptedCluster cluster = ScriptedCluster.startCluster();
-    private final SimulatedClient client = new SimulatedClient(
-            cluster.getCluster(),
-            ScriptedCluster.MAP.getSites().get(5),
-            EngineConfig.DEFAULT.withCacheMode(CacheMode.ALL_KEYS));
-    private final ScriptedCluster.Session writer = cluster.openSession(3);
+    private final ScriptedCluster cluster;
+    private final SimulatedClient client;
+    private final ScriptedCluster.Session writer;
     private Version olderVersion;
+
+    AcceptedLossReadTest(int featureLevel) {
+        ClusterMap map = ScriptedCluster.MAP;
+        cluster = ScriptedCluster.startCluster(
+                map.withProperties(map.getProperties().withFeatureLevel(featureLevel)), ProtocolConfig.DEFAULT);
+        client = new SimulatedClient(
+                cluster.getCluster(), map.getSites().get(5), EngineConfig.DEFAULT.withCacheMode(CacheMode.ALL_KEYS));
+        writer = cluster.openSession(3);
+    }
 
     @BeforeEach
     void acceptLossOfLatestWrite() {

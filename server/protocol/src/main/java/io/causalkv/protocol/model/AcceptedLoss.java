@@ -9,6 +9,11 @@ import java.util.stream.Stream;
 
 /** An operator has given up the writes to {@code ranges}, up to the cluster time {@code timeMicros}, that no source had. */
 public record AcceptedLoss(long timeMicros, LocatorRanges ranges) {
+    /** Returns what an acceptance at {@code timeMicros}, or none if that is 0, may have given up if its ranges are unknown. */
+    public static List<AcceptedLoss> listForWholeShard(long timeMicros) {
+        return timeMicros == 0 ? List.of() : List.of(new AcceptedLoss(timeMicros, LocatorRanges.FULL));
+    }
+
     /** Returns the losses of both lists in ascending order, each without the ranges that a later one has. */
     static List<AcceptedLoss> uniteLists(List<AcceptedLoss> first, List<AcceptedLoss> second) {
         if (second.isEmpty() || second.equals(first)) {
