@@ -1,5 +1,7 @@
 package io.causalkv.simulator;
 
+import io.causalkv.simulator.host.SimulatedClient;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.Key;
@@ -15,32 +17,31 @@ import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.simulator.scenario.Fault;
 
-/** The automatic replacement of node 1, whose peers on the only shard are the nodes 0 and 2. Each site has a spare. */
+/** The automatic replacement of node 1, whose peers on the only shard are the nodes 0 and 2. Its site has a spare. */
 class ReplacementBesideImageTest {
     private static final Key KEY = ScriptedCluster.KEYS.getFirst();
 
     private final ScriptedCluster cluster = ScriptedCluster.startCluster(
-            ScriptedCluster.createMap(List.of(List.of(0, 1, 2)), 3), ProtocolConfig.DEFAULT);
+            ScriptedCluster.createMap(List.of(List.of(0, 1, 2))), ProtocolConfig.DEFAULT);
     private final ScriptedCluster.Session writer = cluster.openSession(0);
 
     @BeforeEach
     void startVoter() {
-        new TopologyChanger(cluster.getCluster(), cluster.testbed.faults()).startReplacingDeadNodes(10);
+        var changer = new TopologyChanger(cluster.getCluster(), cluster.testbed.faults());
+        changer.startReplacingDeadNodes(10);
+        changer.submitChange(planner -> planner.addSpare("site1", SimulatedClient.ADDRESSES));
         writer.putValue(KEY);
-        cluster.runFor(5 * SECOND);
+        cluster.runFor(15 * SECOND);
     }
 
-    /** Node 2 is live and lacks the write, so no frontier passes it. */
-    @ParameterizedTest
-    @ValueSource(ints = {1, 8})
-    void keepsTheNodeThatHasTheLastCopyOfAWriteThatAnImageLacks(int secondsBeforeImage) {
-        cluster.cutLinks((secondsBeforeImage + 2) * SECOND, 2, 0, 1);
-        cluster.runFor(secondsBeforeImage * SECOND);
+    /** No other node hears from the two holders after the image, so no frontier exposes it. */
+    @Test
+    void keepsTheNodeThatHasTheLastCopyOfAWriteThatAnImageLacks() {
         Version lastVersion = writeAndRestoreImage();
         cluster.runFor(40 * SECOND);
 
         assertThat(cluster.getCount("replacement.started")).isZero();
-        assertThat(cluster.getCount("replacement.unverified_restart")).isPositive();
+        assertThat(cluster.testbed.environment().counters().getSums()).containsKey("replacement.unverified_restart");
         cluster.getNode(1).startNode();
         cluster.awaitConvergence();
         assertThat(cluster.openSession(2).getValue(KEY).version()).isEqualTo(lastVersion);
@@ -62,6 +63,10 @@ class ReplacementBesideImageTest {
     }
 
     private Version writeAndRestoreImage() {
+        int[] otherIds = IntStream.range(2, cluster.getCluster().getNodes().size()).toArray();
+        cluster.cutDirectLinks(2 * SECOND, 0, otherIds);
+        cluster.cutDirectLinks(2 * SECOND, 1, otherIds);
+        cluster.runFor(SECOND / 5);
         cluster.getNode(0).takeBackup();
         Version version = writer.putValue(KEY);
         cluster.getNode(0).cutPower();

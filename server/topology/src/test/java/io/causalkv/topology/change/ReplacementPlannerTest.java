@@ -222,6 +222,16 @@ class ReplacementPlannerTest {
         assertThat(computeDecision().nextTarget()).isNotNull();
     }
 
+    /** The reports have the silent node's stream up to position 0. */
+    @Test
+    void waitsIfTheStreamOfTheSilentNodeEndsWithTheDiskOfARestartedPeer() {
+        silence.put(0, Duration.ofHours(1));
+        gapStarts.put(0, 1_000_000L);
+        silenceStarts.put(0, 0L);
+
+        assertWaits(Reason.UNVERIFIED_RESTART);
+    }
+
     @Test
     void restartsTheObservationAfterAnInterruptionButNotAfterAnOutage() {
         var tracker = new SilenceTracker();
