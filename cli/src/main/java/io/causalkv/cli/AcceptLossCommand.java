@@ -54,6 +54,7 @@ final class AcceptLossCommand implements Callable<Integer> {
                     shardIds,
                     new LostShards.Options(
                             sources.toList(),
+                            merge.allowsOutdatedSources(),
                             0,
                             keyCount -> progress.reportProgress("Merging", keyCount, Progress.UNKNOWN_TOTAL)));
         }

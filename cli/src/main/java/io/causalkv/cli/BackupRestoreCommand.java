@@ -64,7 +64,11 @@ final class BackupRestoreCommand implements Callable<Integer> {
                 LostShards.Result result;
                 try (MergeOptions.Sources sources = merge.connectToSources(connection)) {
                     result = new LostShardRestorer(target)
-                            .restoreShards(new BackupDirectory(backup), acceptsLoss, sources.toList());
+                            .restoreShards(
+                                    new BackupDirectory(backup),
+                                    acceptsLoss,
+                                    sources.toList(),
+                                    merge.allowsOutdatedSources());
                 }
                 progress.close();
                 output.printResult(

@@ -19,6 +19,12 @@ final class MergeOptions {
             description = "Also merge the rows of this removed node, or of one started with --salvage. Repeatable.")
     private List<String> addresses = new ArrayList<>();
 
+    @Option(
+            names = "--allow-outdated-sources",
+            description =
+                    "Restore the keys that only an outdated --source has, although some may have been deleted since.")
+    private boolean allowsOutdatedSources;
+
     /** The open connections to the sources. */
     record Sources(List<NodeSource> nodes) implements AutoCloseable {
         List<MergeSource> toList() {
@@ -29,6 +35,10 @@ final class MergeOptions {
         public void close() {
             nodes.forEach(node -> node.connection().close());
         }
+    }
+
+    boolean allowsOutdatedSources() {
+        return allowsOutdatedSources;
     }
 
     boolean hasSources() {

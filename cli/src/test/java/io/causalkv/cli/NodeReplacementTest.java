@@ -48,7 +48,10 @@ class NodeReplacementTest {
 
             cluster.injectFaults(List.of(Fault.of(FaultAction.KILL, "node:b/1")));
             await().atMost(TIMEOUT)
-                    .until(() -> fetchTopologyStatus(cluster).at("/silent_nodes/0/silence_seconds").asLong(0) >= 4);
+                    .until(() -> fetchTopologyStatus(cluster)
+                                    .at("/silent_nodes/0/silence_seconds")
+                                    .asLong(0)
+                            >= 4);
             cluster.injectFaults(List.of(outage));
             runSuccessfully(cluster, "topology", "set-auto-replace", "5s", "--no-wait");
             await().atMost(TIMEOUT)

@@ -20,6 +20,7 @@ import io.causalkv.core.map.Shard;
 import io.causalkv.topology.TopologyReader;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,8 +81,15 @@ class RemovedNodeRangeTest {
             cluster.startNode(returning.id());
 
             ForcedRemovalTest.waitUntilRunning(returning);
-            String output = runSuccessfully(cluster, "accept-loss", "--all", ForcedRemovalTest.formatSource(returning))
-                    .output();
+            var arguments = new ArrayList<>(List.of("accept-loss", "--all", ForcedRemovalTest.formatSource(returning)));
+            if (isOutdated) {
+                var refusal = runOn(cluster, arguments.toArray(String[]::new));
+                assertThat(refusal.errors()).as(refusal.output()).contains("is outdated", "--allow-outdated-sources");
+                assertThat(refusal.exitStatus()).isEqualTo(1);
+                arguments.add("--allow-outdated-sources");
+            }
+            String output =
+                    runSuccessfully(cluster, arguments.toArray(String[]::new)).output();
 
             assertThat(output).contains("may have lost writes");
             assertThat(client.openSession().getValue(key).value()).isEqualTo(value);

@@ -87,17 +87,17 @@ class LostShardRestoreTest {
                     new LostShardRestorer(BackupFixtures.createTarget(cluster, client, directory, Progress.IGNORED));
 
             assertThatIllegalArgumentException()
-                    .isThrownBy(() -> restorer.restoreShards(backup, false, List.of()))
+                    .isThrownBy(() -> restorer.restoreShards(backup, false, List.of(), false))
                     .withMessageContainingAll("exists again", "--accept-loss");
             assertThat(lostShards.listShardIds()).hasSameSizeAs(map.getShards());
-            assertThat(restorer.restoreShards(backup, true, List.of()).acceptedShards())
+            assertThat(restorer.restoreShards(backup, true, List.of(), false).acceptedShards())
                     .hasSameSizeAs(map.getShards());
 
             assertThat(client.openSession().getValues(keys))
                     .extracting(ReadResult::getText)
                     .containsExactly("backed up", "newer", null);
             assertThatIllegalArgumentException()
-                    .isThrownBy(() -> restorer.restoreShards(backup, true, List.of()))
+                    .isThrownBy(() -> restorer.restoreShards(backup, true, List.of(), false))
                     .withMessageContaining("no node reports");
         }
     }
@@ -150,7 +150,7 @@ class LostShardRestoreTest {
             var restorer =
                     new LostShardRestorer(BackupFixtures.createTarget(cluster, client, directory, Progress.IGNORED));
 
-            restorer.restoreShards(backup, true, List.of());
+            restorer.restoreShards(backup, true, List.of(), false);
 
             assertThat(client.openSession().getValue(keptKey).value()).isEqualTo(value);
             assertThat(client.openSession().getValue(laterKey).value()).isEqualTo(shortValue);
@@ -205,7 +205,7 @@ class LostShardRestoreTest {
                     .contains(
                             cluster.getMap().findShard(damagedKey.getLocator()).id()));
             new LostShardRestorer(BackupFixtures.createTarget(cluster, client, directory, Progress.IGNORED))
-                    .restoreShards(backup, true, List.of());
+                    .restoreShards(backup, true, List.of(), false);
 
             assertThat(client.openSession().getValue(damagedKey).value()).isEqualTo(value);
             assertThat(client.openSession().getValue(editedKey).getText()).isEqualTo("newer");
@@ -248,7 +248,7 @@ class LostShardRestoreTest {
             };
 
             new LostShardRestorer(BackupFixtures.createTarget(cluster, client, directory, progress))
-                    .restoreShards(backup, true, List.of());
+                    .restoreShards(backup, true, List.of(), false);
 
             for (Node node : cluster.getMap().getNodes()) {
                 try (AdminClient admin = AdminClient.connect(connectToNode(node))) {
@@ -292,7 +292,7 @@ class LostShardRestoreTest {
             waitUntil(() -> !lostShards.listShardIds().isEmpty());
 
             new LostShardRestorer(BackupFixtures.createTarget(cluster, client, directory, Progress.IGNORED))
-                    .restoreShards(backup, true, List.of());
+                    .restoreShards(backup, true, List.of(), false);
 
             assertThat(client.openSession().getValue(damagedKey).value()).isEqualTo(value);
         }
@@ -327,7 +327,7 @@ class LostShardRestoreTest {
             waitUntilAllShardsAreLost(cluster);
 
             new LostShardRestorer(BackupFixtures.createTarget(cluster, client, directory, Progress.IGNORED))
-                    .restoreShards(backup, true, List.of());
+                    .restoreShards(backup, true, List.of(), false);
 
             assertThat(client.openSession().getValue(key).getText()).isEqualTo("backed up");
             assertThatThrownBy(() -> session.putText(key, "new")).hasMessageContaining("UNKNOWN_KEYSPACE");
@@ -348,7 +348,7 @@ class LostShardRestoreTest {
             waitUntilAllShardsAreLost(cluster);
 
             new LostShardRestorer(BackupFixtures.createTarget(cluster, client, directory, Progress.IGNORED))
-                    .restoreShards(backup, true, List.of());
+                    .restoreShards(backup, true, List.of(), false);
 
             assertThat(client.openSession().getValue(key).getText()).isEqualTo("imported");
         }
@@ -376,7 +376,7 @@ class LostShardRestoreTest {
 
             assertThatThrownBy(() -> new LostShardRestorer(
                                     BackupFixtures.createTarget(cluster, client, directory, interrupter))
-                            .restoreShards(backup, true, List.of()))
+                            .restoreShards(backup, true, List.of(), false))
                     .isInstanceOf(CancellationException.class);
             for (int nodeId : List.of(0, 1)) {
                 cluster.stopNode(nodeId);
@@ -415,7 +415,7 @@ class LostShardRestoreTest {
             startAndAwaitLoss(cluster);
 
             new LostShardRestorer(BackupFixtures.createTarget(cluster, client, directory, Progress.IGNORED))
-                    .restoreShards(backup, true, List.of());
+                    .restoreShards(backup, true, List.of(), false);
 
             assertThat(client.openSession().getValue(EDITED_KEY).value()).isEqualTo(value);
             assertThat(client.openSession().getValue(DELETED_KEY).isFound()).isFalse();

@@ -13,7 +13,14 @@ class ControlCodecTest {
     @Test
     void keepsTheLackedOriginsAndGapStartsOfAReport() {
         var replica = new ReplicaProgress(
-                true, false, 9, false, false, Map.of(0, 7L, 1, 8L), NodeSet.of(0, Limits.MAX_NODE_ID), Map.of(0, 5L, Limits.MAX_NODE_ID, 6L));
+                true,
+                false,
+                9,
+                false,
+                false,
+                Map.of(0, 7L, 1, 8L),
+                NodeSet.of(0, Limits.MAX_NODE_ID),
+                Map.of(0, 5L, Limits.MAX_NODE_ID, 6L));
         var report = new NodeReport(
                 1, NodeReport.RaftRole.FOLLOWER, 10, 3, NodeSet.of(1), new NodeProgress(2, Map.of(4, replica)));
 

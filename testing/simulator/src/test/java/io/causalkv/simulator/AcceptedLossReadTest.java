@@ -1,9 +1,5 @@
 package io.causalkv.simulator;
 
-import io.causalkv.protocol.host.ProtocolConfig;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedClass;
-import io.causalkv.core.map.ClusterMap;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +14,8 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Version;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.simulator.host.SimulatedClient;
 import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
@@ -26,6 +24,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads after an operator has accepted the loss of the writer's newest version of {@code KEY}. */
 @ParameterizedClass

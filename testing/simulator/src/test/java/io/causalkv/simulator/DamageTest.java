@@ -3,17 +3,24 @@ package io.causalkv.simulator;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.LocatorRanges;
+import io.causalkv.core.map.Member;
+import io.causalkv.core.map.Shard;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.simulator.host.MessageFilter;
+import io.causalkv.simulator.host.SimulatedClient;
+import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
+import io.causalkv.simulator.scenario.SimulatedOperator;
+import io.causalkv.simulator.scenario.TopologyChanger;
 import io.causalkv.simulator.scenario.Workload;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -269,6 +276,72 @@ final class DamageTest {
 
         assertEveryReplicaServes(KEYS);
         assertThat(cluster.getCount("event.divergence_repaired")).isZero();
+    }
+
+    /** An operator who has seen the loss in the status must be able to accept it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsReportingALostRangeAfterAMapChangeOrFurtherDamage(boolean changesMap) {
+        IntStream.of(0, 1, 2).forEach(nodeId -> damageKeys(nodeId, 5, 15));
+        discoverDamage(0, 1, 2);
+        cluster.runUntil(this::isShardReportedLost, 10 * SECOND);
+
+        if (changesMap) {
+            cluster.changeMember(new Member(5, Member.Role.JOINING, 1, 0), 0);
+        } else {
+            IntStream.of(0, 1, 2).forEach(nodeId -> damageKeys(nodeId, 20 + nodeId, 21 + nodeId));
+            discoverDamage(0, 1, 2);
+        }
+
+        for (int elapsedMillis = 0; elapsedMillis < 5000; elapsedMillis += 10) {
+            cluster.runFor(10 * MILLISECOND);
+            assertThat(isShardReportedLost())
+                    .as("elapsedMillis=%d", elapsedMillis)
+                    .isTrue();
+        }
+    }
+
+    /** No copy shows whether the key was deleted, so only the operator can decide. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoresKeysFromAnOutdatedRemovedNodeOnlyIfTheOperatorAllowsIt(boolean isDeleted) {
+        cluster.getNode(2).killNode();
+        cluster.getNode(2).declareDead();
+        var changer = new TopologyChanger(cluster.getCluster(), cluster.testbed.faults());
+        changer.submitChange(
+                planner -> planner.replaceNode(2, SimulatedClient.ADDRESSES).markDead(2));
+        cluster.runUntil(() -> changer.findPendingStep().isEmpty(), 120 * SECOND);
+        Key key = KEYS.get(5);
+        deleteAndPurge(isDeleted ? List.of(key) : List.of());
+        Shard shard = cluster.getCluster().getMap().findShard(key.getLocator());
+        int[] memberIds = shard.members().stream().mapToInt(Member::nodeId).toArray();
+        IntStream.of(memberIds).mapToObj(cluster::getNode).forEach(SimulatedNode::compactTables);
+        IntStream.of(memberIds).forEach(nodeId -> damageKeys(nodeId, 5, 6));
+        discoverDamage(memberIds);
+        cluster.getNode(2).startNode();
+        cluster.runFor(5 * SECOND);
+
+        assertThatThrownBy(() -> cluster.acceptLoss(shard.id(), 2)).hasMessageContaining("n2 is outdated");
+
+        if (isDeleted) {
+            cluster.acceptLoss(shard.id());
+        } else {
+            var result = new SimulatedOperator(cluster.getCluster())
+                    .allowOutdatedSources()
+                    .startMerge(shard.id(), List.of(cluster.getNode(2)), (_, _) -> true);
+            cluster.runUntil(result::isDone, 90 * SECOND);
+            assertThat(result.join().mayHaveLostWrites()).isTrue();
+        }
+        cluster.runFor(5 * SECOND);
+        IntStream.of(memberIds).forEach(nodeId -> assertServes(nodeId, key));
+    }
+
+    private boolean isShardReportedLost() {
+        return IntStream.of(0, 1)
+                .mapToObj(nodeId ->
+                        cluster.getNode(nodeId).getProtocol().getInspector().listShardConditions())
+                .flatMap(List::stream)
+                .anyMatch(condition -> condition.shardId() == 0 && condition.lost());
     }
 
     private void deleteAndPurge(List<Key> keys) {

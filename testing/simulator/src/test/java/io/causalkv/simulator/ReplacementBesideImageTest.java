@@ -1,28 +1,25 @@
 package io.causalkv.simulator;
 
-import io.causalkv.simulator.host.SimulatedClient;
-import java.util.stream.IntStream;
+import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
-import io.causalkv.simulator.scenario.ScenarioKind;
+import io.causalkv.protocol.host.ProtocolConfig;
+import io.causalkv.simulator.host.SimulatedClient;
+import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.TopologyChanger;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import static io.causalkv.simulator.runtime.EventQueue.SECOND;
-import io.causalkv.protocol.host.ProtocolConfig;
-import io.causalkv.simulator.scenario.Fault;
 
 /** The automatic replacement of node 1, whose peers on the only shard are the nodes 0 and 2. Its site has a spare. */
 class ReplacementBesideImageTest {
     private static final Key KEY = ScriptedCluster.KEYS.getFirst();
 
-    private final ScriptedCluster cluster = ScriptedCluster.startCluster(
-            ScriptedCluster.createMap(List.of(List.of(0, 1, 2))), ProtocolConfig.DEFAULT);
+    private final ScriptedCluster cluster =
+            ScriptedCluster.startCluster(ScriptedCluster.createMap(List.of(List.of(0, 1, 2))), ProtocolConfig.DEFAULT);
     private final ScriptedCluster.Session writer = cluster.openSession(0);
 
     @BeforeEach
@@ -63,7 +60,8 @@ class ReplacementBesideImageTest {
     }
 
     private Version writeAndRestoreImage() {
-        int[] otherIds = IntStream.range(2, cluster.getCluster().getNodes().size()).toArray();
+        int[] otherIds =
+                IntStream.range(2, cluster.getCluster().getNodes().size()).toArray();
         cluster.cutDirectLinks(2 * SECOND, 0, otherIds);
         cluster.cutDirectLinks(2 * SECOND, 1, otherIds);
         cluster.runFor(SECOND / 5);

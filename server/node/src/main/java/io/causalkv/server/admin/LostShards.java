@@ -27,11 +27,13 @@ public record LostShards(ClusterMap map, Function<Node, NodeConnection> connecto
      * The options of a merge.
      *
      * @param sources those that it reads besides the members
+     * @param allowsOutdatedSources whether a node among them may restore keys whose deletes the members may have purged
      * @param maxKeysPerSecond a limit on the rate at which it fills the members, or 0
      * @param onProgress receives the number of keys that it has filled
      */
-    public record Options(List<MergeSource> sources, long maxKeysPerSecond, LongConsumer onProgress) {
-        public static final Options DEFAULT = new Options(List.of(), 0, _ -> {});
+    public record Options(
+            List<MergeSource> sources, boolean allowsOutdatedSources, long maxKeysPerSecond, LongConsumer onProgress) {
+        public static final Options DEFAULT = new Options(List.of(), false, 0, _ -> {});
     }
 
     /**

@@ -100,6 +100,7 @@ final class MergeRunner implements AutoCloseable {
                 shardId,
                 ThreadLocalRandom.current().nextLong(),
                 listSources(shardId).stream().map(MergeSource::getName).toList(),
+                options.allowsOutdatedSources(),
                 maxBatchRowCount);
     }
 

@@ -102,9 +102,21 @@ final class FillPass {
             // A source from before a split also has the keys of other shards.
             if (difference != null
                     && locators.contains(difference.winner().getKey().getLocator())) {
+                if (!group.allowsOutdatedSources()) {
+                    merge.findOutdatedSource(difference.winner().row(), rows).ifPresent(this::refuseSource);
+                }
                 addDifference(difference);
             }
         }
+    }
+
+    private void refuseSource(int sourceIndex) {
+        throw new MergeException(
+                group.sourceNames().get(sourceIndex)
+                        + " is outdated: it has keys that shard "
+                        + group.shardIds().getFirst()
+                        + " may have deleted since, and no intact copy can tell. The loss of that shard was not accepted. Omit the"
+                        + " source to leave those keys absent, or add --allow-outdated-sources to restore them, deleted or not");
     }
 
     private void addDifference(KeyMerge.Difference difference) {

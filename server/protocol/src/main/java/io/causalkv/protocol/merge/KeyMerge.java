@@ -8,6 +8,7 @@ import io.causalkv.protocol.model.Row;
 import io.causalkv.protocol.model.SourceRow;
 import io.causalkv.protocol.model.Watermarks;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -24,6 +25,7 @@ public final class KeyMerge {
     private final List<SourceState> sources;
     private final int memberCount;
     private final long lastAcceptanceMicros;
+    private final long memberPurgeHorizon;
     /** Above every purged delete, and above the members' horizons, so that none purges such a tombstone before all have it. */
     private final long tombstonePosition;
 
@@ -35,13 +37,16 @@ public final class KeyMerge {
         this.sources = sources;
         this.memberCount = memberCount;
         lastAcceptanceMicros = getStatus(0).loss().acceptedThrough();
+        memberPurgeHorizon = IntStream.range(0, memberCount)
+                .mapToLong(index -> getStatus(index).purgeHorizon())
+                .max()
+                .orElseThrow();
         tombstonePosition = 1
                 + LongStream.concat(
                                 sources.stream()
                                         .flatMap(source -> source.proofs().stream())
                                         .mapToLong(DeleteProof::purgeHorizon),
-                                IntStream.range(0, memberCount)
-                                        .mapToLong(index -> getStatus(index).purgeHorizon()))
+                                LongStream.of(memberPurgeHorizon))
                         .max()
                         .orElseThrow();
     }
@@ -66,6 +71,31 @@ public final class KeyMerge {
                 .boxed()
                 .toList();
         return memberIndexes.isEmpty() ? null : new Difference(winner, memberIndexes);
+    }
+
+    /**
+     * Returns the index of a source with {@code winner} if the members may have deleted and purged that value: only former
+     * volumes have it, and no source has its partition intact up to the members' purge horizon.
+     */
+    OptionalInt findOutdatedSource(Row winner, List<List<SourceRow>> rowsBySource) {
+        if (winner.isTombstone()
+                || winner.version().timestamp() > memberPurgeHorizon
+                || sources.stream()
+                        .flatMap(source -> source.proofs().stream())
+                        .anyMatch(proof -> proof.settledThrough() >= memberPurgeHorizon
+                                && proof.ranges().contains(winner.key().getLocator()))) {
+            return OptionalInt.empty();
+        }
+        int[] holderIndexes = IntStream.range(0, sources.size())
+                .filter(index -> rowsBySource.get(index).stream()
+                        .anyMatch(own -> own.row().version().equals(winner.version())))
+                .toArray();
+        // The operator of a restore has accepted the age of the backup.
+        return IntStream.of(holderIndexes)
+                        .anyMatch(index ->
+                                index < memberCount || sources.get(index).nodeId() == SourceState.NO_NODE)
+                ? OptionalInt.empty()
+                : OptionalInt.of(holderIndexes[0]);
     }
 
     /** Returns the version of the tombstone that stands for the purged delete of {@code deleted}. */

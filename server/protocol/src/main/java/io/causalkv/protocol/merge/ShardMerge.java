@@ -65,8 +65,15 @@ public final class ShardMerge {
      *
      * @param runId differs from that of any other merge
      * @param sourceNames those of {@link #listMemberIds}, and then those of removed nodes, salvaged volumes and backups
+     * @param allowsOutdatedSources whether a node among those may restore keys whose deletes the members may have purged
      */
-    public ShardMerge(ClusterMap map, int shardId, long runId, List<String> sourceNames, int maxBatchRowCount) {
+    public ShardMerge(
+            ClusterMap map,
+            int shardId,
+            long runId,
+            List<String> sourceNames,
+            boolean allowsOutdatedSources,
+            int maxBatchRowCount) {
         this.map = map;
         this.shardId = shardId;
         this.maxBatchRowCount = maxBatchRowCount;
@@ -80,7 +87,7 @@ public final class ShardMerge {
                         id -> id != Shard.NO_PARENT,
                         id -> map.getShards().get(id).parentId())
                 .toList();
-        group = new SourceGroup(shardIds, runId, sourceNames, memberCount);
+        group = new SourceGroup(shardIds, runId, sourceNames, memberCount, allowsOutdatedSources);
     }
 
     /** Returns the nodes that must take part. */

@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
  * Addresses the requests of one run to the sources of a shard.
  *
  * @param sourceNames those of the members, and then those of the other sources
+ * @param allowsOutdatedSources whether the operator accepts the values of {@link KeyMerge#findOutdatedSource}
  */
-record SourceGroup(List<Integer> shardIds, long runId, List<String> sourceNames, int memberCount) {
+record SourceGroup(
+        List<Integer> shardIds, long runId, List<String> sourceNames, int memberCount, boolean allowsOutdatedSources) {
     /** Omits the sources for which {@code operationByIndex} gives null. */
     Round<SortedMap<Integer, MergeReply>> sendRequests(IntFunction<MergeRequest.@Nullable Operation> operationByIndex) {
         var requests = new TreeMap<Integer, MergeRequest>();

@@ -1,11 +1,11 @@
 package io.causalkv.topology.change;
 
-import java.util.stream.Collectors;
 import io.causalkv.core.context.NodeSet;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Measures for how long nodes have been silent in consecutive polls. Not thread-safe. */
 public final class SilenceTracker {

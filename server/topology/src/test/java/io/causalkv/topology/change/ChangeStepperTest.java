@@ -129,7 +129,8 @@ class ChangeStepperTest {
                             true,
                             false,
                             replica.completeByOrigin(),
-                            NodeSet.EMPTY, Map.of()));
+                            NodeSet.EMPTY,
+                            Map.of()));
         }
 
         cluster.runStep(reports);
@@ -447,7 +448,8 @@ class ChangeStepperTest {
                 cluster.createPlanner().replaceNode(0, NONE).markDead(0).createTarget();
         cluster.runStep();
 
-        assertThat(runStepWith(1, _ -> new ReplicaProgress(false, true, 0, false, false, Map.of(), NodeSet.EMPTY, Map.of())))
+        assertThat(runStepWith(
+                        1, _ -> new ReplicaProgress(false, true, 0, false, false, Map.of(), NodeSet.EMPTY, Map.of())))
                 .isEqualTo(createWait(0, Condition.FORCE));
     }
 
@@ -547,12 +549,20 @@ class ChangeStepperTest {
     private static ReplicaProgress withComplete(ReplicaProgress replica, int origin, long complete) {
         var completeByOrigin = new HashMap<>(replica.completeByOrigin());
         completeByOrigin.put(origin, complete);
-        return new ReplicaProgress(true, false, replica.maxReceived(), false, false, completeByOrigin, NodeSet.EMPTY, Map.of());
+        return new ReplicaProgress(
+                true, false, replica.maxReceived(), false, false, completeByOrigin, NodeSet.EMPTY, Map.of());
     }
 
     private static ReplicaProgress withLackedOrigin(ReplicaProgress replica, int origin) {
         return new ReplicaProgress(
-                true, false, replica.maxReceived(), false, false, replica.completeByOrigin(), NodeSet.of(origin), Map.of());
+                true,
+                false,
+                replica.maxReceived(),
+                false,
+                false,
+                replica.completeByOrigin(),
+                NodeSet.of(origin),
+                Map.of());
     }
 
     private static Step createWait(int nodeId, Condition condition) {

@@ -92,7 +92,8 @@ final class ModelCluster {
                                         false,
                                         false,
                                         streams,
-                                        NodeSet.EMPTY, Map.of()));
+                                        NodeSet.EMPTY,
+                                        Map.of()));
             }
         }
         reports.keySet().removeAll(downNodeIds);

@@ -256,7 +256,8 @@ class ReplacementPlannerTest {
         for (Node node : map.getNodes()) {
             if (!silence.containsKey(node.id()) && !unreachableIds.contains(node.id())) {
                 boolean isWiped = wipedIds.contains(node.id());
-                var replica = new ReplicaProgress(!isWiped, isWiped, 0, false, false, Map.of(), NodeSet.EMPTY, gapStarts);
+                var replica =
+                        new ReplicaProgress(!isWiped, isWiped, 0, false, false, Map.of(), NodeSet.EMPTY, gapStarts);
                 reports.put(
                         node.id(),
                         new NodeProgress(

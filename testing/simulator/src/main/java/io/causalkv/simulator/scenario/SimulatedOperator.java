@@ -35,6 +35,7 @@ public final class SimulatedOperator {
     private final SeededRandom random;
     private final BitSet busyShardIds = new BitSet();
     private boolean hasRestartedNode;
+    private boolean allowsOutdatedSources;
 
     private record Command(
             ShardMerge merge,
@@ -48,8 +49,14 @@ public final class SimulatedOperator {
         random = environment.random().splitSource();
     }
 
-    /** From now on, merges each shard that a node reports as lost, if {@code shardFilter} accepts it. */
+    public SimulatedOperator allowOutdatedSources() {
+        allowsOutdatedSources = true;
+        return this;
+    }
+
+    /** From now on, merges each shard that a node reports as lost, if {@code shardFilter} accepts it. Sources may be outdated. */
     public void startAcceptingLosses(List<SimulatedNode> otherSources, IntPredicate shardFilter) {
+        allowOutdatedSources();
         environment
                 .events()
                 .scheduleRepeating(
@@ -84,6 +91,7 @@ public final class SimulatedOperator {
                 shardId,
                 random.nextLong(),
                 nodes.stream().map(SimulatedNode::toString).toList(),
+                allowsOutdatedSources,
                 random.drawOne(3, Integer.MAX_VALUE));
         var command = new Command(merge, nodes, isDelivered, new CompletableFuture<>());
         runStep(command);

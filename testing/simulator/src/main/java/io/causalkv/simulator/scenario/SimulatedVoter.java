@@ -57,8 +57,14 @@ final class SimulatedVoter {
                 ReplacementPlanner.findOutageNodeIds(map, target, silentIds),
                 1000 * environment.getNowMicros());
         Map<Integer, DiskUsage> usage = reports.keySet().stream().collect(Collectors.toMap(id -> id, _ -> DISK_USAGE));
-        ReplacementPlanner.Decision decision =
-                new ReplacementPlanner(map, target, silence.getSilenceByNodeId(), silence.computeSilenceStarts(cluster.getClusterTimeMicros()), reports, usage).computeDecision();
+        ReplacementPlanner.Decision decision = new ReplacementPlanner(
+                        map,
+                        target,
+                        silence.getSilenceByNodeId(),
+                        silence.computeSilenceStarts(cluster.getClusterTimeMicros()),
+                        reports,
+                        usage)
+                .computeDecision();
         decision.silentNodes().forEach(silent -> environment.counters().incrementSum("replacement", silent.reason()));
         Target next = decision.nextTarget();
         if (next != null) {
