@@ -10,6 +10,7 @@ import io.causalkv.protocol.host.HostClock;
 import io.causalkv.protocol.host.HostRecordStore;
 import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.protocol.transaction.TransactionCounter;
 import io.causalkv.server.admin.AdminRegistry;
 import io.causalkv.server.admission.AdmissionControl;
 import io.causalkv.server.config.EmulationConfig;
@@ -182,6 +183,9 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
         target.put("peer_unsent_bytes", peers.getUnsentBytes());
         target.put("imports_unfinished", protocol.getPurgeHolds().countActiveHolds());
         target.put("imported_writes_total", protocol.getPurgeHolds().getImportedWriteCount());
+        for (TransactionCounter counter : TransactionCounter.values()) {
+            target.put("transactions_total{type=\"" + counter + "\"}", protocol.getTransactionCount(counter));
+        }
         for (NodeEvent.Type type : NodeEvent.Type.values()) {
             target.put("events_total{type=\"" + type + "\"}", eventCounts.getOrDefault(type, 0L));
         }

@@ -1,12 +1,13 @@
 package io.causalkv.protocol;
 
-import io.causalkv.core.ErrorCode;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.consensus.ConsensusService;
 import io.causalkv.protocol.frontier.FrontierTracker;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.MapExchange;
+import io.causalkv.protocol.node.PeerMonitor;
 import io.causalkv.protocol.outage.ContextCompactor;
 import io.causalkv.protocol.read.GetService;
 import io.causalkv.protocol.read.ReadAdmission;
@@ -20,6 +21,8 @@ import io.causalkv.protocol.request.ContextValidator;
 import io.causalkv.protocol.request.ParkedRequests;
 import io.causalkv.protocol.retention.PurgeHolds;
 import io.causalkv.protocol.state.Replica;
+import io.causalkv.protocol.transaction.TransactionRouter;
+import io.causalkv.protocol.transaction.TransactionService;
 import io.causalkv.protocol.write.PartitionTombstones;
 import io.causalkv.protocol.write.PendingImports;
 import io.causalkv.protocol.write.WriteService;
@@ -41,6 +44,8 @@ final class RequestDispatcher {
     private final PartitionTombstones partitionTombstones;
     private final WriteService writes;
     private final PendingImports pendingImports;
+    private final TransactionService transactions;
+    private final TransactionRouter transactionRouter;
     private boolean shuttingDown;
 
     RequestDispatcher(
@@ -50,7 +55,9 @@ final class RequestDispatcher {
             Streams streams,
             RecoveryCoordinator recovery,
             ContextCompactor compactor,
-            PurgeHolds holds) {
+            PurgeHolds holds,
+            PeerMonitor peers,
+            ConsensusService consensus) {
         this.node = node;
         this.maps = maps;
         creations = recovery.getCreations();
@@ -65,9 +72,20 @@ final class RequestDispatcher {
         partitionTombstones = new PartitionTombstones(node, holds, readAdmission, gets);
         writes = new WriteService(node, frontier, verifier, streams, compactor, parked, holds, partitionTombstones);
         pendingImports = new PendingImports(node, partitionTombstones::isQuorumUnreachable);
+        transactions = new TransactionService(node, consensus, readAdmission, writes, compactor);
+        transactionRouter = new TransactionRouter(transactions, peers, this::serveRequest);
+        consensus.setHandler(transactions);
     }
 
     void handleRequest(Request request, Consumer<Reply> onReply) {
+        if (request instanceof Request.Transact transact) {
+            transactionRouter.handleRequest(transact, onReply);
+        } else {
+            serveRequest(request, onReply);
+        }
+    }
+
+    private void serveRequest(Request request, Consumer<Reply> onReply) {
         Reply refusal = ContextValidator.validateRequest(node, creations.getCreation(), request);
         if (refusal != null) {
             onReply.accept(refusal);
@@ -84,9 +102,7 @@ final class RequestDispatcher {
             case Request.Get get -> gets.handleGet(get, onReply);
             case Request.Write write -> writes.handleWrite(write, onReply);
             case Request.Scan scan -> scans.handleScan(scan, onReply);
-            case Request.Transact _ ->
-                onReply.accept(new Reply.Failure(
-                        request.id(), ErrorCode.FEATURE_NOT_ENABLED, "this node runs no transactions"));
+            case Request.Transact transact -> transactions.handleTransaction(transact, onReply);
             case Request.Compact compact ->
                 onReply.accept(new Reply.Done(request.id(), compactor.compactContext(compact.context(), 0)));
             case Request.Hello _, Request.Ping _ ->
@@ -129,12 +145,23 @@ final class RequestDispatcher {
         return writes;
     }
 
+    TransactionService getTransactionService() {
+        return transactions;
+    }
+
+    TransactionRouter getTransactionRouter() {
+        return transactionRouter;
+    }
+
     void handleTick() {
+        transactions.handleTick();
+        transactionRouter.handleTick();
         scans.handleTick();
         parked.retryRequests();
     }
 
     void handleBatchApplied() {
+        transactions.retryBlockedQueues();
         parked.retryRequests();
     }
 
@@ -147,9 +174,12 @@ final class RequestDispatcher {
         writes.beginShutdown();
     }
 
-    /** Returns the number of requests that are parked or wait for the disk. */
+    /** Returns the number of transactions in progress, and of other requests that are parked or wait for the disk. */
     int countWaitingRequests() {
-        return parked.getCount() + readAdmission.getDiskReadCount();
+        return parked.getCount()
+                + readAdmission.getDiskReadCount()
+                + transactions.getRequestCount()
+                + transactionRouter.getRequestCount();
     }
 
     /** Returns 0 while a new cluster has logged no position, because a restart could then go back behind its time. */

@@ -12,6 +12,7 @@ public final class ServerMetrics {
         GET_REQUESTS,
         SCAN_REQUESTS,
         WRITE_REQUESTS,
+        TRANSACTION_REQUESTS,
         OTHER_REQUESTS,
         CLIENT_RECEIVED_BYTES,
         CLIENT_SENT_BYTES,
@@ -32,6 +33,7 @@ public final class ServerMetrics {
         GET_LATENCY,
         SCAN_LATENCY,
         WRITE_LATENCY,
+        TRANSACTION_LATENCY,
         LOOP_ITERATION
     }
 

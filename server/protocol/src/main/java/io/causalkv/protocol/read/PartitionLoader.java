@@ -1,0 +1,281 @@
+package io.causalkv.protocol.read;
+
+import io.causalkv.core.InvalidInputException;
+import io.causalkv.core.Key;
+import io.causalkv.core.KeyRange;
+import io.causalkv.core.Limits;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.host.VersionStore;
+import io.causalkv.protocol.model.ReadScope;
+import io.causalkv.protocol.model.Row;
+import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.state.Replica;
+import io.causalkv.protocol.state.RowWatchers;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored rows of one partition that its waiting transactions need. Each is read once, when the first transaction names it,
+ * and is then kept current, so that an evaluation reads all of them within one event.
+ */
+public final class PartitionLoader implements RowWatchers.Watcher {
+    private static final int MAX_PARALLEL_READS = 32;
+    /** Purges are not reported to watchers, so the tombstones of a partition that stays in use are dropped by loading it again. */
+    private static final int LIFETIME_TIMEOUT_COUNT = 30;
+
+    /** A key, or the whole partition, while any transaction needs it. */
+    private static final class Demand {
+        private int transactionCount;
+        private boolean isLoaded;
+    }
+
+    private final LocalNode node;
+    private final ReadAdmission admission;
+    private final Replica replica;
+    private final KeyRange range;
+    private final Request diskRead;
+    private final AtomicLong totalBytes;
+    private final Runnable onProgress;
+    private final long damageCount;
+    private final long missingRowChangeCount;
+    private final long expiryMicros;
+
+    private final NavigableMap<Key, Row> rows = new TreeMap<>();
+    private final Map<Key, Demand> demandsByKey = new HashMap<>();
+    private final SequencedSet<Key> unreadKeys = new LinkedHashSet<>();
+    private @Nullable Demand partitionDemand;
+    private @Nullable Key nextPageStart;
+    private int readCount;
+    private long byteCount;
+
+    /**
+     * Creates a loader for the partition whose lowest key is {@code firstKey}.
+     *
+     * @param totalBytes the heap of all transactions of the node, to which the rows are added
+     * @param onProgress runs after each read from the disk
+     */
+    public PartitionLoader(
+            LocalNode node,
+            ReadAdmission admission,
+            Replica replica,
+            Key firstKey,
+            AtomicLong totalBytes,
+            Runnable onProgress) {
+        this.node = node;
+        this.admission = admission;
+        this.replica = replica;
+        range = new KeyRange(firstKey, null);
+        diskRead = new Request.Get(0, firstKey, Context.EMPTY, Request.ReadMode.LATEST, false);
+        this.totalBytes = totalBytes;
+        this.onProgress = onProgress;
+        damageCount = node.state().getDamageCount();
+        missingRowChangeCount = replica.getMissingRowChangeCount();
+        expiryMicros = node.getMonotonicMicros() + LIFETIME_TIMEOUT_COUNT * node.getTimeoutMicros();
+        node.state().getRowWatchers().addWatcher(this);
+    }
+
+    @Override
+    public KeyRange getRange() {
+        return range;
+    }
+
+    @Override
+    public void handleMergedRow(Row row) {
+        if (partitionDemand != null || demandsByKey.containsKey(row.key())) {
+            mergeRow(row);
+        }
+    }
+
+    /** Returns whether the store may have lost or removed rows since this loader read them. */
+    public boolean isObsolete() {
+        return node.state().getDamageCount() != damageCount
+                || replica.getMissingRowChangeCount() != missingRowChangeCount
+                || (partitionDemand != null && node.getMonotonicMicros() > expiryMicros);
+    }
+
+    /** Loads the rows of {@code scope}, and keeps them until {@link #releaseRows}. */
+    public void retainRows(ReadScope scope) {
+        if (scope.isWholePartition()) {
+            if (partitionDemand == null) {
+                partitionDemand = new Demand();
+                nextPageStart = range.start();
+            }
+            partitionDemand.transactionCount++;
+        } else {
+            for (Key key : scope.keys()) {
+                if (demandsByKey.computeIfAbsent(key, _ -> new Demand()).transactionCount++ == 0) {
+                    unreadKeys.add(key);
+                }
+            }
+        }
+        startReads();
+    }
+
+    public void releaseRows(ReadScope scope) {
+        if (!scope.isWholePartition()) {
+            for (Key key : scope.keys()) {
+                if (--Objects.requireNonNull(demandsByKey.get(key)).transactionCount == 0) {
+                    demandsByKey.remove(key);
+                    unreadKeys.remove(key);
+                    removeUnusedRow(key);
+                }
+            }
+        } else if (--Objects.requireNonNull(partitionDemand).transactionCount == 0) {
+            partitionDemand = null;
+            nextPageStart = null;
+            List.copyOf(rows.keySet()).forEach(this::removeUnusedRow);
+        }
+    }
+
+    /**
+     * Returns whether all rows of {@code scope} are in memory.
+     *
+     * @throws InvalidInputException if those that are loaded already exceed the limits of a transaction
+     */
+    public boolean hasLoadedRows(ReadScope scope) {
+        boolean isLoaded = true;
+        for (Key key : scope.keys()) {
+            isLoaded &=
+                    Objects.requireNonNull(scope.isWholePartition() ? partitionDemand : demandsByKey.get(key)).isLoaded;
+        }
+        if (!isLoaded && readCount == 0) {
+            Collection<Row> loaded = listRows(scope);
+            Limits.checkTransactionReadSize(
+                    loaded.size(),
+                    loaded.stream()
+                            .mapToLong(row -> Limits.computeBatchItemBytes(row.key(), row.value()))
+                            .sum());
+        }
+        return isLoaded;
+    }
+
+    /** Starts as many of the remaining reads as the bounds on memory and on the disk's queue allow. */
+    public void startReads() {
+        while (!unreadKeys.isEmpty() && readCount < MAX_PARALLEL_READS && hasMemory()) {
+            Key key = unreadKeys.getFirst();
+            Demand demand = Objects.requireNonNull(demandsByKey.get(key));
+            VersionStore.Lookup cached = node.host().store().findCached(key);
+            if (cached == null && !tryBeginRead()) {
+                return;
+            }
+            unreadKeys.removeFirst();
+            if (cached != null) {
+                addLookup(key, demand, cached);
+            } else {
+                node.host().store().loadRow(key, lookup -> {
+                    addLookup(key, demand, lookup);
+                    endRead();
+                });
+            }
+        }
+        Demand demand = partitionDemand;
+        Key pageStart = nextPageStart;
+        if (demand != null
+                && pageStart != null
+                && rows.size() <= Limits.MAX_TRANSACTION_READ_ITEMS
+                && hasMemory()
+                && tryBeginRead()) {
+            nextPageStart = null;
+            node.host().store().scanRows(new KeyRange(pageStart, null), Limits.MAX_SCAN_ITEMS, page -> {
+                if (demand.equals(partitionDemand)) {
+                    page.rows().forEach(this::mergeRow);
+                    nextPageStart = page.nextKey();
+                    demand.isLoaded = nextPageStart == null;
+                }
+                endRead();
+            });
+        }
+    }
+
+    /** Frees all rows. The loader must not be used afterwards. */
+    public void close() {
+        node.state().getRowWatchers().removeWatcher(this);
+        demandsByKey.clear();
+        unreadKeys.clear();
+        partitionDemand = null;
+        rows.clear();
+        addBytes(-byteCount);
+    }
+
+    Collection<Row> listRows(ReadScope scope) {
+        if (scope.isWholePartition()) {
+            return rows.values();
+        }
+        var selected = new ArrayList<Row>();
+        for (Key key : scope.keys()) {
+            Row row = rows.get(key);
+            if (row != null) {
+                selected.add(row);
+            }
+        }
+        return selected;
+    }
+
+    @Nullable
+    Row findRow(Key key) {
+        return rows.get(key);
+    }
+
+    /** Both bounds leave room for one transaction of the largest size. */
+    private boolean hasMemory() {
+        long maxPartitionBytes = 3L * Limits.MAX_TRANSACTION_BYTES;
+        return byteCount <= maxPartitionBytes
+                && totalBytes.get() <= maxPartitionBytes + node.config().maxUnsettledBytes() / 4;
+    }
+
+    private boolean tryBeginRead() {
+        boolean isAdmitted = admission.beginDiskRead(diskRead) == null;
+        readCount += isAdmitted ? 1 : 0;
+        return isAdmitted;
+    }
+
+    private void endRead() {
+        admission.endDiskRead(diskRead);
+        readCount--;
+        startReads();
+        onProgress.run();
+    }
+
+    /** The read of an earlier demand may lack a row that was merged while no transaction needed the key. */
+    private void addLookup(Key key, Demand demand, VersionStore.Lookup lookup) {
+        Row row = lookup.row();
+        if (row != null && demand.equals(demandsByKey.get(key))) {
+            mergeRow(row);
+        }
+        demand.isLoaded = true;
+    }
+
+    private void mergeRow(Row row) {
+        Row known = rows.get(row.key());
+        if (row.supersedes(known)) {
+            rows.put(row.key(), row);
+            addBytes(countHeapBytes(row) - countHeapBytes(known));
+        }
+    }
+
+    private void removeUnusedRow(Key key) {
+        if (partitionDemand == null && !demandsByKey.containsKey(key)) {
+            addBytes(-countHeapBytes(rows.remove(key)));
+        }
+    }
+
+    private void addBytes(long addedBytes) {
+        byteCount += addedBytes;
+        totalBytes.addAndGet(addedBytes);
+    }
+
+    private static long countHeapBytes(@Nullable Row row) {
+        return row == null ? 0 : Limits.computeItemBytes(0, row.getByteCount());
+    }
+}

@@ -1,0 +1,287 @@
+package io.causalkv.protocol.transaction;
+
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.InvalidInputException;
+import io.causalkv.core.Key;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.context.Dot;
+import io.causalkv.core.transaction.TransactionOutcome;
+import io.causalkv.core.wire.Reply;
+import io.causalkv.protocol.consensus.Leadership;
+import io.causalkv.protocol.message.ReadSet;
+import io.causalkv.protocol.message.WriteReport;
+import io.causalkv.protocol.model.Decision;
+import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.read.PartitionLoader;
+import io.causalkv.protocol.request.Refusal;
+import io.causalkv.protocol.state.Replica;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The transactions of one partition at its leader. It has at most one unpublished decision. The requests that arrive meanwhile form the
+ * next {@link Cycle}, so a hot key costs one round and one entry for each cycle.
+ */
+final class PartitionQueue {
+    /** Receives the changes of a queue that its owner must act on. */
+    interface Listener {
+        /** {@link #startCycle} may succeed now. */
+        void handleQueueReady(PartitionQueue queue);
+
+        /** The queue has no work left, and takes no more. */
+        void handleQueueClosed(PartitionQueue queue);
+    }
+
+    private final TransactionEnvironment environment;
+    private final LocalNode node;
+    private final DecisionPublisher publisher;
+    private final Listener listener;
+    private final Replica replica;
+    private final Key firstKey;
+
+    private final Set<PendingTransaction> unanswered = new LinkedHashSet<>();
+    /** Those that have had no round. */
+    private final Set<PendingTransaction> arrivals = new LinkedHashSet<>();
+    /** Those whose first round has reported {@link UnseenWrites}. */
+    private final Set<PendingTransaction> repeats = new LinkedHashSet<>();
+
+    private PartitionLoader loader;
+    private boolean hasUnpublishedDecision;
+    private boolean isClosed;
+
+    PartitionQueue(
+            TransactionEnvironment environment,
+            DecisionPublisher publisher,
+            Listener listener,
+            Replica replica,
+            Key firstKey) {
+        this.environment = environment;
+        node = environment.node();
+        this.publisher = publisher;
+        this.listener = listener;
+        this.replica = replica;
+        this.firstKey = firstKey;
+        loader = createLoader();
+    }
+
+    Replica getReplica() {
+        return replica;
+    }
+
+    Key getFirstKey() {
+        return firstKey;
+    }
+
+    int getRequestCount() {
+        return unanswered.size();
+    }
+
+    /** Returns whether requests wait for a cycle, and no decision precedes it. */
+    boolean needsCycle() {
+        return !hasUnpublishedDecision && !(arrivals.isEmpty() && repeats.isEmpty());
+    }
+
+    void addTransaction(PendingTransaction pending) {
+        unanswered.add(pending);
+        arrivals.add(pending);
+        environment.heapBytes().addAndGet(pending.getByteCount());
+        loader.retainRows(pending.getScope());
+        notifyListener();
+    }
+
+    /** Evaluates the waiting requests that can run now, and proposes their result. */
+    void startCycle(Leadership leadership) {
+        if (loader.isObsolete()) {
+            loader.close();
+            loader = createLoader();
+            unanswered.forEach(pending -> loader.retainRows(pending.getScope()));
+        }
+        loader.startReads();
+        // C4: a request that arrived after a round began must not rely on that round's reports.
+        Cycle repeated = repeats.isEmpty() ? null : evaluateRequests(repeats);
+        boolean isRepeat = repeated != null && !repeated.getMembers().isEmpty();
+        Cycle cycle = repeated != null && isRepeat ? repeated : evaluateRequests(arrivals);
+        if (cycle.getMembers().isEmpty()) {
+            return;
+        }
+        Decision decision = cycle.createDecision(leadership);
+        hasUnpublishedDecision = decision != null;
+        addOpenDecisions(cycle, 1);
+        // Plain writes that a second round would report are concurrent, and could delay it forever.
+        ReadSet reads = isRepeat ? ReadSet.EMPTY : cycle.createReadSet();
+        leadership.propose(decision, null, reads, reports -> handleChosen(leadership, cycle, decision, reports));
+        notifyListener();
+    }
+
+    /** Refuses the requests that have waited until their deadline, with {@code defaultCause} unless a cycle has left them out. */
+    void refuseOverdueRequests(Supplier<Refusal> defaultCause) {
+        Predicate<PendingTransaction> isOverdue = pending -> pending.getDeadlineMicros() <= node.getMonotonicMicros();
+        for (PendingTransaction pending : Stream.concat(
+                        repeats.stream().filter(isOverdue), arrivals.stream().takeWhile(isOverdue))
+                .toList()) {
+            refuseRequest(pending, Objects.requireNonNullElseGet(pending.getDelayCause(), defaultCause));
+        }
+    }
+
+    void refuseWaitingRequests(Refusal refusal) {
+        Stream.concat(repeats.stream(), arrivals.stream()).toList().forEach(pending -> refuseRequest(pending, refusal));
+    }
+
+    /** Fails all requests, and closes the queue. A later leader publishes its decision before it evaluates. */
+    void abandonRequests(Refusal refusal) {
+        hasUnpublishedDecision = false;
+        List.copyOf(unanswered).forEach(pending -> refuseRequest(pending, refusal));
+        closeIfIdle();
+    }
+
+    private Cycle evaluateRequests(Set<PendingTransaction> waiting) {
+        var cycle = new Cycle(environment, replica, loader);
+        var refusals = new LinkedHashMap<PendingTransaction, Refusal>();
+        UnseenWrites checked = null;
+        for (Iterator<PendingTransaction> iterator = waiting.iterator(); iterator.hasNext() && !cycle.isFull(); ) {
+            PendingTransaction pending = iterator.next();
+            UnseenWrites unseen = pending.getUnseenWrites();
+            if (unseen != null && !unseen.equals(checked)) {
+                unseen.removeResolved(replica, loader);
+                checked = unseen;
+            }
+            try {
+                if ((unseen != null && !unseen.isEmpty())
+                        || pending.skipCycle(node.state().getFrontier())
+                        || !loader.hasLoadedRows(pending.getScope())) {
+                    continue;
+                }
+                Refusal refusal = cycle.tryAdd(pending);
+                pending.setDelayCause(refusal, node.state().getFrontier());
+                if (refusal == null) {
+                    iterator.remove();
+                } else if (!refusal.imminent() && refusal.code() != ErrorCode.REPLICA_BEHIND) {
+                    // Unlike a get, a transaction has no other replica to try, so it waits for one that is behind.
+                    refusals.put(pending, refusal);
+                }
+            } catch (InvalidInputException e) {
+                refusals.put(pending, Refusal.of(e.getCode(), String.valueOf(e.getMessage())));
+            }
+        }
+        refusals.forEach(this::refuseRequest);
+        return cycle;
+    }
+
+    private void handleChosen(
+            Leadership leadership, Cycle cycle, @Nullable Decision decision, List<WriteReport> reports) {
+        UnseenWrites unseen = cycle.findUnseenWrites(reports);
+        if (!unseen.isEmpty()) {
+            if (decision != null) {
+                // Until this round ends, the next leader may still publish the decision.
+                leadership.propose(null, decision, ReadSet.EMPTY, _ -> addOpenDecisions(cycle, -1));
+                hasUnpublishedDecision = false;
+            }
+            repeatRequests(cycle, unseen);
+            return;
+        }
+        for (Cycle.Member member : cycle.getMembers()) {
+            if (!member.usesDecision()) {
+                sendOutcome(member, Context.EMPTY);
+            }
+        }
+        if (decision != null) {
+            publisher.publishDecision(leadership, decision, dot -> handleCommit(leadership, cycle, decision, dot));
+        }
+    }
+
+    private void repeatRequests(Cycle cycle, UnseenWrites unseen) {
+        var cause = Refusal.of(
+                ErrorCode.REPLICA_BEHIND,
+                "node " + node.id() + " awaits the decision of a plain write to the transaction's keys");
+        for (Cycle.Member member : cycle.getMembers()) {
+            environment.incrementCounter(TransactionCounter.REEVALUATED);
+            member.pending().setUnseenWrites(unseen);
+            member.pending().setDelayCause(cause, node.state().getFrontier());
+            repeats.add(member.pending());
+        }
+        notifyListener();
+    }
+
+    private void handleCommit(Leadership leadership, Cycle cycle, Decision decision, Dot dot) {
+        leadership.markPublished(decision, dot.position());
+        Context published = decision.dependencies().addDot(dot);
+        for (Cycle.Member member : cycle.getMembers()) {
+            if (member.usesDecision()) {
+                sendOutcome(member, published);
+            }
+        }
+        publisher.runAfterLoggedCommit(leadership, dot, () -> {
+            hasUnpublishedDecision = false;
+            closeIfIdle();
+            notifyListener();
+        });
+    }
+
+    private void sendOutcome(Cycle.Member member, Context published) {
+        TransactionOutcome outcome = member.outcome();
+        Context context =
+                environment.compactor().compactContext(member.context().uniteWith(published), 0);
+        TransactionCounter counter = outcome.isApplied() ? TransactionCounter.APPLIED : TransactionCounter.NOT_APPLIED;
+        finishRequest(
+                member.pending(),
+                new Reply.Transacted(member.pending().getRequest().id(), context, outcome),
+                outcome.isReplayed() ? TransactionCounter.REPLAYED : counter);
+    }
+
+    private void refuseRequest(PendingTransaction pending, Refusal refusal) {
+        if (pending.mayTakeEffect()) {
+            finishRequest(
+                    pending,
+                    Refusal.of(ErrorCode.WRITE_ABORTED, refusal.message() + "; the transaction may still take effect")
+                            .toReply(pending.getRequest()),
+                    TransactionCounter.INDETERMINATE);
+        } else {
+            finishRequest(pending, refusal.toReply(pending.getRequest()), TransactionCounter.REFUSED);
+        }
+    }
+
+    private void finishRequest(PendingTransaction pending, Reply reply, TransactionCounter counter) {
+        if (unanswered.remove(pending)) {
+            arrivals.remove(pending);
+            repeats.remove(pending);
+            loader.releaseRows(pending.getScope());
+            environment.heapBytes().addAndGet(-pending.getByteCount());
+            environment.incrementCounter(counter);
+            closeIfIdle();
+            pending.sendReply(reply);
+        }
+    }
+
+    private void closeIfIdle() {
+        if (!isClosed && unanswered.isEmpty() && !hasUnpublishedDecision) {
+            isClosed = true;
+            loader.close();
+            listener.handleQueueClosed(this);
+        }
+    }
+
+    private void notifyListener() {
+        if (needsCycle()) {
+            listener.handleQueueReady(this);
+        }
+    }
+
+    private PartitionLoader createLoader() {
+        return new PartitionLoader(
+                node, environment.readAdmission(), replica, firstKey, environment.heapBytes(), this::notifyListener);
+    }
+
+    private static void addOpenDecisions(Cycle cycle, int count) {
+        for (Cycle.Member member : cycle.getMembers()) {
+            member.pending().addOpenDecisions(member.hasWrites() ? count : 0);
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package io.causalkv.protocol.transaction;
+
+import static io.causalkv.core.Invariants.checkInvariant;
+
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Version;
+import io.causalkv.core.Versioned;
+import io.causalkv.core.WriteItem;
+import io.causalkv.protocol.model.PurgeHold;
+import io.causalkv.protocol.request.Refusal;
+import io.causalkv.protocol.state.HoldTable;
+import io.causalkv.protocol.state.Replica;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the versions of transactions' writes so that each directly follows its base, the version that the leader read. */
+final class ResultVersions {
+    private ResultVersions() {}
+
+    /**
+     * V1: a result differs from its base only in the revision, so every plain write that the leader has not seen either wins over both
+     * or loses to both. V2: no such write has a timestamp up to the common settled position, while a tombstone that only some
+     * replicas have purged does. A result is therefore raised to that position.
+     *
+     * @param base null if the key has no version
+     */
+    static Version createVersion(Replica replica, @Nullable Versioned base, long revision) {
+        long floor = replica.getCommonSettledPosition();
+        Version version = base == null || base.version().timestamp() < floor
+                ? new Version(floor, 0, revision)
+                : new Version(base.version().timestamp(), base.version().id(), revision);
+        checkInvariant(base == null || version.isNewerThan(base.version()), "a result does not exceed its base");
+        return version;
+    }
+
+    /** V4: refuses an {@code item} that an import could still overwrite. A higher version would overwrite unseen plain writes. */
+    static @Nullable Refusal checkImports(HoldTable holds, WriteItem item) {
+        for (PurgeHold hold : holds.getActiveHolds()) {
+            // A hold names only the keyspaces of its items that have a sort key.
+            if (item.version().timestamp() <= hold.maxTimestamp()
+                    && (item.key().getSortKey().length == 0 || hold.includesKeyspace(item.key()))) {
+                return Refusal.of(
+                        ErrorCode.VERSION_EXPIRED,
+                        "import " + hold.name()
+                                + " could overwrite the transaction's result. Retry once it has ended, or has run"
+                                + " for about a minute with all replicas up");
+            }
+        }
+        return null;
+    }
+}

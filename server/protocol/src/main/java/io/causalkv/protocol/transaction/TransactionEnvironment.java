@@ -1,0 +1,27 @@
+package io.causalkv.protocol.transaction;
+
+import io.causalkv.protocol.consensus.ConsensusService;
+import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.outage.ContextCompactor;
+import io.causalkv.protocol.read.ReadAdmission;
+import io.causalkv.protocol.write.WriteService;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The parts of a node that transactions use.
+ *
+ * @param heapBytes the size of the requests in progress, and of the rows that are loaded for them
+ */
+record TransactionEnvironment(
+        LocalNode node,
+        ConsensusService consensus,
+        ReadAdmission readAdmission,
+        WriteService writes,
+        ContextCompactor compactor,
+        AtomicLong heapBytes,
+        Map<TransactionCounter, Long> counts) {
+    void incrementCounter(TransactionCounter counter) {
+        counts.merge(counter, 1L, Long::sum);
+    }
+}
