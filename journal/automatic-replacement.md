@@ -33,10 +33,24 @@ An older command line drops map sections that it does not know, and would turn `
 - **A replacement ignored evidence of an old image**, and a seed read stale data. The frontier was above a survivor's disk, so its stream waited for the dead node, but its report showed a complete replica.
   It now reports such a stream, and one whose gap is marked as rolled back, like a recovering one. Manual changes then need `--force` too (`RemovalBesideImageTest`).
 
-## What it cannot rule out
+## A peer that may be an image
 
-Without such evidence, a machine that was restored from an image looks like one that has rebooted. If the dead node had the only other copy of a write that the image lacks, replacing it
-[loses that write](bugs/l2_image_and_wipe.md), as a manual replacement does. Waiting whenever a peer has rebooted would never replace a node after a power loss, which is when that matters most.
+Without such evidence, a machine that was restored from an image looks like one that has rebooted, and the dead node may have the last copy of their writes.
+Those lie after the end of the peer's disk, which is the start of its gap. So the question is whether the dead node ran after that.
+
+| rule | result |
+| --- | --- |
+| ignore reboots | The first version. It [loses the write](bugs/l2_image_and_wipe.md) |
+| wait whenever a peer has rebooted (on paper) | Exact, but never replaces a node after a power loss, which is when that matters most |
+| a member that has not rebooted vouches (on paper) | When two groups reboot, some shards have none |
+| the dead node's stream ended over 3 s before the gap (on paper) | It may have returned after the image, while the third member was down |
+| a voter has observed its silence since before the gap (on paper) | It may have been cut off together with the peer |
+| **the last two together** | Chosen (`ReplacementBesideImageTest`) |
+
+The cost: a node that fails together with a peer's restart needs an operator, and so does one whose observers have all restarted since.
+
+One execution is left. B stops, and O is imaged. B returns, only O hears it, they commit a write, and both stop. O starts from the image. Every other node has the state and inputs
+of the execution in which B stayed dead and O rebooted, which must end with a replacement.
 
 ## Readiness for Redis
 

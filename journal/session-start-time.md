@@ -21,5 +21,8 @@ A session has a start time, which a merge lowers. It gets `DATA_LOST` for a resu
 | when a session starts | when it is opened | Rejected on paper. A session that had only been refused during the loss would stay refused |
 | | **at the request of its first success** | Chosen |
 
+Level 4 has no format for the lost ranges, so the rule was first off there. Refusing `accept-loss` until `topology upgrade` was rejected on paper: that needs the control plane, every node and new clients
+during a disaster. An acceptance without ranges now counts as the loss of the whole shard, which needs no format. It also covers those of 448517e1, and those that lost nothing.
+
 A token without a start time counts as older than every loss.
 A scan cannot know which keys are missing, so an old session is refused every scan of the range. A key that is deleted again is refused once its tombstone is purged.

@@ -31,6 +31,12 @@ An exhaustive model of one key rejected the alternatives, and `KeyMergeTest` now
 Damage that a source finds while it is read voids its proofs. The pass then sends nothing more, reads to the end so that it finds all damage, and starts again.
 Going on without that source's proofs would fill it with the deleted rows, and destroy the evidence.
 
+## An outdated source
+
+If a range is damaged at every member, and a removed node is older than their purge horizon, no copy shows which of its keys were deleted since (`DamageTest` runs both executions).
+Taking its rows, as the first version did, undoes deletes. Skipping them, as 448517e1 did, gives up last copies. The merge now stops, and the operator chooses.
+Damage can also expose a member's own uncompacted row below a lost tombstone. That equals a row that was never deleted, and stays.
+
 ## A tombstone instead of a removal
 
 The first design removed a deleted row from the members that had it. By reading, a removal does not commute with the members' own work: a transfer in flight,
@@ -62,6 +68,7 @@ Every member must now answer. Before, a member that was down learned of the acce
 | `DISK_LOSSES`, 1 of 250 seeds | A gone host could be neither merged nor removed while the other members were wiped | `--force` removes it. It stays a dead member until the shard has data |
 | `VOLUME_FAULTS` 302003264 | A joining member copied a write from a returned volume, and dropped it when it adopted the sealed stream | Every replica retains the undecided writes of a recorded loss |
 | `DISK_LOSSES` 301003610 | A removed node that started as a source published a gap that nobody closed, so later tombstones were never purged | The gaps of a dropped dead node are closed at any time |
+| `RemovedNodeRangeTest`, intermittently | A new map or further damage restarted the repair, which forgot its lost ranges, so `accept-loss` found no lost shard | A range stays lost until a peer offers it |
 | Reading | A removed node with an empty directory counted as read, so old sessions were served | It needs a retained position |
 
 `ShardMergeTest` fails if the proofs, the prepare record, the primary disk or the fence is taken out. No seed has produced a merge tombstone yet:
