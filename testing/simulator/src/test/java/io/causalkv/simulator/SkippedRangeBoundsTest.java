@@ -1,5 +1,7 @@
 package io.causalkv.simulator;
 
+import io.causalkv.core.context.Context;
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,11 +33,37 @@ class SkippedRangeBoundsTest {
         cluster.getNode(0).takeBackup();
         cluster.runFor(20 * SECOND);
         loseWrite(compactsToken);
-        List.of(1, 5).forEach(nodeId -> cluster.getNode(nodeId).deleteBatchCounter());
-        cluster.getCluster().getNodes().forEach(node -> node.getClock().stepWallClock(-18 * SECOND));
-        cluster.getCluster().getNodes().forEach(SimulatedNode::startNode);
-        cluster.runFor(30 * SECOND);
+        restartWithClocksBehind(18 * SECOND);
 
+        assertThat(writer.getRefusal(KEY).code()).isEqualTo(ErrorCode.DATA_LOST);
+    }
+
+    /** With {@code restartsTime}, the lost period has its own time origin, which a partitioned node could still bring. */
+    @ParameterizedTest
+    @CsvSource({"false,false,DATA_LOST", "true,false,DATA_LOST", "false,true,REPLICA_BEHIND", "true,true,REPLICA_BEHIND"})
+    void refusesATokenThatNamesAGapOfTheLostPeriod(boolean compactsToken, boolean restartsTime, ErrorCode expectedCode) {
+        writer.putValue(KEY);
+        cluster.runFor(SECOND);
+        List.of(2, 3, 4).forEach(nodeId -> cluster.getNode(nodeId).takeBackup());
+        cluster.getNode(2).cutPower();
+        cluster.runFor(SECOND);
+        cluster.getNode(0).takeBackup();
+        cluster.runFor(12 * SECOND);
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND, restartsTime ? new int[] {0, 1, 3, 4, 5} : new int[] {0});
+        cluster.runFor(8 * SECOND);
+        writer.getValue(KEY);
+        loseWrite(compactsToken);
+        for (int nodeId : List.of(3, 4)) {
+            cluster.getNode(nodeId).cutPower();
+            cluster.getNode(nodeId).restoreBackup();
+        }
+        restartWithClocksBehind(18 * SECOND);
+        assertThat(writer.checked.getState().getContext().getProvenance().stamp().gapEnd())
+                .isGreaterThan(cluster.stampContext(0, Context.EMPTY).getProvenance().stamp().gapEnd());
+
+        assertThat(writer.getRefusal(KEY).code()).isEqualTo(expectedCode);
+        cluster.injectFault(NodeAction.POWER_LOSS, SECOND, 0, 1, 2, 3, 4, 5);
+        cluster.runFor(10 * SECOND);
         assertThat(writer.getRefusal(KEY).code()).isEqualTo(ErrorCode.DATA_LOST);
     }
 
@@ -57,6 +85,13 @@ class SkippedRangeBoundsTest {
         cluster.runFor(10 * SECOND);
 
         assertThat(writer.getRefusal(KEY).code()).isEqualTo(ErrorCode.DATA_LOST);
+    }
+
+    private void restartWithClocksBehind(long clockErrorMicros) {
+        List.of(1, 5).forEach(nodeId -> cluster.getNode(nodeId).deleteBatchCounter());
+        cluster.getCluster().getNodes().forEach(node -> node.getClock().stepWallClock(-clockErrorMicros));
+        cluster.getCluster().getNodes().forEach(SimulatedNode::startNode);
+        cluster.runFor(30 * SECOND);
     }
 
     private void loseWrite(boolean compactsToken) {

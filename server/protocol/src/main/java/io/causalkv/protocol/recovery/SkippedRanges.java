@@ -1,5 +1,7 @@
 package io.causalkv.protocol.recovery;
 
+import io.causalkv.protocol.node.RebootFlag;
+import java.util.Collection;
 import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
@@ -14,43 +16,61 @@ import java.util.List;
 
 /**
  * Finds the {@link GapTable.OriginGaps#skippedRanges skipped ranges} of a shard. A member whose gap has unverified limits may be an old
- * image. If another member has lost its copy too, the writes that only those two held are gone, and no merge of the gap shows it.
+ * image. If another member has lost its copy, or has rebooted and may be an image too, the writes that only those two held can be
+ * gone, and no merge of the gap shows it.
  */
 final class SkippedRanges {
     private SkippedRanges() {}
 
-    /** Returns the positions that such writes have in the streams of both members.  */
-    static List<GapTable.OriginGaps> listRanges(LostCopies copies) {
+    /** Returns the positions that such writes have in the streams of a member with a gap and of one that has lost its copy. */
+    static List<GapTable.OriginGaps> listLostCopyRanges(LostCopies copies) {
         Replica replica = copies.replica();
-        Shard shard = replica.getShard();
 
         var ranges = new ArrayList<GapTable.OriginGaps>();
         for (Member member : listLostMembers(copies)) {
             long received = findMaxReceived(copies, member.nodeId());
             for (OriginStream stream : replica.getStreams()) {
                 for (StreamGap gap : stream.getGaps()) {
-                    if (stream.getOrigin() == member.nodeId() || gap.maxLimit() >= gap.end()) {
+                    if (stream.getOrigin() == member.nodeId() || (gap.maxLimit() >= gap.end() && !gap.followsReboot())) {
                         continue;
                     }
-                    boolean reportsLoss =
-                            reportsLoss(copies) || replica.getLoss().recordedThrough() > gap.start();
-                    // A fence that the origin did not know lets a frontier pass an intact disk.
-                    long maxLimit = Math.clamp(
-                            Math.max(
-                                    stream.getFence().promised(),
-                                    stream.getFence().end()),
-                            gap.maxLimit(),
-                            gap.end());
-                    ranges.add(createRange(
-                            stream.getOrigin(), shard, gap.maxLimit(), reportsLoss ? gap.end() : maxLimit, gap));
-                    if (!reportsLoss && received < gap.end()) {
+                    ranges.add(createGapRange(copies, stream, gap));
+                    if (!reportsLoss(copies, gap) && received < gap.end()) {
                         // A frontier can have passed heartbeats that only the lost disk had, so no limit is evidence.
-                        ranges.add(createRange(member.nodeId(), shard, received, gap.end(), gap));
+                        ranges.add(createRange(member.nodeId(), replica.getShard(), received, received, gap, true));
                     }
                 }
             }
         }
         return ranges;
+    }
+
+    /** Returns the ranges of members that have rebooted together. All members must have merged the gaps. */
+    static List<GapTable.OriginGaps> listRebootRanges(LostCopies copies, GapTable table) {
+        return copies.replica().getStreams().stream()
+                .filter(stream -> hasOtherRebootedMember(copies, table, stream))
+                .flatMap(stream -> stream.getGaps().stream()
+                        .filter(gap -> gap.followsReboot() && !hasOfferedWrites(copies, gap))
+                        .map(gap -> createGapRange(copies, stream, gap)))
+                .toList();
+    }
+
+    /**
+     * Returns whether a member other than the origin of {@code stream} has rebooted, and no member had verified its disk by the
+     * stream's last gapless position. Such a member is first suspended, then has a gap, and then a skipped range.
+     */
+    static boolean hasOtherRebootedMember(LostCopies copies, GapTable table, OriginStream stream) {
+        int origin = stream.getOrigin();
+        int shardId = copies.replica().getShard().id();
+        return copies.statuses().entrySet().stream()
+                        .anyMatch(entry -> entry.getKey() != origin && RebootFlag.isSetIn(entry.getValue()))
+                || copies.statuses().values().stream()
+                        .flatMap(status -> status.streams().stream())
+                        .anyMatch(other -> other.origin() != origin && other.gaps().stream().anyMatch(StreamGap::followsReboot))
+                || table.getSkippedRanges().stream()
+                        .anyMatch(entry -> entry.origin() != origin
+                                && entry.range().end() > stream.getGaplessComplete()
+                                && copies.map().isDescendant(shardId, entry.range().shardId()));
     }
 
     /** Returns the skipped ranges of {@code origin} without the entries of {@code gap}, which a volume that counted as lost has brought back. */
@@ -59,17 +79,12 @@ final class SkippedRanges {
                 .filter(entry -> entry.origin() == origin)
                 .map(GapTable.OriginRange::range)
                 .filter(range -> range.shardId() == shardId
-                        && range.maxLimit() == range.end()
+                        && !range.hasUnverifiedLimits()
                         && range.start() < gap.held()
                         && gap.held() < range.end())
                 .map(range -> new GapTable.Range(
                         shardId,
-                        gap.held(),
-                        range.end(),
-                        range.end(),
-                        false,
-                        range.timeOriginMicros(),
-                        range.rangeEpoch()))
+                        gap.held(), gap.held(), range.end(), false, range.timeOriginMicros(), range.rangeEpoch(), range.ignoresLimits()))
                 .map(range -> new GapTable.OriginGaps(origin, 0, List.of(), List.of(range)))
                 .toList();
     }
@@ -81,6 +96,16 @@ final class SkippedRanges {
 
     private static boolean reportsLoss(LostCopies copies) {
         return copies.replica().getLoss().isOpen() || copies.mayIncludeLastCopy();
+    }
+
+    private static boolean reportsLoss(LostCopies copies, StreamGap gap) {
+        return reportsLoss(copies) || copies.replica().getLoss().recordedThrough() > gap.start();
+    }
+
+    /** A member that had passed {@code gap} is no source of it, and returns the lost period's writes as rows; see {@link ForkDetector}. */
+    private static boolean hasOfferedWrites(LostCopies copies, StreamGap gap) {
+        return copies.statuses().values().stream()
+                .anyMatch(status -> status.loss().remount().isAheadOfPeers() || status.loss().offeredAtMicros() > gap.start());
     }
 
     private static List<Member> listLostMembers(LostCopies copies) {
@@ -113,12 +138,30 @@ final class SkippedRanges {
                 .orElse(Watermarks.SEALED);
     }
 
-    private static GapTable.OriginGaps createRange(int origin, Shard shard, long start, long maxLimit, StreamGap gap) {
-        return new GapTable.OriginGaps(
-                origin,
-                0,
-                List.of(),
-                List.of(new GapTable.Range(
-                        shard.id(), start, maxLimit, gap.end(), false, gap.timeOriginMicros(), shard.rangeEpoch())));
+    /** Leaves out the positions that a member has received, and the limits that a fence explains. */
+    private static GapTable.OriginGaps createGapRange(LostCopies copies, OriginStream stream, StreamGap gap) {
+        long start = gap.followsReboot() ? gap.maxReceived() : gap.maxLimit();
+        long maxLimit = Math.max(Math.max(start, gap.maxLimit()), findMaxFenced(copies.statuses().values(), stream.getOrigin()));
+        return createRange(
+                stream.getOrigin(),
+                copies.replica().getShard(),
+                start,
+                reportsLoss(copies, gap) ? gap.end() : Math.min(maxLimit, gap.end()),
+                gap,
+                false);
+    }
+
+    /** A fence ends at or below every member's promise, so the promises also bound the fences that are not known here. */
+    static long findMaxFenced(Collection<ReplicaStatus> statuses, int origin) {
+        return statuses.stream()
+                .map(status -> status.getFence(origin))
+                .mapToLong(fence -> Math.max(fence.promised(), fence.end()))
+                .reduce(0, Math::max);
+    }
+
+    private static GapTable.OriginGaps createRange(int origin, Shard shard, long start, long maxLimit, StreamGap gap, boolean ignoresLimits) {
+        var range = new GapTable.Range(
+                shard.id(), start, maxLimit, gap.end(), false, gap.timeOriginMicros(), shard.rangeEpoch(), ignoresLimits);
+        return new GapTable.OriginGaps(origin, 0, List.of(), List.of(range));
     }
 }

@@ -1,5 +1,11 @@
 package io.causalkv.protocol.request;
 
+import io.causalkv.core.context.Provenance;
+import io.causalkv.protocol.model.GapTable.OriginRange;
+import io.causalkv.protocol.state.DurableState;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.function.Function;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
@@ -16,51 +22,69 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses the sessions that depend on a {@link GapTable.OriginGaps#skippedRanges skipped range}. Only their tokens show that one holder of a
- * write was an old image while the other lost its disk. Each reply returns that evidence to the session as a shard dot.
+ * Refuses a shard to a context that has a position inside one of its {@link GapTable.OriginGaps#skippedRanges skipped ranges}. No
+ * replica has had such a position, so the context is from a period that an image has lost, and is the only evidence of it. Each reply
+ * returns that evidence to the session as a shard dot.
  */
 final class LostWriteCheck {
-    private LostWriteCheck() {}
+    /**
+     * The context depends on {@code range}.
+     *
+     * @param dot null if its time origin is one that this node may still log. The session then keeps that origin instead
+     */
+    private record Evidence(GapTable.Range range, @Nullable Dot dot) {}
 
-    /** Returns a shard dot for each skipped range on which {@code context} depends. */
-    static List<Dot> listLostDots(Context context, GapTable gaps, ClusterMap map) {
-        List<GapTable.OriginRange> skipped = gaps.getSkippedRanges();
-        if (skipped.isEmpty()) {
-            return List.of();
-        }
-        boolean mayDependOnRange = context.getProvenance().stamp().gapEnd()
-                        < skipped.getLast().range().end()
-                || !context.getProvenance().operands().isEmpty()
-                || (context.getDotCount() > 0
-                        && context.getDot(0).position()
-                                < skipped.getLast().range().end())
-                || gaps.getUnverifiedLimits().mayContainLimit(context);
-        return mayDependOnRange
-                ? skipped.stream()
-                        .flatMap(entry -> Stream.ofNullable(findLostDot(context, entry.origin(), entry.range(), map)))
-                        .toList()
+    private final DurableState state;
+    private final Context context;
+    private final List<Evidence> skippedEvidence;
+
+    /** For the open gaps in which time has restarted. They can become skipped ranges after a reply has replaced the stamp. */
+    private final List<Evidence> openEvidence;
+
+    /** {@code current} is the provenance that the node issues. */
+    LostWriteCheck(DurableState state, Context context, Provenance current) {
+        this.state = state;
+        this.context = context;
+        GapTable gaps = state.getGaps();
+        boolean isCurrent = context.getProvenance().equals(current);
+        skippedEvidence = !isCurrent || mayHaveSkippedPosition(context, gaps)
+                ? collectEvidence(gaps.getSkippedRanges(), this::findEvidence)
                 : List.of();
+        openEvidence = isCurrent
+                ? List.of()
+                : collectEvidence(gaps.getUnverifiedLimits().getOpenRanges(), this::findReusedTimeEvidence);
     }
 
-    /** Returns {@code reply}, or a refusal if a write for which one of {@code lostDots} stands may have replaced its result. */
-    static Reply checkReply(Request request, Reply reply, List<Dot> lostDots, ClusterMap map) {
-        if (lostDots.isEmpty() || reply instanceof Reply.Failure) {
+    /** Returns the dots that the reply's context must keep. */
+    List<Dot> listEvidenceDots() {
+        return skippedEvidence.isEmpty() && openEvidence.isEmpty()
+                ? List.of()
+                : Stream.concat(skippedEvidence.stream(), openEvidence.stream())
+                        .flatMap(evidence -> Stream.ofNullable(evidence.dot))
+                        .toList();
+    }
+
+    /** Returns {@code reply}, or a refusal if a lost write may have replaced its result. */
+    Reply checkReply(Request request, Reply reply) {
+        Key key = skippedEvidence.isEmpty() || reply instanceof Reply.Failure ? null : findReadKey(request);
+        if (key == null) {
             return reply;
         }
-        Key key = findReadKey(request);
         Version version = reply instanceof Reply.Value value ? value.version() : null;
-        for (Dot dot : lostDots) {
-            if (key != null
-                    && isInShard(key.getLocator(), dot.getShardId(), 0, map)
-                    && (version == null || version.timestamp() <= dot.position())) {
-                return Refusal.of(
-                                ErrorCode.DATA_LOST,
-                                "the session depends on writes of shard " + dot.getShardId()
-                                        + " that two replicas have lost, one to an old image. Write the key again, or start a new session")
-                        .toReply(request);
-            }
-        }
-        return reply;
+        return skippedEvidence.stream()
+                .filter(evidence -> isInShard(key.getLocator(), evidence.range)
+                        && (version == null || version.timestamp() < evidence.range.end()))
+                .max(Comparator.comparing(evidence -> evidence.dot != null))
+                .<Reply>map(evidence -> createRefusal(evidence).toReply(request))
+                .orElse(reply);
+    }
+
+    private static Refusal createRefusal(Evidence evidence) {
+        String cause = " writes of shard " + evidence.range.shardId()
+                + " that two replicas have lost, at least one to an old image. Write the key again, or start a new session";
+        return evidence.dot != null
+                ? Refusal.of(ErrorCode.DATA_LOST, "the session depends on" + cause)
+                : Refusal.of(ErrorCode.REPLICA_BEHIND, "the session has an unknown time origin, and may depend on" + cause);
     }
 
     private static @Nullable Key findReadKey(Request request) {
@@ -71,57 +95,97 @@ final class LostWriteCheck {
         };
     }
 
-    /** A limit and its dot stop being evidence if a fence turns out to explain such limits. */
-    private static @Nullable Dot findLostDot(Context context, int origin, GapTable.Range range, ClusterMap map) {
+    private static boolean mayHaveSkippedPosition(Context context, GapTable gaps) {
+        List<OriginRange> skipped = gaps.getSkippedRanges();
+        return !skipped.isEmpty()
+                && ((context.getDotCount() > 0 && context.getDot(0).position() < skipped.getLast().range().end())
+                        || gaps.getUnverifiedLimits().mayContainLimit(context));
+    }
+
+    private static List<Evidence> collectEvidence(List<OriginRange> ranges, Function<OriginRange, @Nullable Evidence> finder) {
+        return ranges.isEmpty() ? List.of() : ranges.stream().map(finder).filter(Objects::nonNull).toList();
+    }
+
+    /** The dot keeps the position, so it stops being evidence if a member turns out to have received or fenced that. */
+    private @Nullable Evidence findEvidence(OriginRange entry) {
+        int origin = entry.origin();
+        GapTable.Range range = entry.range();
+        long position = 0;
         for (int index = 0; index < context.getDotCount(); index++) {
             Dot dot = context.getDot(index);
-            if (dot.origin() == origin
-                    && range.start() < dot.position()
-                    && dot.position() < range.end()
-                    && (dot.isShardDot()
-                            ? dot.position() <= range.toListedWriteDot(origin).position()
-                                    && dot.getShardId() == range.shardId()
-                            : isInShard(dot.locator(), range.shardId(), range.rangeEpoch(), map))) {
-                return range.toListedWriteDot(origin);
+            if (range.start() < dot.position() && dot.position() < range.end() - 1 && isInStream(dot, entry)) {
+                if (dot.equals(range.toLostPeriodDot(origin)) || (!dot.isShardDot() && dot.position() <= range.maxLimit())) {
+                    return new Evidence(range, range.toLostPeriodDot(origin));
+                }
+                position = dot.position();
             }
         }
-        if (isAboveReusedTime(context, origin, range, map)) {
-            return range.toListedWriteDot(origin);
+        position = Math.max(position, findUnverifiedLimit(context, entry));
+        for (Provenance.Operand operand : context.getProvenance().operands()) {
+            position = Math.max(position, findUnverifiedLimit(operand.limits(), entry));
         }
-        boolean hasLimit = range.isUnverified(context.getLimit(origin))
-                || (context.getDotCount() > 0
-                        && range.maxLimit() == range.start()
-                        && context.listsDot(range.toLimitDot(origin)))
-                || context.getProvenance().operands().stream()
-                        .anyMatch(operand -> range.isUnverified(operand.limits().getLimit(origin)));
-        if (!hasLimit) {
+        return position > range.maxLimit()
+                ? new Evidence(range, createEvidenceDot(entry, position))
+                : findReusedTimeEvidence(entry);
+    }
+
+    private static Dot createEvidenceDot(OriginRange entry, long position) {
+        Dot dot = entry.range().toPositionDot(entry.origin(), position);
+        return dot.position() > entry.range().maxLimit() ? dot : entry.range().toLostPeriodDot(entry.origin());
+    }
+
+    private static long findUnverifiedLimit(Context limits, OriginRange entry) {
+        long limit = limits.getLimit(entry.origin());
+        return entry.range().isUnverified(limit) ? limit : 0;
+    }
+
+    /** If time has restarted inside the range, the lost period can extend above it. Only a stamp tells its positions from later ones. */
+    private @Nullable Evidence findReusedTimeEvidence(OriginRange entry) {
+        GapTable.Range range = entry.range();
+        if (range.timeOriginMicros() <= range.start() || context.getMaxPosition() < range.end()) {
             return null;
         }
-        return range.maxLimit() == range.start() ? range.toLimitDot(origin) : range.toListedWriteDot(origin);
+        // The operands ascend by their time origins, so one that gives a dot comes first.
+        for (Provenance.Operand operand : context.listOperands()) {
+            if (mayBeFromLostPeriod(operand.stamp(), range) && exceedsRange(operand, entry)) {
+                boolean mayStillBeLogged = operand.stamp().timeOriginMicros() > state.getTimeOriginMicros();
+                return new Evidence(range, mayStillBeLogged ? null : createEvidenceDot(entry, range.end()));
+            }
+        }
+        return null;
     }
 
-    /** If time has restarted inside the range, lost writes can lie above it. Any node that issues such positions again knows the range. */
-    private static boolean isAboveReusedTime(Context context, int origin, GapTable.Range range, ClusterMap map) {
-        return range.timeOriginMicros() > range.start()
-                && context.listOperands().stream()
-                        .filter(operand -> operand.stamp().gapEnd() < range.end()
-                                && operand.stamp().timeOriginMicros() > Stamp.OLDEST.timeOriginMicros()
-                                && operand.stamp().timeOriginMicros() != range.timeOriginMicros())
-                        .anyMatch(operand -> (range.maxLimit() < range.end()
-                                        && operand.limits().getLimit(origin) >= range.end())
-                                || context.getDots().stream()
-                                        .anyMatch(dot -> dot.origin() == origin
-                                                && !dot.isShardDot()
-                                                && range.end() <= dot.position()
-                                                && dot.position() <= operand.maxPosition()
-                                                && isInShard(dot.locator(), range.shardId(), range.rangeEpoch(), map)));
+    /** A node that issues positions above {@code range} again knows it. But the lost period can have had gaps with higher ends. */
+    private boolean mayBeFromLostPeriod(Stamp stamp, GapTable.Range range) {
+        long originMicros = stamp.timeOriginMicros();
+        return originMicros > Stamp.OLDEST.timeOriginMicros()
+                && originMicros != range.timeOriginMicros()
+                && (stamp.gapEnd() < range.end()
+                        || !(state.getTimeOrigins().isLoggedSince(originMicros, range.timeOriginMicros())
+                                || state.getGaps().hasGapEnd(stamp.gapEnd())));
     }
 
-    /** Includes the descendants of the shard whose keys have changed after {@code rangeEpoch}. */
-    private static boolean isInShard(long locator, int shardId, int rangeEpoch, ClusterMap map) {
+    private boolean exceedsRange(Provenance.Operand operand, OriginRange entry) {
+        GapTable.Range range = entry.range();
+        return (range.hasUnverifiedLimits() && operand.limits().getLimit(entry.origin()) >= range.end())
+                || context.getDots().stream()
+                        .anyMatch(dot -> !dot.isShardDot()
+                                && range.end() <= dot.position()
+                                && dot.position() <= operand.maxPosition()
+                                && isInStream(dot, entry));
+    }
+
+    private boolean isInStream(Dot dot, OriginRange entry) {
+        return dot.origin() == entry.origin()
+                && (dot.isShardDot() ? dot.getShardId() == entry.range().shardId() : isInShard(dot.locator(), entry.range()));
+    }
+
+    /** Includes the descendants of the shard whose keys have changed after the range's epoch. */
+    private boolean isInShard(long locator, GapTable.Range range) {
+        ClusterMap map = state.getMap();
         Shard shard = map.findShard(locator);
         return shard != null
-                && (shard.id() == shardId
-                        || (shard.rangeEpoch() > rangeEpoch && map.isDescendant(shard.id(), shardId)));
+                && (shard.id() == range.shardId()
+                        || (shard.rangeEpoch() > range.rangeEpoch() && map.isDescendant(shard.id(), range.shardId())));
     }
 }

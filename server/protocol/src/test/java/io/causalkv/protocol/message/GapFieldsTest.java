@@ -1,5 +1,7 @@
 package io.causalkv.protocol.message;
 
+import io.causalkv.protocol.model.StreamGap;
+import io.causalkv.core.context.NodeSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.protocol.model.GapTable;
@@ -10,12 +12,23 @@ import org.junit.jupiter.api.Test;
 
 class GapFieldsTest {
     @Test
+    void decodesAGapThatFollowsAReboot() {
+        var expected = new StreamGap(10, 12, 13, 20, NodeSet.of(2), NodeSet.of(1), NodeSet.EMPTY, 5, 15);
+        ByteBuf buffer = Unpooled.buffer();
+
+        GapFields.writeGap(buffer, expected);
+
+        assertThat(GapFields.readGap(buffer)).isEqualTo(expected);
+        assertThat(buffer.isReadable()).isFalse();
+    }
+
+    @Test
     void decodesOpenAndSkippedRanges() {
         List<GapTable.OriginGaps> expected = List.of(new GapTable.OriginGaps(
                 3,
                 5,
                 List.of(new GapTable.Range(1, 10, 11, 20, false, 2), new GapTable.Range(1, 30, 31, 40, true, 2)),
-                List.of(new GapTable.Range(1, 11, 11, 20, false, 2, 7))));
+                List.of(new GapTable.Range(1, 11, 11, 20, false, 2, 7, false), new GapTable.Range(1, 31, 32, 40, false, 2, 7, true))));
         ByteBuf buffer = Unpooled.buffer();
 
         GapFields.writeTable(buffer, expected);

@@ -41,6 +41,27 @@ class GapTableTest {
         assertThat(additions).allMatch(table::includesGaps);
     }
 
+    @Test
+    void keepsOnlyTheHighestPositionDotOfAnOpenGap() {
+        GapTable.Range range = createRange(20);
+        UnverifiedLimits limits = UnverifiedLimits.ofRange(0, range);
+
+        Context context = limits.addGapDots(limits.addGapDots(Context.of(0, 12)).uniteWith(Context.of(0, 15)));
+
+        assertThat(context.getDots()).containsExactly(range.toPositionDot(0, 15), range.toShardDot(0));
+    }
+
+    @Test
+    void raisesTheRangeOfALostMemberAboveTheShardDotOfItsGap() {
+        var skipped = new GapTable.OriginGaps(0, 0, List.of(), List.of(new GapTable.Range(0, 10, 10, 50, false, 1, 0, true)));
+        var open = new GapTable.OriginGaps(0, 0, List.of(createRange(20)));
+
+        for (List<GapTable.OriginGaps> additions : List.of(List.of(skipped, open), List.of(open, skipped))) {
+            assertThat(GapTable.EMPTY.uniteWith(additions).getSkippedRanges().getFirst().range())
+                    .isEqualTo(new GapTable.Range(0, 10, 20, 50, false, 1, 0, true));
+        }
+    }
+
     private static GapTable.OriginGaps createSkipped(int origin, long end) {
         return new GapTable.OriginGaps(origin, 0, List.of(), List.of(createRange(end)));
     }
