@@ -1,18 +1,18 @@
 package io.causalkv.simulator;
 
-import io.causalkv.core.context.Context;
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
+import io.causalkv.core.context.Context;
 import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** As {@link ImageAndLostDiskTest}, but the gap that node 0 opens has other bounds than its lost writes. */
@@ -40,8 +40,10 @@ class SkippedRangeBoundsTest {
 
     /** With {@code restartsTime}, the lost period has its own time origin, which a partitioned node could still bring. */
     @ParameterizedTest
-    @CsvSource({"false,false,DATA_LOST", "true,false,DATA_LOST", "false,true,REPLICA_BEHIND", "true,true,REPLICA_BEHIND"})
-    void refusesATokenThatNamesAGapOfTheLostPeriod(boolean compactsToken, boolean restartsTime, ErrorCode expectedCode) {
+    @CsvSource({"false,false,DATA_LOST", "true,false,DATA_LOST", "false,true,REPLICA_BEHIND", "true,true,REPLICA_BEHIND"
+    })
+    void refusesATokenThatNamesAGapOfTheLostPeriod(
+            boolean compactsToken, boolean restartsTime, ErrorCode expectedCode) {
         writer.putValue(KEY);
         cluster.runFor(SECOND);
         List.of(2, 3, 4).forEach(nodeId -> cluster.getNode(nodeId).takeBackup());
@@ -58,8 +60,16 @@ class SkippedRangeBoundsTest {
             cluster.getNode(nodeId).restoreBackup();
         }
         restartWithClocksBehind(18 * SECOND);
-        assertThat(writer.checked.getState().getContext().getProvenance().stamp().gapEnd())
-                .isGreaterThan(cluster.stampContext(0, Context.EMPTY).getProvenance().stamp().gapEnd());
+        assertThat(writer.checked
+                        .getState()
+                        .getContext()
+                        .getProvenance()
+                        .stamp()
+                        .gapEnd())
+                .isGreaterThan(cluster.stampContext(0, Context.EMPTY)
+                        .getProvenance()
+                        .stamp()
+                        .gapEnd());
 
         assertThat(writer.getRefusal(KEY).code()).isEqualTo(expectedCode);
         cluster.injectFault(NodeAction.POWER_LOSS, SECOND, 0, 1, 2, 3, 4, 5);

@@ -27,8 +27,17 @@ public final class RebootFlag {
     static ReplicaStatus createStatus(LocalNode node, Replica replica) {
         ReplicaStatus status = replica.getStatus();
         return appliesTo(node, replica)
-                ? new ReplicaStatus(status.shardId(), status.rangeEpoch(), status.phase(), status.loss(), status.hasAllRows(),
-                        status.checkpointedPosition(), status.streams(), status.purgeHorizon(), status.fences(), status.extensions().withValue(TAG, 1))
+                ? new ReplicaStatus(
+                        status.shardId(),
+                        status.rangeEpoch(),
+                        status.phase(),
+                        status.loss(),
+                        status.hasAllRows(),
+                        status.checkpointedPosition(),
+                        status.streams(),
+                        status.purgeHorizon(),
+                        status.fences(),
+                        status.extensions().withValue(TAG, 1))
                 : status;
     }
 }

@@ -1,7 +1,5 @@
 package io.causalkv.protocol.recovery;
 
-import io.causalkv.protocol.node.RebootFlag;
-import java.util.Collection;
 import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
@@ -9,9 +7,12 @@ import io.causalkv.protocol.model.GapTable;
 import io.causalkv.protocol.model.ReplicaStatus;
 import io.causalkv.protocol.model.StreamGap;
 import io.causalkv.protocol.model.Watermarks;
+import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.node.RebootFlag;
 import io.causalkv.protocol.state.OriginStream;
 import io.causalkv.protocol.state.Replica;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 
 /**
@@ -23,7 +24,7 @@ final class SkippedRanges {
     private SkippedRanges() {}
 
     /** Returns the positions that such writes have in the streams of a member with a gap and of one that has lost its copy. */
-    static List<GapTable.OriginGaps> listLostCopyRanges(LostCopies copies) {
+    static List<GapTable.OriginGaps> listLostCopyRanges(LocalNode node, LostCopies copies) {
         Replica replica = copies.replica();
 
         var ranges = new ArrayList<GapTable.OriginGaps>();
@@ -31,10 +32,11 @@ final class SkippedRanges {
             long received = findMaxReceived(copies, member.nodeId());
             for (OriginStream stream : replica.getStreams()) {
                 for (StreamGap gap : stream.getGaps()) {
-                    if (stream.getOrigin() == member.nodeId() || (gap.maxLimit() >= gap.end() && !gap.followsReboot())) {
+                    if (stream.getOrigin() == member.nodeId()
+                            || (gap.maxLimit() >= gap.end() && !gap.followsReboot())) {
                         continue;
                     }
-                    ranges.add(createGapRange(copies, stream, gap));
+                    ranges.add(createGapRange(node, copies, stream, gap));
                     if (!reportsLoss(copies, gap) && received < gap.end()) {
                         // A frontier can have passed heartbeats that only the lost disk had, so no limit is evidence.
                         ranges.add(createRange(member.nodeId(), replica.getShard(), received, received, gap, true));
@@ -46,12 +48,12 @@ final class SkippedRanges {
     }
 
     /** Returns the ranges of members that have rebooted together. All members must have merged the gaps. */
-    static List<GapTable.OriginGaps> listRebootRanges(LostCopies copies, GapTable table) {
+    static List<GapTable.OriginGaps> listRebootRanges(LocalNode node, LostCopies copies) {
         return copies.replica().getStreams().stream()
-                .filter(stream -> hasOtherRebootedMember(copies, table, stream))
+                .filter(stream -> hasOtherRebootedMember(copies, node.gaps().getTable(), stream))
                 .flatMap(stream -> stream.getGaps().stream()
                         .filter(gap -> gap.followsReboot() && !hasOfferedWrites(copies, gap))
-                        .map(gap -> createGapRange(copies, stream, gap)))
+                        .map(gap -> createGapRange(node, copies, stream, gap)))
                 .toList();
     }
 
@@ -66,11 +68,13 @@ final class SkippedRanges {
                         .anyMatch(entry -> entry.getKey() != origin && RebootFlag.isSetIn(entry.getValue()))
                 || copies.statuses().values().stream()
                         .flatMap(status -> status.streams().stream())
-                        .anyMatch(other -> other.origin() != origin && other.gaps().stream().anyMatch(StreamGap::followsReboot))
+                        .anyMatch(other -> other.origin() != origin
+                                && other.gaps().stream().anyMatch(StreamGap::followsReboot))
                 || table.getSkippedRanges().stream()
                         .anyMatch(entry -> entry.origin() != origin
                                 && entry.range().end() > stream.getGaplessComplete()
-                                && copies.map().isDescendant(shardId, entry.range().shardId()));
+                                && copies.map()
+                                        .isDescendant(shardId, entry.range().shardId()));
     }
 
     /** Returns the skipped ranges of {@code origin} without the entries of {@code gap}, which a volume that counted as lost has brought back. */
@@ -84,7 +88,13 @@ final class SkippedRanges {
                         && gap.held() < range.end())
                 .map(range -> new GapTable.Range(
                         shardId,
-                        gap.held(), gap.held(), range.end(), false, range.timeOriginMicros(), range.rangeEpoch(), range.ignoresLimits()))
+                        gap.held(),
+                        gap.held(),
+                        range.end(),
+                        false,
+                        range.timeOriginMicros(),
+                        range.rangeEpoch(),
+                        range.ignoresLimits()))
                 .map(range -> new GapTable.OriginGaps(origin, 0, List.of(), List.of(range)))
                 .toList();
     }
@@ -105,7 +115,8 @@ final class SkippedRanges {
     /** A member that had passed {@code gap} is no source of it, and returns the lost period's writes as rows; see {@link ForkDetector}. */
     private static boolean hasOfferedWrites(LostCopies copies, StreamGap gap) {
         return copies.statuses().values().stream()
-                .anyMatch(status -> status.loss().remount().isAheadOfPeers() || status.loss().offeredAtMicros() > gap.start());
+                .anyMatch(status -> status.loss().remount().isAheadOfPeers()
+                        || status.loss().offeredAtMicros() > gap.start());
     }
 
     private static List<Member> listLostMembers(LostCopies copies) {
@@ -139,11 +150,20 @@ final class SkippedRanges {
     }
 
     /** Leaves out the positions that a member has received, and the limits that a fence explains. */
-    private static GapTable.OriginGaps createGapRange(LostCopies copies, OriginStream stream, StreamGap gap) {
+    private static GapTable.OriginGaps createGapRange(
+            LocalNode node, LostCopies copies, OriginStream stream, StreamGap gap) {
+        int origin = stream.getOrigin();
         long start = gap.followsReboot() ? gap.maxReceived() : gap.maxLimit();
-        long maxLimit = Math.max(Math.max(start, gap.maxLimit()), findMaxFenced(copies.statuses().values(), stream.getOrigin()));
+        long fenceLimit = Math.max(
+                gap.maxLimit(), computeFenceLimit(node, copies.statuses().values(), origin));
+        // A member that continues a fence publishes a gap that ends just above its promise. Intact sessions can have
+        // that gap's dots.
+        long maxLimit = node.gaps().getTable().getOpenRanges(origin).stream()
+                .mapToLong(GapTable.Range::end)
+                .filter(end -> end <= fenceLimit + node.config().maxClockAheadMicros())
+                .reduce(Math.max(start, fenceLimit), Math::max);
         return createRange(
-                stream.getOrigin(),
+                origin,
                 copies.replica().getShard(),
                 start,
                 reportsLoss(copies, gap) ? gap.end() : Math.min(maxLimit, gap.end()),
@@ -151,17 +171,31 @@ final class SkippedRanges {
                 false);
     }
 
-    /** A fence ends at or below every member's promise, so the promises also bound the fences that are not known here. */
-    static long findMaxFenced(Collection<ReplicaStatus> statuses, int origin) {
-        return statuses.stream()
-                .map(status -> status.getFence(origin))
-                .mapToLong(fence -> Math.max(fence.promised(), fence.end()))
-                .reduce(0, Math::max);
+    /**
+     * Returns how far a fence can have let a frontier pass the stream of {@code origin}. A lost copy may have known a later renewal
+     * than {@code statuses} do, which ends at or below their promises. A promise alone is no fence.
+     */
+    static long computeFenceLimit(LocalNode node, Collection<ReplicaStatus> statuses, int origin) {
+        long maxEnd = 0;
+        long maxPromised = 0;
+        for (ReplicaStatus status : statuses) {
+            maxEnd = Math.max(maxEnd, status.getFence(origin).end());
+            maxPromised = Math.max(maxPromised, status.getFence(origin).promised());
+        }
+        return Math.clamp(maxPromised, maxEnd, maxEnd + 2 * node.getTimeoutMicros());
     }
 
-    private static GapTable.OriginGaps createRange(int origin, Shard shard, long start, long maxLimit, StreamGap gap, boolean ignoresLimits) {
+    private static GapTable.OriginGaps createRange(
+            int origin, Shard shard, long start, long maxLimit, StreamGap gap, boolean ignoresLimits) {
         var range = new GapTable.Range(
-                shard.id(), start, maxLimit, gap.end(), false, gap.timeOriginMicros(), shard.rangeEpoch(), ignoresLimits);
+                shard.id(),
+                start,
+                maxLimit,
+                gap.end(),
+                false,
+                gap.timeOriginMicros(),
+                shard.rangeEpoch(),
+                ignoresLimits);
         return new GapTable.OriginGaps(origin, 0, List.of(), List.of(range));
     }
 }

@@ -1,23 +1,23 @@
 package io.causalkv.protocol.request;
 
-import io.causalkv.core.context.Provenance;
-import io.causalkv.protocol.model.GapTable.OriginRange;
-import io.causalkv.protocol.state.DurableState;
-import java.util.Comparator;
-import java.util.Objects;
-import java.util.function.Function;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
+import io.causalkv.core.context.Provenance;
 import io.causalkv.core.context.Stamp;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Shard;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.model.GapTable;
+import io.causalkv.protocol.model.GapTable.OriginRange;
+import io.causalkv.protocol.state.DurableState;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +84,8 @@ final class LostWriteCheck {
                 + " that two replicas have lost, at least one to an old image. Write the key again, or start a new session";
         return evidence.dot != null
                 ? Refusal.of(ErrorCode.DATA_LOST, "the session depends on" + cause)
-                : Refusal.of(ErrorCode.REPLICA_BEHIND, "the session has an unknown time origin, and may depend on" + cause);
+                : Refusal.of(
+                        ErrorCode.REPLICA_BEHIND, "the session has an unknown time origin, and may depend on" + cause);
     }
 
     private static @Nullable Key findReadKey(Request request) {
@@ -98,12 +99,17 @@ final class LostWriteCheck {
     private static boolean mayHaveSkippedPosition(Context context, GapTable gaps) {
         List<OriginRange> skipped = gaps.getSkippedRanges();
         return !skipped.isEmpty()
-                && ((context.getDotCount() > 0 && context.getDot(0).position() < skipped.getLast().range().end())
+                && ((context.getDotCount() > 0
+                                && context.getDot(0).position()
+                                        < skipped.getLast().range().end())
                         || gaps.getUnverifiedLimits().mayContainLimit(context));
     }
 
-    private static List<Evidence> collectEvidence(List<OriginRange> ranges, Function<OriginRange, @Nullable Evidence> finder) {
-        return ranges.isEmpty() ? List.of() : ranges.stream().map(finder).filter(Objects::nonNull).toList();
+    private static List<Evidence> collectEvidence(
+            List<OriginRange> ranges, Function<OriginRange, @Nullable Evidence> finder) {
+        return ranges.isEmpty()
+                ? List.of()
+                : ranges.stream().map(finder).filter(Objects::nonNull).toList();
     }
 
     /** The dot keeps the position, so it stops being evidence if a member turns out to have received or fenced that. */
@@ -114,7 +120,8 @@ final class LostWriteCheck {
         for (int index = 0; index < context.getDotCount(); index++) {
             Dot dot = context.getDot(index);
             if (range.start() < dot.position() && dot.position() < range.end() - 1 && isInStream(dot, entry)) {
-                if (dot.equals(range.toLostPeriodDot(origin)) || (!dot.isShardDot() && dot.position() <= range.maxLimit())) {
+                if (dot.equals(range.toLostPeriodDot(origin))
+                        || (!dot.isShardDot() && dot.position() <= range.maxLimit())) {
                     return new Evidence(range, range.toLostPeriodDot(origin));
                 }
                 position = dot.position();
@@ -177,7 +184,9 @@ final class LostWriteCheck {
 
     private boolean isInStream(Dot dot, OriginRange entry) {
         return dot.origin() == entry.origin()
-                && (dot.isShardDot() ? dot.getShardId() == entry.range().shardId() : isInShard(dot.locator(), entry.range()));
+                && (dot.isShardDot()
+                        ? dot.getShardId() == entry.range().shardId()
+                        : isInShard(dot.locator(), entry.range()));
     }
 
     /** Includes the descendants of the shard whose keys have changed after the range's epoch. */

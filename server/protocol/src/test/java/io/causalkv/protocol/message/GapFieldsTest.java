@@ -1,10 +1,10 @@
 package io.causalkv.protocol.message;
 
-import io.causalkv.protocol.model.StreamGap;
-import io.causalkv.core.context.NodeSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.core.context.NodeSet;
 import io.causalkv.protocol.model.GapTable;
+import io.causalkv.protocol.model.StreamGap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
@@ -28,7 +28,9 @@ class GapFieldsTest {
                 3,
                 5,
                 List.of(new GapTable.Range(1, 10, 11, 20, false, 2), new GapTable.Range(1, 30, 31, 40, true, 2)),
-                List.of(new GapTable.Range(1, 11, 11, 20, false, 2, 7, false), new GapTable.Range(1, 31, 32, 40, false, 2, 7, true))));
+                List.of(
+                        new GapTable.Range(1, 11, 11, 20, false, 2, 7, false),
+                        new GapTable.Range(1, 31, 32, 40, false, 2, 7, true))));
         ByteBuf buffer = Unpooled.buffer();
 
         GapFields.writeTable(buffer, expected);

@@ -53,11 +53,16 @@ class GapTableTest {
 
     @Test
     void raisesTheRangeOfALostMemberAboveTheShardDotOfItsGap() {
-        var skipped = new GapTable.OriginGaps(0, 0, List.of(), List.of(new GapTable.Range(0, 10, 10, 50, false, 1, 0, true)));
+        var skipped =
+                new GapTable.OriginGaps(0, 0, List.of(), List.of(new GapTable.Range(0, 10, 10, 50, false, 1, 0, true)));
         var open = new GapTable.OriginGaps(0, 0, List.of(createRange(20)));
 
         for (List<GapTable.OriginGaps> additions : List.of(List.of(skipped, open), List.of(open, skipped))) {
-            assertThat(GapTable.EMPTY.uniteWith(additions).getSkippedRanges().getFirst().range())
+            assertThat(GapTable.EMPTY
+                            .uniteWith(additions)
+                            .getSkippedRanges()
+                            .getFirst()
+                            .range())
                     .isEqualTo(new GapTable.Range(0, 10, 20, 50, false, 1, 0, true));
         }
     }
