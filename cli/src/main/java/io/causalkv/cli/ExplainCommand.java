@@ -216,6 +216,7 @@ final class ExplainCommand implements Callable<Integer> {
     }
 
     private static String formatVersion(Version version) {
-        return String.format(Locale.ROOT, "%s#%016x", formatPosition(version.timestamp()), version.id());
+        return String.format(Locale.ROOT, "%s#%016x", formatPosition(version.timestamp()), version.id())
+                + (version.isResult() ? " revised " + formatPosition(version.revision()) : "");
     }
 }

@@ -63,6 +63,7 @@ final class NodeSampler {
     private CompletableFuture<Sample> createSample(NodeStatus status, List<SilentNode> silentNodes) {
         long requestCount = sumMetrics(status, "get_requests_total")
                 + sumMetrics(status, "scan_requests_total")
+                + sumMetrics(status, "transaction_requests_total")
                 + sumMetrics(status, "write_requests_total");
         long refusalCount = sumMetrics(status, "refusals_total");
         Control control = status.metrics().containsKey("control_leader")

@@ -79,7 +79,7 @@ public final class KeyMerge {
      */
     OptionalInt findOutdatedSource(Row winner, List<List<SourceRow>> rowsBySource) {
         if (winner.isTombstone()
-                || winner.version().timestamp() > memberPurgeHorizon
+                || winner.version().getWriteTime() > memberPurgeHorizon
                 || sources.stream()
                         .flatMap(source -> source.proofs().stream())
                         .anyMatch(proof -> proof.settledThrough() >= memberPurgeHorizon
@@ -100,6 +100,9 @@ public final class KeyMerge {
 
     /** Returns the version of the tombstone that stands for the purged delete of {@code deleted}. */
     public static Version computeTombstoneVersion(Version deleted) {
+        if (deleted.isResult()) {
+            return new Version(deleted.timestamp(), deleted.id(), deleted.revision() + 1);
+        }
         return new Version(deleted.timestamp() + (deleted.id() == Long.MAX_VALUE ? 1 : 0), deleted.id() + 1);
     }
 
@@ -113,7 +116,9 @@ public final class KeyMerge {
         // commit it.
         boolean canReturn =
                 row.state() != SourceRow.State.UNDECIDED || (isInStream && !isSkippedByMember(row, rowsBySource));
-        if (!canReturn || streamMemberRows(rowsBySource).allMatch(Row::isTombstone)) {
+        if (!canReturn
+                || hasLaterRevision(row.row().version(), rowsBySource)
+                || streamMemberRows(rowsBySource).allMatch(Row::isTombstone)) {
             return null;
         }
         Version version = row.row().isTombstone()
@@ -121,6 +126,17 @@ public final class KeyMerge {
                 : computeTombstoneVersion(row.row().version());
         long position = Math.max(row.row().position(), tombstonePosition);
         return SourceRow.createStored(new Row(row.getKey(), version, null, position, List.of()), row.frontier());
+    }
+
+    /** The tombstone for a plain write would also delete the results of transactions that have followed it. */
+    private static boolean hasLaterRevision(Version version, List<List<SourceRow>> rowsBySource) {
+        return !version.isResult()
+                && rowsBySource.stream()
+                        .flatMap(List::stream)
+                        .map(other -> other.row().version())
+                        .anyMatch(other -> other.isResult()
+                                && other.timestamp() == version.timestamp()
+                                && other.id() == version.id());
     }
 
     private boolean isDeleted(Row row, List<List<SourceRow>> rowsBySource) {

@@ -64,9 +64,18 @@ final class LostWriteCheck {
                         .toList();
     }
 
+    /** Returns the refusal of a transaction, or null. It must precede the evaluation, whose writes cannot be undone. */
+    Reply.@Nullable Failure checkTransaction(Request.Transact request) {
+        return checkReply(request, new Reply.Done(request.id(), context)) instanceof Reply.Failure failure
+                ? failure
+                : null;
+    }
+
     /** Returns {@code reply}, or a refusal if a lost write may have replaced its result. */
     Reply checkReply(Request request, Reply reply) {
-        Key key = skippedEvidence.isEmpty() || reply instanceof Reply.Failure ? null : findReadKey(request);
+        Key key = skippedEvidence.isEmpty() || reply instanceof Reply.Failure || reply instanceof Reply.Transacted
+                ? null
+                : findReadKey(request);
         if (key == null) {
             return reply;
         }
@@ -91,6 +100,7 @@ final class LostWriteCheck {
     private static @Nullable Key findReadKey(Request request) {
         return switch (request) {
             case Request.Get get -> get.key();
+            case Request.Transact transact -> transact.key();
             case Request.Scan scan -> scan.range().start();
             default -> null;
         };

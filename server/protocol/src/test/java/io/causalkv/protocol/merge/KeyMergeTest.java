@@ -21,12 +21,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Checks every merge of up to three copies of a history of up to four puts and deletes, with every order of versions against
+ * Checks every merge of up to three copies of a history of up to four puts and deletes, or three with results of transactions, with every order of versions against
  * positions. The expected result is the newest write that a copy holds or has purged.
  */
 class KeyMergeTest {
     private static final Key KEY = Key.of("carts", "alice");
     private static final int MAX_WRITE_COUNT = 4;
+    private static final int MAX_TRANSACTIONAL_WRITE_COUNT = 3;
 
     /** {@code evidence} is the newest write that the copy holds or has purged. */
     private record Copy(Row row, List<DeleteProof> proofs, Row evidence) {}
@@ -108,16 +109,21 @@ class KeyMergeTest {
     }
 
     private static List<List<Row>> listHistories(List<Row> prefix) {
-        if (prefix.size() == MAX_WRITE_COUNT) {
+        boolean hasResult = prefix.stream().anyMatch(row -> row.version().isResult());
+        if (prefix.size() == (hasResult ? MAX_TRANSACTIONAL_WRITE_COUNT : MAX_WRITE_COUNT)) {
             return List.of(prefix);
         }
-        return IntStream.rangeClosed(1, MAX_WRITE_COUNT)
+        long position = MAX_WRITE_COUNT + prefix.size() + 1;
+        Stream<Version> plainVersions = IntStream.rangeClosed(1, MAX_WRITE_COUNT)
                 .filter(timestamp ->
                         prefix.stream().noneMatch(row -> row.version().timestamp() == timestamp))
-                .boxed()
-                .flatMap(timestamp -> Stream.of(new byte[1], null)
-                        .map(value -> new Row(
-                                KEY, new Version(timestamp, 0), value, MAX_WRITE_COUNT + prefix.size() + 1, List.of())))
+                .mapToObj(timestamp -> new Version(timestamp, 0));
+        Stream<Version> resultVersions = prefix.stream().reduce(Row::merge).stream()
+                .filter(_ -> prefix.size() < MAX_TRANSACTIONAL_WRITE_COUNT)
+                .map(base -> new Version(base.version().timestamp(), 0, 10 * position));
+        return Stream.concat(plainVersions, resultVersions)
+                .flatMap(version ->
+                        Stream.of(new byte[1], null).map(value -> new Row(KEY, version, value, position, List.of())))
                 .flatMap(row -> listHistories(
                         Stream.concat(prefix.stream(), Stream.of(row)).toList())
                         .stream())
