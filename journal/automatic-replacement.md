@@ -78,3 +78,7 @@ Runs 2 and 3 had a draft of the rule that leaves slow nodes out of the frontier,
   Choosing remote registrars outside the large groups would avoid this, but the first term is derived from the map, so all releases must choose alike.
 - A disk at 900 ms acknowledges after the failure timeout, so it is no second copy. Writes whose only other survivor it is are refused throughout the outage.
 - All avoidable refusals of runs 3 and 4 were within 12 s of a heal. `bench` counts a node as live 3 s after its heal, and six JVMs took 9 to 18 s to serve on those cores.
+
+On 10 cores of their own, with a disk at 300 ms, the nodes joined 3.7 to 5.1 s after a heal, and one run had 8 avoidable refusals. Six were reads, and the five examples had one key.
+Two were writes that a client failed after 200 ms, probably because its probe of a starting node was slow. The survivor's transport knows that its peer is starting, so its refusal
+is now imminent, and the client waits. The next run had no avoidable refusal in 517,000 operations, and met every criterion. [The disk at 900 ms](laggards.md#a-laggard-as-the-only-second-copy) still misses the target.

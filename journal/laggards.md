@@ -54,6 +54,21 @@ With three nodes of 448517e1 and two new ones, a new node left 0.9 s after its d
 The main job, at 6,000 operations a second for 75 s, had no violation with real reboots. Its avoidable refusals could not be compared, because the machine's load was 50 to 130:
 there were 2, 243 and 72 in separate runs, and 71 and 143 at 448517e1 without reboots.
 
+## A laggard as the only second copy
+
+With a disk at 900 ms, `bin/bench-routine-failures` had 2,579 avoidable refusals in 515,000 operations: writes to shards whose two survivors included
+the slow node. The healthy origin cannot wait for it (see above). The laggard can wait for itself, since it bounds nothing, so it coordinates those writes.
+
+| how the client learns to try the laggard | refused writes that were avoidable, one run each |
+| --- | --- |
+| it tries every unavailable replica that has not refused a write for 10 s | 81. The first hopeless write beside a stalled disk became slow, which `OutageTest` forbids |
+| **the healthy replica marks its refusal as imminent while a peer acknowledges late** | about 30, of which 12 timed out. Those examined began 3 s after the first heal |
+
+Visibility p99 rose from 383 to 872 ms in the first of these runs. The second also refused 242 reads, of one key as far as the examples show. Its write was in flight at the power loss, and its
+shard then had one rebooted replica, one that was down and one that was dead. That [known refusal](../docs/guarantees.md#known-avoidable-refusals) depends on which key is hit.
+
+Seeds 27, 47 and 56 of the first 300 of `SLOW_NODES` failed before and after. Seed 255, with two saturated links and a reboot but no slow disk, failed only afterwards; other changes had landed in between.
+
 ## Wrong guesses
 
 - *A laggard must return when a shard has no other live member.* That member was capped because it waited for the laggard's acknowledgments. The laggard's return kept it capped.

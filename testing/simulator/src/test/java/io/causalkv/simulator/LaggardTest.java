@@ -131,9 +131,10 @@ final class LaggardTest {
         assertThat(cluster.getCount("event.left_frontier")).isZero();
     }
 
-    @Test
-    void commitsWritesWhoseSecondCopyIsAtALaggard() {
-        makeLaggards(300, 0);
+    @ParameterizedTest
+    @ValueSource(ints = {300, 500, 900, 1400})
+    void commitsWritesWhoseSecondCopyIsAtALaggard(int latencyMillis) {
+        makeLaggards(latencyMillis, 0);
         cluster.injectFault(NodeAction.POWER_LOSS, FAULT_MICROS, 2, 4);
         cluster.runFor(3 * SECOND);
 

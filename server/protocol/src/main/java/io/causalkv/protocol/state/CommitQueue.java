@@ -19,6 +19,7 @@ public final class CommitQueue {
     private boolean flushRequested;
     private boolean batchInFlight;
     private long batchStartMicros;
+    private long lastBatchMicros;
     private BiConsumer<List<LogRecord>, Runnable> batchWriter;
 
     public CommitQueue(DurableState state, DurableLog log, HostClock clock) {
@@ -66,6 +67,11 @@ public final class CommitQueue {
         return batchInFlight ? clock.getMonotonicMicros() - batchStartMicros : 0;
     }
 
+    /** Returns how long the log took for the last batch that had records. */
+    public long getLastBatchMicros() {
+        return lastBatchMicros;
+    }
+
     /** Starts a batch. {@code onApplied} runs after its records are applied, and before its actions. */
     public void startBatch(Runnable onApplied) {
         List<LogRecord> records = stagedRecords;
@@ -85,7 +91,10 @@ public final class CommitQueue {
         if (records.isEmpty()) {
             finishBatch.run();
         } else {
-            batchWriter.accept(records, finishBatch);
+            batchWriter.accept(records, () -> {
+                lastBatchMicros = getBatchAgeMicros();
+                finishBatch.run();
+            });
         }
     }
 }
