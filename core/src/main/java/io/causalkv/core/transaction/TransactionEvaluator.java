@@ -168,7 +168,7 @@ public final class TransactionEvaluator {
         }
         List<WriteItem> items = change.readsWholePartition()
                 ? partition.listItems()
-                : Stream.ofNullable(partition.findItem(change.key())).toList();
+                : Stream.<WriteItem>ofNullable(partition.findItem(change.key())).toList();
         if (!items.isEmpty()) {
             partition.setPartitionExpiry(items, expiry);
         }

@@ -139,6 +139,8 @@ class ResultVersionTest {
         cluster.runFor(15 * SECOND);
         assertThat(findStatus(2).purgeHorizon()).isPositive();
 
+        // The source must be the leader, whose purge horizon is the timestamp of its results.
+        cluster.dropMessages(15 * SECOND, 1, PeerMessage.RangeRequest.class);
         cluster.injectFault(NodeAction.WIPE, MILLISECOND, 2);
         cluster.runFor(100 * MILLISECOND);
 

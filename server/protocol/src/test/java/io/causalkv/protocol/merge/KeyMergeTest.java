@@ -113,7 +113,7 @@ class KeyMergeTest {
         if (prefix.size() == (hasResult ? MAX_TRANSACTIONAL_WRITE_COUNT : MAX_WRITE_COUNT)) {
             return List.of(prefix);
         }
-        long position = MAX_WRITE_COUNT + prefix.size() + 1;
+        long position = MAX_WRITE_COUNT + 1L + prefix.size();
         Stream<Version> plainVersions = IntStream.rangeClosed(1, MAX_WRITE_COUNT)
                 .filter(timestamp ->
                         prefix.stream().noneMatch(row -> row.version().timestamp() == timestamp))
