@@ -14,8 +14,8 @@ import io.causalkv.simulator.host.SimulatedNode;
 import io.causalkv.simulator.oracle.CheckedSession;
 import io.causalkv.simulator.oracle.CheckedSiteSession;
 import io.causalkv.simulator.oracle.FaultHistory;
-import io.causalkv.simulator.oracle.LivenessChecker;
 import io.causalkv.simulator.oracle.OperationListener;
+import io.causalkv.simulator.oracle.UnverifiedRestarts;
 import io.causalkv.simulator.oracle.Violation;
 import io.causalkv.simulator.oracle.WriteLedger;
 import io.causalkv.simulator.runtime.Environment;
@@ -53,6 +53,7 @@ public final class Workload {
     private final Environment environment;
     private final SeededRandom random;
     private final WriteLedger ledger;
+    private final UnverifiedRestarts restarts;
     private final OperationListener listener;
     private final WorkloadProfile profile;
     private final EngineConfig config;
@@ -77,6 +78,7 @@ public final class Workload {
             CacheMode cacheMode) {
         this.cluster = cluster;
         this.ledger = ledger;
+        restarts = UnverifiedRestarts.observeCluster(cluster);
         this.listener = listener;
         this.profile = profile;
         environment = cluster.getEnvironment();
@@ -157,7 +159,7 @@ public final class Workload {
             session.moveToClient(random.drawElement(probeClients));
             Runnable onDone = () -> activeUserCount--;
             Runnable onRead = activeUserCount < PROBE_WRITE_COUNT
-                    ? () -> session.putValue(drawKey(), 0, expectSuccess(onDone))
+                    ? () -> session.putValue(drawKey(), 0, expectSuccess(List.of(), onDone))
                     : onDone;
             long delayMicros = activeUserCount++ * PROBE_WINDOW_MICROS / sessionsByUser.size();
             environment.events().scheduleAfter(delayMicros, () -> probeKey(session, drawKey(), probeClients, onRead));
@@ -187,9 +189,9 @@ public final class Workload {
             if (hasAcceptance && failure.code() == ErrorCode.DATA_LOST) {
                 CheckedSession newSession = createSession();
                 newSession.moveToClient(random.drawElement(probeClients));
-                newSession.getValue(key, expectSuccess(onRead));
+                newSession.getValue(key, expectSuccess(List.of(key), onRead));
             } else {
-                expectSuccess(onRead).handleFailure(failure);
+                expectSuccess(List.of(key), onRead).handleFailure(failure);
             }
         }));
     }
@@ -202,8 +204,10 @@ public final class Workload {
                     client,
                     EngineConfig.DEFAULT.timeoutMicros(),
                     // A lease for writes proves that the registrars have recovered the past.
-                    () -> new CheckedSiteSession.Operation(
-                            Access.WRITE, (session, onDone) -> session.getValue(drawKey(), expectSuccess(onDone))),
+                    () -> new CheckedSiteSession.Operation(Access.WRITE, (session, onDone) -> {
+                        Key key = drawKey();
+                        session.getValue(key, expectSuccess(List.of(key), onDone));
+                    }),
                     refusal -> {
                         if (refusal != null) {
                             throw new Violation(
@@ -215,9 +219,9 @@ public final class Workload {
         }
     }
 
-    private <T> Callback<T> expectSuccess(Runnable onSuccess) {
+    private <T> Callback<T> expectSuccess(List<Key> readKeys, Runnable onSuccess) {
         return Callback.of(_ -> onSuccess.run(), failure -> {
-            if (!LivenessChecker.isDueToForgedFrontier(cluster.getEnvironment(), failure)) {
+            if (!restarts.isDueToForgedFrontier(readKeys, failure)) {
                 throw new Violation(Violation.Kind.UNAVAILABLE, "an operation failed after the recovery: " + failure);
             }
             onSuccess.run();
