@@ -1,5 +1,6 @@
 package io.causalkv.cli;
 
+import static io.causalkv.cli.CommandResult.runCommand;
 import static io.causalkv.cli.TopologyCommandsTest.runOn;
 import static io.causalkv.cli.TopologyCommandsTest.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -40,7 +42,7 @@ class ForcedRemovalTest {
 
     @ParameterizedTest
     @EnumSource
-    void mergesTheWritesOfARemovedNode(DamagedNode damagedNode) throws IOException {
+    void mergesTheWritesOfARemovedNode(DamagedNode damagedNode, @TempDir Path directory) throws IOException {
         boolean isSurvivorDamaged = damagedNode == DamagedNode.SURVIVOR;
         Key oldKey = Key.of("orders", "a", "alice", "old");
         var oldValue = new byte[20_000];
@@ -100,10 +102,24 @@ class ForcedRemovalTest {
             cluster.startNode(returning.id());
 
             waitUntilRunning(returning);
+            if (damagedNode == DamagedNode.RETURNING) {
+                // The export makes the first process repair the table, so the next one finds no damage.
+                runCommand("export", directory.resolve("rows.jsonl").toString(), formatSource(returning));
+                await().atMost(TIMEOUT)
+                        .until(() ->
+                                Files.readString(Path.of(returning.logFile())).contains("event=ranges_damaged"));
+                cluster.stopNode(returning.id());
+                cluster.startNode(returning.id());
+                waitUntilRunning(returning);
+            }
             String output = runSuccessfully(cluster, "accept-loss", "--all", formatSource(returning))
                     .output();
 
-            assertThat(output).contains("were not read");
+            List<Integer> unreadIds = members.subList(damagedNode == DamagedNode.RETURNING ? 0 : 1, 2).stream()
+                    .map(NodeInfo::id)
+                    .sorted()
+                    .toList();
+            assertThat(output).contains(unreadIds + " were not read");
             assertThat(client.openSession().getValues(keys))
                     .extracting(ReadResult::getText)
                     .containsExactly("lost", null, "rewritten");

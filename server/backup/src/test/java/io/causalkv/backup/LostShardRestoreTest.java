@@ -30,6 +30,7 @@ import io.causalkv.server.admin.AdminClient;
 import io.causalkv.server.admin.LostShards;
 import io.causalkv.server.config.NodeConfig;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -237,13 +238,15 @@ class LostShardRestoreTest {
                 }
             }
             cluster.injectFaults(List.of(Fault.of(FaultAction.PARTITION, "site:a", "site:b", "site:c")));
-            Progress healer = BackupFixtures.runAtPhase("Merging", () -> {
-                cluster.healAll();
-                return true;
-            });
-            Progress progress = (phase, keyCount, totalCount) -> {
-                if (keyCount > 0) {
-                    healer.reportProgress(phase, keyCount, totalCount);
+            List<Node> nodes = cluster.getMap().getNodes();
+            // The partition lasts until the merge alone has given every row to every member.
+            Progress progress = (phase, _, _) -> {
+                if (phase.equals("Merging") && nodes.stream().allMatch(node -> countKeys(node) == 1000)) {
+                    BackupFixtures.runAtPhase(phase, () -> {
+                                cluster.healAll();
+                                return true;
+                            })
+                            .reportProgress(phase, 0, 0);
                 }
             };
 
@@ -255,6 +258,14 @@ class LostShardRestoreTest {
                     assertThat(listKeys(admin)).hasSize(1000);
                 }
             }
+        }
+    }
+
+    private static int countKeys(Node node) {
+        try (AdminClient admin = AdminClient.connect(connectToNode(node))) {
+            return listKeys(admin).size();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

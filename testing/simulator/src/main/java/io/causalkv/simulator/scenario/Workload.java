@@ -25,7 +25,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Users that issue random operations, move between sites, and pass tokens to each other. */
@@ -181,12 +180,10 @@ public final class Workload {
         }
     }
 
-    /** Once the operator has accepted a loss, {@code session} may get DATA_LOST. A new session must then be served. */
+    /** A session from before an accepted loss of the range of {@code key} may get DATA_LOST. A new session must then be served. */
     private void probeKey(CheckedSession session, Key key, List<SimulatedClient> probeClients, Runnable onRead) {
-        boolean hasAcceptance = Stream.of("", "_without_loss", "_after_forged_frontier")
-                .anyMatch(suffix -> environment.counters().getSum("oracle.acceptances" + suffix) > 0);
         session.getValue(key, Callback.of(_ -> onRead.run(), failure -> {
-            if (hasAcceptance && failure.code() == ErrorCode.DATA_LOST) {
+            if (failure.code() == ErrorCode.DATA_LOST && startedBeforeAcceptedLoss(session, key)) {
                 CheckedSession newSession = createSession();
                 newSession.moveToClient(random.drawElement(probeClients));
                 newSession.getValue(key, expectSuccess(List.of(key), onRead));
@@ -194,6 +191,16 @@ public final class Workload {
                 expectSuccess(List.of(key), onRead).handleFailure(failure);
             }
         }));
+    }
+
+    private boolean startedBeforeAcceptedLoss(CheckedSession session, Key key) {
+        return cluster.getReplicas(key).stream()
+                .filter(SimulatedNode::isRunning)
+                .flatMap(node -> node.getProtocol().getDiagnostics().replicas().stream())
+                .filter(replica ->
+                        replica.status().shardId() == cluster.getShard(key).id())
+                .mapToLong(replica -> replica.status().loss().findAcceptedLossMicros(key.getLocator()))
+                .anyMatch(lossMicros -> lossMicros > 0 && session.getState().getStartMicros() <= lossMicros);
     }
 
     private void probeSiteSession(SiteUsers users, SimulatedClient client) {
