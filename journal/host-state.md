@@ -44,6 +44,17 @@ The stamp is in every counter block, so it also holds after a kill. Other file s
 One execution is newly trusted: a clone of both directories runs in another container, only nodes that are now down hear it, and the untouched original, which has stayed mounted, starts again.
 The original's files and inputs equal those after a plain restart. Outside containers the same held already for a clone on another machine. A renamed directory is detected.
 
+Only the site's session relies on this evidence. `ClonedContainerTest` has the executions:
+
+| who has heard the clone | result |
+| --- | --- |
+| a running peer | It proves a rollback, as before |
+| only nodes that share no shard with it | Their frontier is above the original's stream, yet the record counted as intact. That start now counts as a reboot |
+| no running node, or the node has no stream | Tokens are refused. The site's session continues from the old record, as it must after a plain restart beside a failed node |
+
+The clone cannot refuse in its place: its files and inputs are those of a volume that has moved, whose reads P3 requires.
+A lease would be exact: trust the stamp for W after its write, and let every other start wait for W. It was not built, since each reboot in an outage would refuse reads for W, and a container that is down for longer would be refused as before.
+
 ## `node --restored`
 
 It writes a counter that no log reaches, before the node starts. So the declaration survives a failed start, and the rest is the existing rollback.
