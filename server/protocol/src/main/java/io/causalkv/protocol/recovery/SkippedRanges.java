@@ -39,7 +39,10 @@ final class SkippedRanges {
                     ranges.add(createGapRange(node, copies, stream, gap));
                     if (!reportsLoss(copies, gap) && received < gap.end()) {
                         // A frontier can have passed heartbeats that only the lost disk had, so no limit is evidence.
-                        ranges.add(createRange(member.nodeId(), replica.getShard(), received, received, gap, true));
+                        // Nor is a shard dot up to the frontier's limit, which an earlier gap can have added.
+                        long limit = node.state().getFrontier().getLimit(member.nodeId());
+                        long maxLimit = limit < gap.end() ? Math.max(received, limit) : received;
+                        ranges.add(createRange(member.nodeId(), replica.getShard(), received, maxLimit, gap, true));
                     }
                 }
             }
