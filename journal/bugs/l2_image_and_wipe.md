@@ -65,3 +65,27 @@ A forged frontier (`ADVERSARIAL_FRONTIER`) gives the same tokens as an image, so
 | the clocks are behind at the restart | stale read in the script | Positions above the range count if their stamp has another time origin and does not know the range. The stamp first left out the ranges without limits, which refused 3 more of 500 seeds |
 | the image was fenced | the script showed no stale read | A member with a higher promise raises the range's `maxLimit` only to that promise |
 | a volume returns with undecided writes | a wrong refusal (`VOLUME_FAULTS` 122000153) | The range starts above the entries that it brings |
+
+## Two images
+
+Two cases that were known by reading gave stale reads once scripted: both holders are images (`TwoImagesTest`), and the token's stamp names a gap of the lost period while time restarts below it (`SkippedRangeBoundsTest`).
+
+**Rule:** a skipped range holds the positions of a gap that no member has received or fenced, and any position of a token inside it is evidence. Two members that reboot together get such ranges, as one beside a lost disk does.
+A stamp with another time origin is trusted only if the node has logged that origin since the range, or knows the gap that it names.
+
+| option | result |
+| --- | --- |
+| a range for every reboot (on paper) | Needs no flag in the status, but delays each single reboot, and uses up the 256 ranges |
+| require a limit in the ranges of both members (on paper) | Misses a holder that was capped but still acknowledged |
+| a third field in the stamp for the latest skipped range (on paper) | Would settle reused time exactly, but changes every token |
+| **a flag in the status (extension tag 12), and `maxReceived` in the gap** | Chosen. Streams that reboot together wait for `maxClockAheadMicros` before they resume; not measured on node processes |
+
+| wrong guess | execution | rule |
+| --- | --- | --- |
+| a promise explains limits | The third replica promises alone while two members are suspended, which hid all evidence | A promise counts only up to two timeouts above a known fence |
+| a member keeps its fence | Statuses, checkpoints and new maps dropped it once the stream had passed the gap. That fits the trace of `VOLUME_FAULTS` 302001041 at 0405693c, and `TwoImagesTest` showed it for statuses | A fence stays while it explains limits of a gap |
+| every shard dot inside a range is evidence | Other gaps of the origin give intact sessions such dots | The range starts above those dots, and later ones are rounded up to its end |
+
+Of 2,400 seeds of `VOLUME_FAULTS` from 510000000, 3 gave a wrong `DATA_LOST` before, 7 with ranges for reboots, and 4 after the rounding. The remaining ones were not traced to a cause.
+
+By reading, the cache of a client of 448517e1 needs no rule: level 5 refuses that client, its cached replies last 600 ms, and level 4 has no skipped ranges.
