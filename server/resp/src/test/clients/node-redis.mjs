@@ -15,9 +15,9 @@ for (const options of [{}, { RESP: 2 }, { RESP: 3 }]) {
   }
   assert.deepEqual(fields, ["bicycle", "helmet"]);
   assert.equal(await client.sendCommand(["SESSION", "IMPORT", await client.sendCommand(["SESSION", "EXPORT"])]), "OK");
-  const [token, replies] = await client.sendCommand(["SESSION", "RUN", "", "3", "SET", "carts/node-run", value, "2", "INCR", "x"]);
-  assert.match(replies[1].message, /read-modify-write/);
+  const [token, replies] = await client.sendCommand(["SESSION", "RUN", "", "3", "SET", "carts/node-run", value, "2", "INCR", "carts/node-run"]);
+  assert.match(replies[1].message, /not an integer/);
   assert.deepEqual((await client.sendCommand(["SESSION", "RUN", token, "2", "GET", "carts/node-run"]))[1], [value]);
-  await assert.rejects(client.incr("carts/node"), /read-modify-write/);
+  assert.deepEqual(await client.multi().incr("carts/node-count").expire("carts/node-count", 60).exec(), [1, 1]);
   await client.close();
 }

@@ -1,5 +1,8 @@
 package io.causalkv.client;
 
+import io.causalkv.client.engine.Callback;
+import io.causalkv.core.PartitionHeader;
+import java.util.function.Predicate;
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.client.model.CausalKvException;
 import io.causalkv.client.model.Failure;
@@ -375,12 +378,19 @@ public final class Session {
 
     private EngineThread.Task<ScanPage> createScan(KeyRange range, int limit) {
         Objects.requireNonNull(range, "range");
-        return (engine, callback) -> engine.scanRange(state, range, limit, callback);
+        return (engine, callback) -> engine.scanRange(state, range, limit, Callback.of(
+                page -> callback.handleSuccess(new ScanPage(removeReservedRows(page.items()), page.remainingRange())), callback::handleFailure));
     }
 
     private EngineThread.Task<List<ReadResult>> createRangeRead(KeyRange range) {
         Objects.requireNonNull(range, "range");
-        return (engine, callback) -> engine.getRange(state, range, callback);
+        return (engine, callback) -> engine.getRange(state, range, Callback.of(items -> callback.handleSuccess(removeReservedRows(items)), callback::handleFailure));
+    }
+
+    /** Hides the rows that hold the expiry of a Redis hash. */
+    private static List<ReadResult> removeReservedRows(List<ReadResult> items) {
+        Predicate<ReadResult> isReserved = item -> PartitionHeader.isReservedKey(item.key());
+        return items.stream().anyMatch(isReserved) ? items.stream().filter(isReserved.negate()).toList() : items;
     }
 
     private EngineThread.Task<Version> createPut(Key key, byte[] value, Expiration expiration) {

@@ -30,12 +30,7 @@ record TransactionCall<T>(Transaction transaction, Function<TransactionOutcome, 
     }
 
     static TransactionCall<ReadResult> getLatest(Key key) {
-        return new TransactionCall<>(Transaction.of(new Step.Read(key)), outcome -> {
-            WriteItem item = outcome.getLastResult().findItem();
-            return item == null
-                    ? new ReadResult(key, null, null)
-                    : new ReadResult(key, item.version(), item.value(), item.expiry());
-        });
+        return new TransactionCall<>(Transaction.of(new Step.Read(key)), outcome -> ReadResult.of(key, outcome.getLastResult().findItem()));
     }
 
     static TransactionCall<Boolean> compareAndSet(

@@ -85,7 +85,11 @@ public record PartitionHeader(long clearedThrough, long expiry, long writeTime) 
 
     /** Returns whether {@code version} of {@code key} counts as deleted. */
     public boolean clearsItem(Key key, Version version) {
-        return version.getWriteTime() <= clearedThrough && clearedThrough > 0 && isFieldKey(key);
+        return clearsWriteTime(version.getWriteTime()) && isFieldKey(key);
+    }
+
+    public boolean clearsWriteTime(long fieldWriteTime) {
+        return clearedThrough > 0 && fieldWriteTime <= clearedThrough;
     }
 
     private static boolean hasSortKey(Key key, byte[] sortKey) {

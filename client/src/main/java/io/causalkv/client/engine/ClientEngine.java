@@ -1,5 +1,6 @@
 package io.causalkv.client.engine;
 
+import java.util.stream.Stream;
 import io.causalkv.client.model.ClientHealth;
 import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.Mutation;
@@ -139,6 +140,12 @@ public final class ClientEngine {
      */
     public void getValues(
             SessionState session, List<Key> keys, LongConsumer memoryListener, Callback<List<ReadResult>> callback) {
+        getValues(session, keys, List.of(), memoryListener, callback);
+    }
+
+    /** As the method without {@code reservedKeys}, whose results follow the others and do not count toward the key limit. */
+    public void getValues(
+            SessionState session, List<Key> keys, List<Key> reservedKeys, LongConsumer memoryListener, Callback<List<ReadResult>> callback) {
         if (keys.isEmpty()) {
             callback.handleSuccess(List.of());
         } else if (keys.size() > MAX_MULTI_GET_KEYS) {
@@ -147,7 +154,8 @@ public final class ClientEngine {
                     String.format(
                             Locale.ROOT, "multi-get has %d keys; the limit is %d", keys.size(), MAX_MULTI_GET_KEYS));
         } else if (checkSession(session, keys.get(0), callback) && admitCall(callback)) {
-            new MultiGet(dispatcher, session, keys, memoryListener, dispatcher.callQuota.releaseOnOutcome(callback))
+            List<Key> allKeys = reservedKeys.isEmpty() ? keys : Stream.concat(keys.stream(), reservedKeys.stream()).toList();
+            new MultiGet(dispatcher, session, allKeys, memoryListener, dispatcher.callQuota.releaseOnOutcome(callback))
                     .startRead(this::startTask);
         }
     }

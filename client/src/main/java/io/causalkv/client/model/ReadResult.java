@@ -22,6 +22,11 @@ public record ReadResult(Key key, @Nullable Version version, byte @Nullable [] v
         this(key, version, value, Versioned.NO_EXPIRY);
     }
 
+    /** Returns the result for what a transaction has read under {@code key}. */
+    public static ReadResult of(Key key, @Nullable Versioned item) {
+        return item == null ? new ReadResult(key, null, null) : new ReadResult(key, item.version(), item.value(), item.expiry());
+    }
+
     /** Returns the cluster time at which the value expires, or an empty result if it is permanent or absent. */
     public Optional<Instant> getExpiryTime() {
         return value == null || expiry == Versioned.NO_EXPIRY

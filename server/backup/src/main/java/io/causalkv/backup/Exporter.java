@@ -49,19 +49,25 @@ public final class Exporter {
         Path temporaryFile = workDirectory.resolve("items.jsonl.tmp");
         Predicate<String> keyspaceFilter = name -> keyspaces.isEmpty() || keyspaces.contains(name);
         var knownKeyspaces = new TreeSet<>(listedKeyspaces);
-        var readCount = new AtomicLong();
+        var clearedHashes = new ClearedHashes(manifest.cutPosition());
         var exportedCount = new AtomicLong();
-        try (JsonGenerator generator = JsonLines.createGenerator(PrivateFiles.createFile(temporaryFile))) {
-            backup.readItems(manifest, item -> {
-                String keyspace = item.key().getKeyspace();
-                knownKeyspaces.add(keyspace);
-                if (keyspaceFilter.test(keyspace) && item.isLive(manifest.cutPosition())) {
-                    JsonLines.writeLine(generator, item.key(), Objects.requireNonNull(item.value()), item.expiry());
-                    exportedCount.incrementAndGet();
-                }
-                progress.reportProgress("Exporting", readCount.incrementAndGet(), manifest.itemCount());
-            });
-        }
+        do {
+            var readCount = new AtomicLong();
+            exportedCount.set(0);
+            Files.deleteIfExists(temporaryFile);
+            try (JsonGenerator generator = JsonLines.createGenerator(PrivateFiles.createFile(temporaryFile))) {
+                backup.readItems(manifest, item -> {
+                    String keyspace = item.key().getKeyspace();
+                    knownKeyspaces.add(keyspace);
+                    byte[] value = keyspaceFilter.test(keyspace) ? clearedHashes.findExportedValue(item.key(), item) : null;
+                    if (value != null) {
+                        JsonLines.writeLine(generator, item.key(), value, item.expiry());
+                        exportedCount.incrementAndGet();
+                    }
+                    progress.reportProgress("Exporting", readCount.incrementAndGet(), manifest.itemCount());
+                });
+            }
+        } while (clearedHashes.beginSecondPass());
         for (String keyspace : keyspaces) {
             if (!knownKeyspaces.contains(keyspace)) {
                 throw new IllegalArgumentException(

@@ -1,5 +1,6 @@
 package io.causalkv.protocol;
 
+import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
 import io.causalkv.protocol.consensus.ConsensusService;
@@ -50,6 +51,10 @@ public final class NodeInspector {
                 handoffRequester.getHandoffCount(),
                 requests.countWaitingRequests(),
                 node.state().getReplicas().stream().map(this::describeReplica).toList());
+    }
+
+    public VersionStore getStore() {
+        return node.host().store();
     }
 
     public List<ShardCondition> listShardConditions() {

@@ -1,5 +1,6 @@
 package io.causalkv.resp;
 
+import io.causalkv.core.transaction.Counters;
 import io.causalkv.core.wire.Fields;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
@@ -7,6 +8,7 @@ import java.util.Locale;
 /** Interprets the arguments of commands. */
 final class Arguments {
     static final String SYNTAX_ERROR = "syntax error";
+    static final String NOT_AN_INTEGER = "value is not an integer or out of range";
     private static final int MAX_NAME_BYTES = 32;
 
     private Arguments() {}
@@ -22,21 +24,11 @@ final class Arguments {
     }
 
     static long parseInteger(byte[] argument) {
-        return parseInteger(argument, "value is not an integer or out of range");
+        return parseInteger(argument, NOT_AN_INTEGER);
     }
 
     /** Accepts, as Redis does, only the canonical form of a 64-bit integer. */
     static long parseInteger(byte[] argument, String errorMessage) {
-        String digits = toName(argument);
-        long value;
-        try {
-            value = Long.parseLong(digits);
-        } catch (NumberFormatException e) {
-            throw Fields.createMalformed(errorMessage);
-        }
-        if (!Long.toString(value).equals(digits)) {
-            throw Fields.createMalformed(errorMessage);
-        }
-        return value;
+        return Counters.parseCounter(argument).orElseThrow(() -> Fields.createMalformed(errorMessage));
     }
 }

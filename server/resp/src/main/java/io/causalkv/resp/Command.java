@@ -53,6 +53,6 @@ sealed interface Command {
     /** SESSION RUN, which has a session of its own. */
     record Run() implements Command {}
 
-    /** EXEC, which runs a {@link Transaction}. */
+    /** EXEC, which runs a {@link MultiBlock}. */
     record Exec() implements Command {}
 }

@@ -19,7 +19,7 @@ final class CommandRunner {
     /** The same for each argument after the name, since any of them may become an operation with a key and an outcome. */
     private static final int OPERATION_OVERHEAD_BYTES = 256;
 
-    private static final int MAX_UNCHARGED_REPLY_BYTES = 1 << 10;
+    static final int MAX_UNCHARGED_REPLY_BYTES = 1 << 10;
 
     private final ClientState client;
     private final CommandInput input;
@@ -54,17 +54,17 @@ final class CommandRunner {
         Call call = input.removeCall();
         try {
             prepareConnection(call);
-            Transaction transaction = client.findTransaction();
-            if (transaction != null && !Transaction.isControlCall(call)) {
+            MultiBlock block = client.findBlock();
+            if (block != null && !MultiBlock.isControlCall(call)) {
                 slot.reserveMemory(estimateMemory(call));
-                slot.completeSlot(transaction.queueCall(call));
+                slot.completeSlot(block.queueCall(call));
             } else {
                 startCall(call, slot);
             }
         } catch (RuntimeException e) {
             busy = false;
-            if (!Transaction.isControlCall(call)) {
-                abortTransaction();
+            if (!MultiBlock.isControlCall(call)) {
+                abortBlock();
             }
             slot.completeSlot(RespErrors.createError(e, false));
         }
@@ -73,23 +73,23 @@ final class CommandRunner {
         }
     }
 
-    private void abortTransaction() {
-        Transaction transaction = client.findTransaction();
-        if (transaction != null) {
-            transaction.abortTransaction();
+    private void abortBlock() {
+        MultiBlock block = client.findBlock();
+        if (block != null) {
+            block.abortBlock();
         }
     }
 
     private void startCall(Call call, ReplyQueue.Slot slot) {
         switch (call.command()) {
             case Command.Exec _ -> {
-                Transaction transaction = client.endTransaction("EXEC");
-                slot.reserveMemory(transaction.getMemoryBytes());
+                MultiBlock block = client.endBlock("EXEC");
+                slot.reserveMemory(block.getMemoryBytes());
                 runInSession(
                         true,
                         Access.WRITE,
                         slot,
-                        transaction::runCommands,
+                        block::runCommands,
                         UnaryOperator.identity(),
                         UnaryOperator.identity());
             }
@@ -108,6 +108,9 @@ final class CommandRunner {
                 run.startCommands(slot);
             }
             case Command.InSession command -> {
+                if (call.name().equals("WATCH")) {
+                    Watch.beginWatch(client, client.findBlock(), call.arguments());
+                }
                 slot.reserveMemory(estimateMemory(call));
                 startInSession(call, command, slot);
             }
@@ -122,9 +125,9 @@ final class CommandRunner {
                 // The writes that a pipeline has behind a refused MULTI must not run one by one.
                 if (call.command() instanceof Command.Refused
                         && client.isAuthenticated()
-                        && client.findTransaction() == null) {
-                    client.beginTransaction();
-                    abortTransaction();
+                        && client.findBlock() == null) {
+                    client.beginBlock();
+                    abortBlock();
                 }
             }
             case "POST", "HOST:" -> {
@@ -163,7 +166,7 @@ final class CommandRunner {
             boolean exports = call.name().equals("SESSION|EXPORT");
             runInSession(
                     writes,
-                    writes || exports ? Access.WRITE : Access.READ,
+                    writes || exports || call.name().equals("WATCH") ? Access.WRITE : Access.READ,
                     slot,
                     execution -> command.startCommand(execution, call.arguments()),
                     exports ? this::leaveSiteSession : UnaryOperator.identity(),

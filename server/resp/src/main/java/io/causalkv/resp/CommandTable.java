@@ -38,8 +38,8 @@ final class CommandTable {
         }
     }
 
-    /** As in Redis, {@code arity} is the number of arguments including the name, and is negated if it is a minimum. */
-    record Entry(String name, int arity, Keys keys, Command command) {}
+    /** As in Redis, {@code arity} is the number of arguments including the name, and is negated if it is a minimum. A command without a {@code planFactory} cannot follow MULTI. */
+    record Entry(String name, int arity, Keys keys, Command command, Plan.@Nullable Factory planFactory) {}
 
     static {
         addRead("GET", 2, Keys.FIRST, ReadCommands::listStringKeys, ReadCommands::toValue);
@@ -49,28 +49,42 @@ final class CommandTable {
         addRead("HMGET", -3, Keys.FIRST, ReadCommands::listFieldKeys, ReadCommands::toValues);
         addRead("HEXISTS", 3, Keys.FIRST, ReadCommands::listFieldKeys, ReadCommands::toPresence);
         addRead("HSTRLEN", 3, Keys.FIRST, ReadCommands::listFieldKeys, ReadCommands::toLength);
-        addCommand(
-                "GETRANGE SUBSTR", 4, Keys.FIRST, new Command.Read(ReadCommands::listRangeKey, ReadCommands::toRange));
-        addCommand("EXISTS TOUCH", -2, Keys.ALL, new Command.Query(ScanCommands::runExists));
-        addCommand("TYPE", 2, Keys.FIRST, new Command.Query(ScanCommands::runType));
-        addCommand("TTL", 2, Keys.FIRST, ExpiryCommands.createQueryCommand(ExpiryCommands.Form.EX));
-        addCommand("PTTL", 2, Keys.FIRST, ExpiryCommands.createQueryCommand(ExpiryCommands.Form.PX));
-        addCommand("EXPIRETIME", 2, Keys.FIRST, ExpiryCommands.createQueryCommand(ExpiryCommands.Form.EXAT));
-        addCommand("PEXPIRETIME", 2, Keys.FIRST, ExpiryCommands.createQueryCommand(ExpiryCommands.Form.PXAT));
-        addCommand("PERSIST", 2, Keys.FIRST, new Command.Query(ExpiryCommands::runPersist));
-        addCommand("HGETALL", 2, Keys.FIRST, new Command.Query(ScanCommands::runHgetall));
-        addCommand("HKEYS", 2, Keys.FIRST, new Command.Query(ScanCommands::runHkeys));
-        addCommand("HVALS", 2, Keys.FIRST, new Command.Query(ScanCommands::runHvals));
-        addCommand("HLEN", 2, Keys.FIRST, new Command.Query(ScanCommands::runHlen));
+        addRead("GETRANGE SUBSTR", 4, Keys.FIRST, new Command.Read(ReadCommands::listRangeKey, ReadCommands::toRange));
+        addCommand("EXISTS TOUCH", -2, Keys.ALL, new Command.Query(ScanCommands::runExists), ReadPlans::planExists);
+        addCommand("TYPE", 2, Keys.FIRST, new Command.Query(ScanCommands::runType), ReadPlans::planType);
+        for (HashView view : HashView.values()) {
+            addCommand(view.name(), 2, Keys.FIRST,
+                    new Command.Query((execution, arguments) -> HashSnapshot.readHash(view, execution, arguments)),
+                    arguments -> ReadPlans.planHashRead(view, arguments));
+        }
         addCommand("HSCAN", -3, Keys.FIRST, new Command.Query(HashScan::runHscan));
-        addCommand("SET", -3, Keys.FIRST, new Command.Write(WriteCommands::runSet));
-        addCommand("SETEX", 4, Keys.FIRST, ExpiryCommands.createSetCommand(ExpiryCommands.Form.EX));
-        addCommand("PSETEX", 4, Keys.FIRST, ExpiryCommands.createSetCommand(ExpiryCommands.Form.PX));
-        addCommand("MSET", -3, Keys.PAIRS, new Command.Write(WriteCommands::runMset));
-        addCommand("DEL UNLINK", -2, Keys.ALL, new Command.Write(KeyDeletion::runDel));
-        addCommand("HSET", -4, Keys.FIRST, new Command.Write(WriteCommands::runHset));
-        addCommand("HMSET", -4, Keys.FIRST, new Command.Write(WriteCommands::runHmset));
-        addCommand("HDEL", -3, Keys.FIRST, new Command.Write(WriteCommands::runHdel));
+
+        addCommand("SET", -3, Keys.FIRST, new Command.Write(WriteCommands::runSet), WritePlans::planSet);
+        addSetex(ExpiryForm.EX, "SETEX");
+        addSetex(ExpiryForm.PX, "PSETEX");
+        addCommand("MSET", -3, Keys.PAIRS, new Command.Write(WriteCommands::runMset), WritePlans::planMset);
+        addCommand("DEL UNLINK", -2, Keys.ALL, new Command.Write(KeyDeletion::runDel), WritePlans::planDel);
+        addCommand("HSET", -4, Keys.FIRST, new Command.Write(WriteCommands::runHset), WritePlans::planHset);
+        addCommand("HMSET", -4, Keys.FIRST, new Command.Write(WriteCommands::runHmset), WritePlans::planHmset);
+        addCommand("HDEL", -3, Keys.FIRST, new Command.Write(WriteCommands::runHdel), WritePlans::planHdel);
+
+        addTransaction("SETNX", 3, WritePlans::planSetnx);
+        addTransaction("HSETNX", 4, WritePlans::planHsetnx);
+        addTransaction("GETSET", 3, WritePlans::planGetset);
+        addTransaction("GETDEL", 2, WritePlans::planGetdel);
+        addCommand("GETEX", -2, Keys.FIRST, new Command.Write(ExpiryCommands::runGetex), WritePlans::planGetex);
+        addTransaction("INCR", 2, CounterPlans::planIncrement);
+        addTransaction("INCRBY", 3, CounterPlans::planIncrement);
+        addTransaction("DECR", 2, CounterPlans::planDecrement);
+        addTransaction("DECRBY", 3, CounterPlans::planDecrement);
+        addTransaction("INCRBYFLOAT", 3, CounterPlans::planIncrbyfloat);
+        addTransaction("HINCRBY", 4, CounterPlans::planHincrby);
+        addTransaction("HINCRBYFLOAT", 4, CounterPlans::planHincrbyfloat);
+        addExpiryCommands(ExpiryForm.EX, "EXPIRE", "TTL");
+        addExpiryCommands(ExpiryForm.PX, "PEXPIRE", "PTTL");
+        addExpiryCommands(ExpiryForm.EXAT, "EXPIREAT", "EXPIRETIME");
+        addExpiryCommands(ExpiryForm.PXAT, "PEXPIREAT", "PEXPIRETIME");
+        addCommand("PERSIST", 2, Keys.FIRST, new Command.Write(ExpiryCommands::runPersist), ExpiryCommands::planPersist);
 
         addCommand("SESSION|RUN", -5, Keys.NONE, new Command.Run());
         addCommand("SESSION|EXPORT", 2, Keys.NONE, new Command.Query(SessionCommands::runExport));
@@ -79,15 +93,16 @@ final class CommandTable {
 
         addLocal("AUTH", -2, ConnectionCommands::runAuth);
         addLocal("HELLO", -1, ConnectionCommands::runHello);
-        addLocal("PING", -1, ConnectionCommands::runPing);
-        addLocal("ECHO", 2, ConnectionCommands::runPing);
+        addCommand("PING", -1, Keys.NONE, new Command.Local(ConnectionCommands::runPing), ConnectionCommands::planPing);
+        addCommand("ECHO", 2, Keys.NONE, new Command.Local(ConnectionCommands::runPing), ConnectionCommands::planPing);
         addLocal("SELECT", 2, ConnectionCommands::runSelect);
         addLocal("RESET", 1, ConnectionCommands::runReset);
         addLocal("QUIT", -1, ConnectionCommands::runQuit);
         addLocal("MULTI", 1, ConnectionCommands::runMulti);
         addLocal("DISCARD", 1, ConnectionCommands::runDiscard);
         addCommand("EXEC", 1, Keys.NONE, new Command.Exec());
-        addLocal("UNWATCH", 1, (_, _) -> RespValue.Status.OK);
+        addCommand("WATCH", -2, Keys.ALL, new Command.Query(Watch::runWatch));
+        addCommand("UNWATCH", 1, Keys.NONE, new Command.Local(ConnectionCommands::runUnwatch), _ -> new Plan(List.of(), _ -> RespValue.Status.OK));
         addLocal("CLIENT|ID", 2, (client, _) -> new RespValue.Numeric(client.getId()));
         addLocal("CLIENT|GETNAME", 2, (client, _) -> new RespValue.Bulk(client.getName()));
         addLocal("CLIENT|SETNAME", 3, ConnectionCommands::runSetName);
@@ -103,12 +118,9 @@ final class CommandTable {
         addLocal("COMMAND|COUNT", 2, ServerCommands::runCommandCount);
         addLocal("COMMAND|DOCS", -2, (_, _) -> RespValue.ofMap(List.of()));
 
-        addRefusals(
-                "an atomic read-modify-write needs agreement between sites, and two sites could each apply theirs",
-                "INCR INCRBY INCRBYFLOAT DECR DECRBY APPEND SETNX MSETNX GETSET GETDEL SETRANGE SETBIT RENAME RENAMENX COPY HSETNX HINCRBY HINCRBYFLOAT HGETDEL");
-        addRefusals("a transaction cannot depend on a read; MULTI takes only plain writes to one key", "WATCH");
-        addRefusals("there are no scripts; MULTI makes writes to one key atomic", "EVAL EVALSHA SCRIPT FUNCTION FCALL");
-        addRefusals(ExpiryCommands.NEEDS_TRANSACTION, "EXPIRE PEXPIRE EXPIREAT PEXPIREAT GETEX");
+        addRefusals("a transaction has only one key", "MSETNX RENAME RENAMENX COPY");
+        addRefusals("read the value after WATCH, and write it between MULTI and EXEC", "APPEND SETRANGE SETBIT HGETDEL");
+        addRefusals("there are no scripts; WATCH and MULTI make commands on one key atomic", "EVAL EVALSHA SCRIPT FUNCTION FCALL");
         addRefusals("only the Java client and the command line set the expiry of a field", "HEXPIRE HSETEX HGETEX");
         addRefusals(
                 "keys are spread over many nodes, and only a partition can be listed; use a hash and HSCAN",
@@ -192,7 +204,32 @@ final class CommandTable {
             Keys keys,
             Function<List<byte[]>, List<Key>> keyLister,
             Function<List<ReadResult>, RespValue> replyBuilder) {
-        addCommand(names, arity, keys, new Command.Read(keyLister, (_, results) -> replyBuilder.apply(results)));
+        addRead(names, arity, keys, new Command.Read(keyLister, (_, results) -> replyBuilder.apply(results)));
+    }
+
+    private static void addRead(String names, int arity, Keys keys, Command.Read read) {
+        addCommand(names, arity, keys, read, arguments -> ReadPlans.planRead(read, arguments));
+    }
+
+    /** Adds a command that is always one transaction. */
+    private static void addTransaction(String name, int arity, Function<List<byte[]>, Plan> planner) {
+        var command = new Command.Write((execution, arguments) -> planner.apply(arguments).runPlan(execution, List.of(), execution::finishWith));
+        addCommand(name, arity, Keys.FIRST, command, planner);
+    }
+
+    private static void addExpiryCommands(ExpiryForm form, String changeName, String queryName) {
+        addCommand(changeName, -3, Keys.FIRST,
+                new Command.Write((execution, arguments) -> ExpiryCommands.runExpire(form, execution, arguments)),
+                (arguments, time) -> ExpiryCommands.planExpire(form, arguments, time));
+        addCommand(queryName, 2, Keys.FIRST,
+                new Command.Query((execution, arguments) -> ExpiryCommands.runTtl(form, execution, arguments)),
+                (arguments, time) -> ReadPlans.planTtl(form, arguments, time));
+    }
+
+    private static void addSetex(ExpiryForm form, String name) {
+        addCommand(name, 4, Keys.FIRST,
+                new Command.Write((execution, arguments) -> WriteCommands.runSetex(form, execution, arguments)),
+                arguments -> WritePlans.planSetex(form, arguments));
     }
 
     private static void addLocal(String names, int arity, BiFunction<ClientState, List<byte[]>, RespValue> handler) {
@@ -200,7 +237,15 @@ final class CommandTable {
     }
 
     private static void addCommand(String names, int arity, Keys keys, Command command) {
-        Stream.of(names.split(" ", -1)).forEach(name -> ENTRIES.put(name, new Entry(name, arity, keys, command)));
+        addCommand(names, arity, keys, command, (Plan.Factory) null);
+    }
+
+    private static void addCommand(String names, int arity, Keys keys, Command command, Function<List<byte[]>, Plan> planner) {
+        addCommand(names, arity, keys, command, (arguments, _) -> planner.apply(arguments));
+    }
+
+    private static void addCommand(String names, int arity, Keys keys, Command command, Plan.@Nullable Factory planFactory) {
+        Stream.of(names.split(" ", -1)).forEach(name -> ENTRIES.put(name, new Entry(name, arity, keys, command, planFactory)));
     }
 
     private static void addRefusals(String reason, String names) {

@@ -65,6 +65,15 @@ final class ConnectionCommands {
     }
 
     static RespValue runPing(ClientState client, List<byte[]> arguments) {
+        return createPingReply(arguments);
+    }
+
+    static Plan planPing(List<byte[]> arguments) {
+        RespValue reply = createPingReply(arguments);
+        return new Plan(List.of(), _ -> reply);
+    }
+
+    private static RespValue createPingReply(List<byte[]> arguments) {
         if (arguments.size() > 2) {
             throw Fields.createMalformed(CommandTable.describeWrongCount("PING"));
         }
@@ -95,12 +104,17 @@ final class ConnectionCommands {
     }
 
     static RespValue runMulti(ClientState client, List<byte[]> arguments) {
-        client.beginTransaction();
+        client.beginBlock();
+        return RespValue.Status.OK;
+    }
+
+    static RespValue runUnwatch(ClientState client, List<byte[]> arguments) {
+        client.removeWatch();
         return RespValue.Status.OK;
     }
 
     static RespValue runDiscard(ClientState client, List<byte[]> arguments) {
-        client.endTransaction("DISCARD");
+        client.endBlock("DISCARD");
         return RespValue.Status.OK;
     }
 

@@ -1,114 +1,193 @@
 package io.causalkv.resp;
 
-import io.causalkv.client.model.Mutation;
-import io.causalkv.core.Expiration;
-import io.causalkv.core.Key;
-import io.causalkv.core.Versioned;
+import java.util.Objects;
 import io.causalkv.core.wire.Fields;
-import io.causalkv.server.security.Right;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import io.causalkv.core.transaction.Step;
+import java.util.TreeSet;
+import io.causalkv.core.transaction.Condition;
+import io.causalkv.core.ErrorCode;
 import java.util.List;
-import java.util.Locale;
+import io.causalkv.core.Key;
+import io.causalkv.core.transaction.Transaction;
+import io.causalkv.core.PartitionHeader;
+import io.causalkv.client.engine.ClientEngine;
+import io.causalkv.client.model.ScanPage;
+import io.causalkv.core.InvalidInputException;
+import java.util.function.Consumer;
+import io.causalkv.core.Expiration;
+import io.causalkv.core.KeyRange;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.Set;
+import io.causalkv.client.model.ReadResult;
+import io.causalkv.server.security.Right;
+import io.causalkv.core.transaction.StepResult;
 
-/** The commands that set or report the expiry of a string. A Unix time is converted by the time of most wall clocks. */
+/** The commands that change or report the expiry of a string or a hash. */
 final class ExpiryCommands {
-    /** Why a command that changes or keeps the expiry of a stored value is refused. */
-    static final String NEEDS_TRANSACTION =
-            "changing or keeping an expiry is an atomic read-modify-write; write the value again with SET and EX";
-
-    /** The forms of an expiry, by their names as options of SET. */
-    enum Form {
-        EX(1000, false),
-        PX(1, false),
-        EXAT(1000, true),
-        PXAT(1, true);
-
-        private final long unitMillis;
-        private final boolean absolute;
-
-        Form(long unitMillis, boolean absolute) {
-            this.unitMillis = unitMillis;
-            this.absolute = absolute;
-        }
-    }
+    private static final int MAX_ATTEMPT_COUNT = 5;
 
     private ExpiryCommands() {}
 
-    /** Returns SETEX or PSETEX. */
-    static Command createSetCommand(Form form) {
-        return new Command.Write(
-                (execution, arguments) -> setString(execution, arguments, arguments.get(3), form, arguments.get(2)));
+    /** Runs TTL, PTTL, EXPIRETIME or PEXPIRETIME. As in Redis, the expiry of a field is not that of its hash. */
+    static void runTtl(ExpiryForm form, Execution execution, List<byte[]> arguments) {
+        ScanCommands.readFirstItems(execution, arguments, items -> execution.queryTime(
+                form.isAbsolute(),
+                time -> execution.finishWith(form.createReply(items.stream().mapToLong(ReadResult::expiry).findFirst(), time))));
     }
 
-    /** Returns TTL, PTTL, EXPIRETIME or PEXPIRETIME. As in Redis, the expiry of a field is not that of its hash. */
-    static Command createQueryCommand(Form form) {
-        return new Command.Query((execution, arguments) -> ScanCommands.readFirstItems(execution, arguments, items -> {
-            if (items.isEmpty()
-                    || items.getFirst().expiry() == Versioned.NO_EXPIRY
-                    || items.getFirst().key().getSortKey().length > 0) {
-                execution.finishWith(new RespValue.Numeric(items.isEmpty() ? -2 : -1));
-            } else if (form.absolute) {
-                execution.queryProtocol(
-                        protocol -> protocol.getClock().getWallOffsetMicros(),
-                        offsetMicros ->
-                                replyWithTime(execution, form, items.getFirst().expiry() - offsetMicros));
-            } else {
-                replyWithTime(
-                        execution,
-                        form,
-                        items.getFirst().expiry() - execution.getEngine().getMaxClusterTimeMicros());
-            }
-        }));
+    /** Plans EXPIRE, PEXPIRE, EXPIREAT or PEXPIREAT. */
+    static Plan planExpire(ExpiryForm form, List<byte[]> arguments, ClusterTime time) {
+        Set<String> options = parseExpireOptions(arguments);
+        Expiration expiration = form.parseSignedTime(arguments, 2, time.wallOffsetMicros());
+        return planChange(RedisKeys.toStringKey(arguments.get(1)), expiration, options);
     }
 
-    /** Writes {@code value} under the key of the command {@code arguments}. */
-    static void setString(Execution execution, List<byte[]> arguments, byte[] value, Form form, byte[] timeArgument) {
-        long unitCount = Arguments.parseInteger(timeArgument);
-        if (unitCount <= 0 || unitCount > Expiration.MAX_TIME_TO_LIVE.toMillis() / form.unitMillis) {
-            throw Fields.createMalformed("invalid expire time in '%s' command"
-                    .formatted(Arguments.toName(arguments.getFirst()).toLowerCase(Locale.ROOT)));
+    static Plan planPersist(List<byte[]> arguments) {
+        return planChange(RedisKeys.toStringKey(arguments.get(1)), Expiration.NEVER, Set.of("XX"));
+    }
+
+    static void runExpire(ExpiryForm form, Execution execution, List<byte[]> arguments) {
+        execution.queryTime(form.isAbsolute(), time -> runChange(execution, arguments, planExpire(form, arguments, time)));
+    }
+
+    static void runGetex(Execution execution, List<byte[]> arguments) {
+        execution.queryTime(true, time -> WritePlans.planGetex(arguments, time).runPlan(execution, List.of(), execution::finishWith));
+    }
+
+    static void runPersist(Execution execution, List<byte[]> arguments) {
+        if (execution.hasLevel5()) {
+            runChange(execution, arguments, planPersist(arguments));
+        } else {
+            // No key has an expiry.
+            execution.checkRight(RedisKeys.toStringKey(arguments.get(1)), Right.WRITE);
+            execution.finishWith(new RespValue.Numeric(0));
         }
-        Key key = RedisKeys.toStringKey(arguments.get(1));
-        long millis = unitCount * form.unitMillis;
-        if (!form.absolute) {
-            writeString(execution, new Mutation(key, value, Expiration.ofTimeToLive(Duration.ofMillis(millis))));
+    }
+
+    /**
+     * Runs {@code deletion}, which deletes fields of the hash of {@code key} and then runs its argument. If no field is
+     * left, the hash loses its expiry before {@code continuation} runs. That needs a transaction, whose failure is ignored.
+     */
+    static void deleteFields(Execution execution, Key key, Consumer<Runnable> deletion, Runnable continuation) {
+        if (!FieldReader.mayHaveHeader(execution, key) || execution.findBlock() != null) {
+            deletion.accept(continuation);
             return;
         }
-        execution.queryProtocol(protocol -> protocol.getClock().getWallOffsetMicros(), offsetMicros -> {
-            long expiry = millis * 1000 + offsetMicros;
-            writeString(
-                    execution,
-                    expiry <= execution.getEngine().getClusterTimeMicros()
-                            ? new Mutation(key, null)
-                            : new Mutation(
-                                    key, value, Expiration.ofTime(Instant.EPOCH.plus(expiry, ChronoUnit.MICROS))));
-        });
+        var header = new AtomicReference<>(PartitionHeader.NONE);
+        Consumer<Runnable> headerRead = onDone -> execution.getEngine().getValue(
+                execution.getSession().copyState(),
+                PartitionHeader.createHeaderKey(key),
+                execution.handleWith(
+                        row -> {
+                            header.set(PartitionHeader.decodeHeader(row.version(), row.value()));
+                            onDone.run();
+                        },
+                        _ -> onDone.run()));
+        execution.runInParallel(
+                List.of(deletion, headerRead),
+                2,
+                Consumer::accept,
+                () -> removeExpiryIfEmpty(execution, key, Objects.requireNonNull(header.get()), continuation));
     }
 
-    /** Answers only if there is no expiry to remove. */
-    static void runPersist(Execution execution, List<byte[]> arguments) {
-        Key key = RedisKeys.toStringKey(arguments.get(1));
-        execution.checkRight(key, Right.WRITE);
-        execution
-                .getEngine()
-                .getUncachedValue(
+    private static void removeExpiryIfEmpty(Execution execution, Key key, PartitionHeader header, Runnable continuation) {
+        if (!header.hasExpiry()) {
+            continuation.run();
+            return;
+        }
+        ClientEngine engine = execution.getEngine();
+        Consumer<ScanPage> onPage = page -> {
+            if (page.items().stream().anyMatch(item -> PartitionHeader.isFieldKey(item.key())
+                    && !header.clearsItem(item.key(), Objects.requireNonNull(item.version())))) {
+                continuation.run();
+            } else {
+                engine.runTransaction(
                         execution.getSession(),
-                        key,
-                        execution.replyWith(result -> result.getExpiryTime().isEmpty()
-                                ? new RespValue.Numeric(0)
-                                : RespValue.ofError(
-                                        "ERR PERSIST of a key with an expiry is not supported: " + NEEDS_TRANSACTION)));
+                        Transaction.of(new Step.DescribePartition(key)),
+                        execution.handleWith(_ -> {
+                            execution.getPresence().recordOwnTransaction(execution.getSession().getContext().getMaxPosition());
+                            continuation.run();
+                        }, _ -> continuation.run()));
+            }
+        };
+        engine.scanRange(
+                execution.getSession().copyState(),
+                new KeyRange(key.withSortKey(new byte[] {0}), null),
+                1,
+                execution.handleWith(onPage, _ -> continuation.run()));
     }
 
-    private static void writeString(Execution execution, Mutation mutation) {
-        MutationWriter.applyMutations(execution, List.of(mutation), () -> execution.finishWith(RespValue.Status.OK));
+    private static Set<String> parseExpireOptions(List<byte[]> arguments) {
+        var options = new TreeSet<String>();
+        for (byte[] argument : arguments.subList(3, arguments.size())) {
+            String name = Arguments.toName(argument);
+            if (!Set.of("NX", "XX", "GT", "LT").contains(name)) {
+                throw Fields.createMalformed("Unsupported option " + Arguments.toText(Arrays.copyOf(argument, name.length())));
+            }
+            options.add(name);
+        }
+        if (options.contains("NX") && options.size() > 1) {
+            throw Fields.createMalformed("NX and XX, GT or LT options at the same time are not compatible");
+        }
+        if (options.contains("GT") && options.contains("LT")) {
+            throw Fields.createMalformed("GT and LT options at the same time are not compatible");
+        }
+        return options;
     }
 
-    /** Rounds as Redis does. A value that is past its expiry and still visible has 0 left. */
-    private static void replyWithTime(Execution execution, Form form, long micros) {
-        execution.finishWith(
-                new RespValue.Numeric((Math.max(0, micros) / 1000 + form.unitMillis / 2) / form.unitMillis));
+    private static Plan planChange(Key key, Expiration expiration, Set<String> options) {
+        List<Condition> conditions = options.stream()
+                .<Condition>map(option -> switch (option) {
+                    case "NX" -> new Condition.PartitionExpiryCompares(key, Condition.Relation.EQUAL, Expiration.NEVER);
+                    case "XX" -> new Condition.PartitionExpiryCompares(key, Condition.Relation.BELOW, Expiration.NEVER);
+                    case "GT" -> new Condition.PartitionExpiryCompares(key, Condition.Relation.BELOW, expiration);
+                    default -> new Condition.PartitionExpiryCompares(key, Condition.Relation.ABOVE, expiration);
+                })
+                .toList();
+        return Plan.of(new Step.Try(conditions, new Step.ExpirePartition(key, expiration, true)), Plan::toPresence);
+    }
+
+    private static void runChange(Execution execution, List<byte[]> arguments, Plan plan) {
+        var change = (Step.Try) plan.steps().getFirst();
+        TransactionSender.sendTransaction(
+                execution,
+                Transaction.of(change),
+                outcome -> execution.finishWith(Plan.toPresence(outcome.getLastResult())),
+                failure -> {
+                    if (failure.code() == ErrorCode.BATCH_TOO_LARGE) {
+                        changeLargeHash(execution, arguments, change, 1);
+                    } else {
+                        execution.finishWithFailure(failure);
+                    }
+                });
+    }
+
+    /** No transaction can read all of the hash, so it reads one field that a scan has found. */
+    private static void changeLargeHash(Execution execution, List<byte[]> arguments, Step.Try change, int attemptNumber) {
+        if (attemptNumber > MAX_ATTEMPT_COUNT) {
+            throw new InvalidInputException(
+                    ErrorCode.SNAPSHOT_CONTENDED, "the first field of the hash was deleted during each of " + MAX_ATTEMPT_COUNT + " attempts");
+        }
+        Expiration expiration = ((Step.ExpirePartition) change.step()).expiration();
+        ScanCommands.readFirstItems(execution, arguments.subList(0, 2), items -> {
+            if (items.isEmpty()) {
+                execution.finishWith(new RespValue.Numeric(0));
+                return;
+            }
+            var step = new Step.ExpirePartition(items.getFirst().key(), expiration, false);
+            TransactionSender.sendTransaction(
+                    execution,
+                    Transaction.of(new Step.Try(change.conditions(), step)),
+                    outcome -> {
+                        StepResult result = outcome.getLastResult();
+                        if (result.isDone() && result.number() == 0) {
+                            changeLargeHash(execution, arguments, change, attemptNumber + 1);
+                        } else {
+                            execution.finishWith(Plan.toPresence(result));
+                        }
+                    },
+                    execution::finishWithFailure);
+        });
     }
 }

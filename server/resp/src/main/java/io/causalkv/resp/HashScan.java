@@ -19,12 +19,14 @@ final class HashScan {
 
     private final Execution execution;
     private final ScanCursors cursors;
+    private final FieldScanner scanner;
     private final KeyRange allFields;
     private final ScanOptions options;
 
     private HashScan(Execution execution, KeyRange allFields, ScanOptions options) {
         this.execution = execution;
         cursors = execution.getServer().getScanCursors();
+        scanner = new FieldScanner(execution);
         this.allFields = allFields;
         this.options = options;
     }
@@ -92,7 +94,7 @@ final class HashScan {
 
     private void scanPage(KeyRange range, int limit, Consumer<ScanPage> step) {
         execution.submitStep(() ->
-                execution.getEngine().scanRange(execution.getSession(), range, limit, execution.handleWith(step)));
+                scanner.scanPage(range, limit, step));
     }
 
     private void writeReply(long nextCursor, List<ReadResult> items) {
@@ -100,7 +102,7 @@ final class HashScan {
                 .filter(item ->
                         Glob.matchesPattern(options.pattern(), item.key().getSortKey()))
                 .toList();
-        RespValue reply = createReply(nextCursor, ScanCommands.listFields(matches, options.withValues()));
+        RespValue reply = createReply(nextCursor, (options.withValues() ? HashView.HGETALL : HashView.HKEYS).listElements(matches));
         execution.reserveMemory(reply.getByteCount());
         execution.finishWith(reply);
     }

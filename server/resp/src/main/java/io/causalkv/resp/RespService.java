@@ -11,17 +11,21 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** Serves the Redis protocol on the node's {@code respPort}, unless that is 0. */
+/** Serves the Redis protocol on the node's {@code respPort}, unless that is 0, and deletes expired hashes. */
 public final class RespService implements NodeService {
     private static final long STOP_TIMEOUT_SECONDS = 2;
 
     @Override
     public Closeable start(NodeContext node) throws IOException {
         Node self = node.getMap().findNode(node.getConfig().nodeId());
-        if (self == null || self.respPort() == 0) {
+        if (self == null) {
             return () -> {};
         }
         var server = new RespServer(node, self);
+        new ExpiredHashSweeper(server).pollRepeatedly();
+        if (self.respPort() == 0) {
+            return () -> {};
+        }
         EventLoop loop = node.getEventLoop();
         Channel listener = node.getAcceptor()
                 .bindPort(

@@ -25,10 +25,14 @@ sealed interface RespValue {
     /** Text for a person to read. */
     record Verbatim(String text) implements RespValue {}
 
-    record Aggregate(Kind kind, List<RespValue> elements) implements RespValue {}
+    record Aggregate(Kind kind, List<RespValue> elements) implements RespValue {
+        /** The reply of an EXEC whose watched key has changed. */
+        static final Aggregate NULL_ARRAY = new Aggregate(Kind.NULL_ARRAY, List.of());
+    }
 
     enum Kind {
         ARRAY,
+        NULL_ARRAY,
         SET,
         /** The elements are keys and values in turn. */
         MAP,

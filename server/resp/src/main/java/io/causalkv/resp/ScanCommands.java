@@ -1,5 +1,7 @@
 package io.causalkv.resp;
 
+import io.causalkv.core.Key;
+import io.causalkv.core.PartitionHeader;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Limits;
@@ -19,34 +21,13 @@ final class ScanCommands {
     }
 
     static void runType(Execution execution, List<byte[]> arguments) {
-        replyWithFirstItems(
-                execution,
-                arguments,
-                items -> new RespValue.Status(
-                        items.isEmpty()
-                                ? "none"
-                                : items.getFirst().key().getSortKey().length == 0 ? "string" : "hash"));
+        replyWithFirstItems(execution, arguments, items -> describeType(items.stream().map(ReadResult::key).toList()));
     }
 
-    static void runHgetall(Execution execution, List<byte[]> arguments) {
-        replyWithHash(execution, arguments, page -> copyFields(execution, page, true), RespValue::ofMap);
-    }
-
-    static void runHkeys(Execution execution, List<byte[]> arguments) {
-        replyWithHash(execution, arguments, page -> copyFields(execution, page, false), RespValue::ofArray);
-    }
-
-    static void runHvals(Execution execution, List<byte[]> arguments) {
-        replyWithHash(execution, arguments, page -> copyValues(execution, page), RespValue::ofArray);
-    }
-
-    static void runHlen(Execution execution, List<byte[]> arguments) {
-        replyWithHash(
-                execution,
-                arguments,
-                page -> List.of(page.size()),
-                itemCounts -> new RespValue.Numeric(
-                        itemCounts.stream().mapToLong(Integer::longValue).sum()));
+    /** Returns the reply of TYPE, given the first key of the partition if it has any. */
+    static RespValue describeType(List<Key> firstKeys) {
+        return new RespValue.Status(
+                firstKeys.isEmpty() ? "none" : PartitionHeader.isFieldKey(firstKeys.getFirst()) ? "hash" : "string");
     }
 
     /** Returns the whole partition of each argument after the command's name. */
@@ -56,68 +37,16 @@ final class ScanCommands {
                 .toList();
     }
 
-    static List<RespValue> listFields(List<ReadResult> items, boolean withValues) {
-        var elements = new ArrayList<RespValue>();
-        for (ReadResult item : items) {
-            elements.add(new RespValue.Bulk(item.key().getSortKey()));
-            if (withValues) {
-                elements.add(new RespValue.Bulk(item.value()));
-            }
-        }
-        return elements;
-    }
-
-    private static List<RespValue> copyFields(Execution execution, List<ReadResult> page, boolean withValues) {
-        return reserveElements(execution, listFields(page, withValues));
-    }
-
-    private static List<RespValue> copyValues(Execution execution, List<ReadResult> page) {
-        return reserveElements(
-                execution,
-                page.stream()
-                        .<RespValue>map(item -> new RespValue.Bulk(item.value()))
-                        .toList());
-    }
-
-    private static List<RespValue> reserveElements(Execution execution, List<RespValue> elements) {
-        execution.reserveMemory(
-                elements.stream().mapToLong(RespValue::getByteCount).sum());
-        return elements;
-    }
-
     private static void replyWithFirstItems(
             Execution execution, List<byte[]> arguments, Function<List<ReadResult>, RespValue> replyBuilder) {
         readFirstItems(execution, arguments, items -> execution.finishWith(replyBuilder.apply(items)));
     }
 
-    /** Passes the first item of each key that exists to {@code continuation}, without its value. */
+    /** Passes the first item of each key that exists to {@code continuation}, without its value, and with the expiry of its string or hash. */
     static void readFirstItems(Execution execution, List<byte[]> arguments, Consumer<List<ReadResult>> continuation) {
         List<KeyRange> ranges = listPartitions(arguments);
         ranges.forEach(range -> execution.checkRight(range.start(), Right.READ));
         new FirstItemCollector(execution, ranges.iterator(), continuation).scanNextRange();
-    }
-
-    /** Reads all fields from one snapshot. Each item repeats the hash's key, so {@code pageConverter} must not keep it. */
-    private static <T> void replyWithHash(
-            Execution execution,
-            List<byte[]> arguments,
-            Function<List<ReadResult>, List<T>> pageConverter,
-            Function<List<T>, RespValue> replyBuilder) {
-        execution.checkRight(RedisKeys.toStringKey(arguments.get(1)), Right.READ);
-        KeyRange fields = RedisKeys.findFieldRange(arguments.get(1));
-        if (fields == null) {
-            execution.finishWith(replyBuilder.apply(List.of()));
-        } else {
-            execution
-                    .getEngine()
-                    .readRange(
-                            execution.getSession(),
-                            fields,
-                            Limits.MAX_SCAN_ITEMS,
-                            pageConverter,
-                            execution::releaseAllMemory,
-                            execution.replyWith(replyBuilder));
-        }
     }
 
     /** Reads the first item of each range, in order. */
@@ -135,25 +64,27 @@ final class ScanCommands {
 
         void scanNextRange() {
             if (ranges.hasNext()) {
-                findFirstItem(ranges.next());
+                findFirstItem(new FieldScanner(execution), ranges.next(), 1);
             } else {
                 continuation.accept(items);
             }
         }
 
-        private void findFirstItem(KeyRange range) {
-            execution.getEngine().scanRange(execution.getSession(), range, 1, execution.handleWith(page -> {
-                if (page.items().isEmpty() && page.remainingRange() != null) {
-                    KeyRange remainingRange = page.remainingRange();
-                    execution.submitStep(() -> findFirstItem(remainingRange));
-                } else {
+        /** The limit doubles with each empty page, since a hash may start with many expired fields. */
+        private void findFirstItem(FieldScanner scanner, KeyRange range, int limit) {
+            scanner.scanPage(range, limit, page -> {
+                KeyRange remainingRange = page.remainingRange();
+                if (!page.items().isEmpty()) {
                     // Only the key is needed, and the memory of the command's arguments covers it.
-                    page.items()
-                            .forEach(
-                                    item -> items.add(new ReadResult(item.key(), item.version(), null, item.expiry())));
-                    execution.submitStep(this::scanNextRange);
+                    ReadResult item = page.items().getFirst();
+                    long expiry = PartitionHeader.isFieldKey(item.key()) ? scanner.getExpiry() : item.expiry();
+                    items.add(new ReadResult(item.key(), item.version(), null, expiry));
+                } else if (remainingRange != null) {
+                    execution.submitStep(() -> findFirstItem(scanner, remainingRange, Math.min(2 * limit, Limits.MAX_SCAN_ITEMS)));
+                    return;
                 }
-            }));
+                execution.submitStep(this::scanNextRange);
+            });
         }
     }
 }

@@ -25,7 +25,7 @@ final class SessionRun {
     private final SessionState session = new SessionState();
     private final List<Call> calls;
     private final List<RespValue> replies = new ArrayList<>();
-    private @Nullable Transaction transaction;
+    private @Nullable MultiBlock block;
     private int startedCount;
     private boolean advancing;
 
@@ -113,18 +113,19 @@ final class SessionRun {
     }
 
     private void startCall(Call call, Execution execution) {
-        if (transaction != null && !Transaction.isControlCall(call)) {
-            execution.finishWith(transaction.queueCall(call));
+        if (block != null && !MultiBlock.isControlCall(call)) {
+            execution.finishWith(block.queueCall(call));
             return;
         }
         switch (call.command() instanceof Command.Refused ? "" : call.name()) {
             case "MULTI" -> {
-                transaction = Transaction.beginTransaction(transaction);
+                block = MultiBlock.beginBlock(block);
                 execution.finishWith(RespValue.Status.OK);
             }
             case "EXEC", "DISCARD" -> {
-                Transaction ended = Transaction.requireOpen(transaction, call.name());
-                transaction = null;
+                MultiBlock ended = MultiBlock.requireOpen(block, call.name());
+                block = null;
+                ended.setWatch(client.removeWatch());
                 if (call.command() instanceof Command.Exec) {
                     execution.reserveMemory(ended.getMemoryBytes());
                     ended.runCommands(execution);
@@ -132,6 +133,11 @@ final class SessionRun {
                     execution.finishWith(RespValue.Status.OK);
                 }
             }
+            case "WATCH" -> {
+                Watch.beginWatch(client, block, call.arguments());
+                startCommand(call, execution);
+            }
+            case "UNWATCH" -> execution.finishWith(ConnectionCommands.runUnwatch(client, call.arguments()));
             default -> startCommand(call, execution);
         }
     }

@@ -1,5 +1,6 @@
 package io.causalkv.resp;
 
+import io.causalkv.core.Expiration;
 import io.causalkv.client.model.Mutation;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
@@ -16,75 +17,73 @@ final class WriteCommands {
     private WriteCommands() {}
 
     static void runSet(Execution execution, List<byte[]> arguments) {
-        ExpiryCommands.Form form = null;
-        int timeIndex = 0;
-        boolean keepsExpiry = false;
-        for (int index = 3; index < arguments.size(); index++) {
-            String option = Arguments.toName(arguments.get(index));
-            switch (option) {
-                case "KEEPTTL" -> keepsExpiry = true;
-                case "EX", "PX", "EXAT", "PXAT" -> {
-                    timeIndex = ++index;
-                    if (timeIndex == arguments.size()
-                            || (form != null && !form.name().equals(option))) {
-                        throw Fields.createMalformed(Arguments.SYNTAX_ERROR);
-                    }
-                    form = ExpiryCommands.Form.valueOf(option);
-                }
-                case "NX", "XX", "GET", "IFEQ", "IFNE" ->
-                    throw Fields.createMalformed("SET with a condition or GET is not supported: an atomic"
-                            + " read-modify-write needs agreement between sites");
-                default -> throw Fields.createMalformed(Arguments.SYNTAX_ERROR);
+        SetOptions options = SetOptions.parseSet(arguments);
+        execution.queryTime(options.hasUnixTime(), time -> {
+            if (!isPlainSet(execution, options)) {
+                WritePlans.planSet(arguments, time).runPlan(execution, List.of(), execution::finishWith);
+                return;
             }
-        }
-        if (form != null && keepsExpiry) {
-            throw Fields.createMalformed(Arguments.SYNTAX_ERROR);
-        }
-        // Below level 5 no key has an expiry to keep.
-        if (keepsExpiry
-                && FeatureLevels.hasLevel5(
-                        Objects.requireNonNull(execution.getEngine().getMap()))) {
-            throw Fields.createMalformed("SET with KEEPTTL is not supported: " + ExpiryCommands.NEEDS_TRANSACTION);
-        }
-        if (form != null) {
-            ExpiryCommands.setString(execution, arguments, arguments.get(2), form, arguments.get(timeIndex));
-            return;
-        }
-        applyMutations(
-                execution,
-                List.of(new Mutation(RedisKeys.toStringKey(arguments.get(1)), arguments.get(2))),
-                RespValue.Status.OK);
+            Expiration expiration = options.computeExpiration(time.wallOffsetMicros());
+            Key key = RedisKeys.toStringKey(arguments.get(1));
+            boolean hasPassed = options.hasUnixTime() && expiration.micros() <= execution.getEngine().getClusterTimeMicros();
+            applyMutations(
+                    execution,
+                    List.of(hasPassed ? new Mutation(key, null) : new Mutation(key, arguments.get(2), expiration)),
+                    RespValue.Status.OK);
+        });
+    }
+
+    /** Below feature level 5 no key has an expiry to keep. */
+    static boolean isPlainSet(Execution execution, SetOptions options) {
+        return !options.readsValue() && !(options.keepsExpiry() && execution.hasLevel5());
+    }
+
+    /** Runs SETEX or PSETEX. */
+    static void runSetex(ExpiryForm form, Execution execution, List<byte[]> arguments) {
+        applyMutations(execution, List.of(parseSetex(form, arguments)), RespValue.Status.OK);
+    }
+
+    static Mutation parseSetex(ExpiryForm form, List<byte[]> arguments) {
+        Expiration expiration = form.parsePositiveTime(arguments, 2, 0);
+        return new Mutation(RedisKeys.toStringKey(arguments.get(1)), arguments.get(3), expiration);
     }
 
     static void runMset(Execution execution, List<byte[]> arguments) {
-        applyMutations(execution, listPuts(arguments, 1, RedisKeys::toStringKey), RespValue.Status.OK);
+        applyMutations(execution, listStringPuts(arguments), RespValue.Status.OK);
     }
 
     static void runHmset(Execution execution, List<byte[]> arguments) {
-        writeFields(execution, listFieldPuts(arguments), RespValue.Status.OK);
+        writeFields(execution, listFieldPuts(arguments), () -> execution.finishWith(RespValue.Status.OK));
     }
 
     static void runHset(Execution execution, List<byte[]> arguments) {
         List<Mutation> puts = listFieldPuts(arguments);
-        writeFields(execution, puts, new RespValue.Numeric(puts.size()));
+        writeFields(execution, puts, () -> execution.finishWith(new RespValue.Numeric(puts.size())));
     }
 
     static void runHdel(Execution execution, List<byte[]> arguments) {
-        List<Mutation> deletes = listDeletes(ReadCommands.listFieldKeys(arguments).stream());
-        writeFields(execution, deletes, new RespValue.Numeric(deletes.size()));
+        List<Mutation> deletes = listFieldDeletes(arguments);
+        ExpiryCommands.deleteFields(
+                execution,
+                deletes.getFirst().key(),
+                onDone -> writeFields(execution, deletes, onDone),
+                () -> execution.finishWith(new RespValue.Numeric(deletes.size())));
     }
 
     /** Writes the fields independently if no batch can hold them, or if the cluster is below feature level 5. */
-    private static void writeFields(Execution execution, List<Mutation> mutations, RespValue successReply) {
-        if (FeatureLevels.hasLevel5(Objects.requireNonNull(execution.getEngine().getMap()))
-                && Limits.fitsBatch(mutations.size(), Mutation.countBytes(mutations))) {
-            MutationWriter.applyAtomically(execution, mutations, () -> execution.finishWith(successReply));
+    private static void writeFields(Execution execution, List<Mutation> mutations, Runnable continuation) {
+        if (execution.hasLevel5() && Limits.fitsBatch(mutations.size(), Mutation.countBytes(mutations))) {
+            MutationWriter.applyAtomically(execution, mutations, continuation);
         } else {
-            applyMutations(execution, mutations, successReply);
+            MutationWriter.applyMutations(execution, mutations, continuation);
         }
     }
 
-    private static List<Mutation> listFieldPuts(List<byte[]> arguments) {
+    static List<Mutation> listStringPuts(List<byte[]> arguments) {
+        return listPuts(arguments, 1, RedisKeys::toStringKey);
+    }
+
+    static List<Mutation> listFieldPuts(List<byte[]> arguments) {
         return listPuts(arguments, 2, field -> RedisKeys.toFieldKey(arguments.get(1), field));
     }
 
@@ -101,8 +100,8 @@ final class WriteCommands {
         return List.copyOf(puts.values());
     }
 
-    private static List<Mutation> listDeletes(Stream<Key> keys) {
-        return keys.distinct().map(key -> new Mutation(key, null)).toList();
+    static List<Mutation> listFieldDeletes(List<byte[]> arguments) {
+        return ReadCommands.listFieldKeys(arguments).stream().distinct().map(key -> new Mutation(key, null)).toList();
     }
 
     private static void applyMutations(Execution execution, List<Mutation> mutations, RespValue successReply) {

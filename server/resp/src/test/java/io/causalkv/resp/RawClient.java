@@ -96,7 +96,7 @@ final class RawClient implements AutoCloseable {
             line.append((char) next);
         }
         String header = line.toString().stripTrailing();
-        if (header.equals("$-1")) {
+        if (header.equals("$-1") || header.equals("*-1")) {
             return "nil";
         }
         return switch (header.charAt(0)) {

@@ -248,11 +248,9 @@ class RespCommandsTest {
 
     @ParameterizedTest
     @CsvSource({
-        "INCR k,read-modify-write",
-        "SET k v NX,read-modify-write",
-        "EXPIRE k 5,changing or keeping an expiry",
-        "SET k v KEEPTTL,changing or keeping an expiry",
-        "WATCH k,cannot depend on a read",
+        "APPEND k v,after WATCH",
+        "RENAME k l,only one key",
+        "WATCH k l,only one key",
         "KEYS *,HSCAN",
         "NOSUCH,unknown command",
         "GET,wrong number",

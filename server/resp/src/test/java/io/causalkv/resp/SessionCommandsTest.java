@@ -45,7 +45,7 @@ class SessionCommandsTest {
     @ValueSource(
             strings = {
                 "3 SET carts@mars/x 1",
-                "2 INCR x",
+                "3 INCRBY x x",
                 "1 GET",
                 "1 EXEC",
                 "1 QUIT",

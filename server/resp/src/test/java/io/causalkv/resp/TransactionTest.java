@@ -1,5 +1,11 @@
 package io.causalkv.resp;
 
+import java.util.concurrent.Callable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ExecutorService;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.Limits;
@@ -63,8 +69,9 @@ class TransactionTest {
         "SET other 1,only one key",
         "MSET aborted 1 other 1,only one key",
         "DEL aborted other,only one key",
-        "GET aborted,only plain writes",
-        "INCR aborted,read-modify-write",
+        "GET other,only one key",
+        "HSCAN aborted 0,not supported after MULTI",
+        "INCRBY aborted x,not an integer",
         "SET aborted 1 EX 0,invalid expire time"
     })
     void writesNothingOfATransactionWithAnError(String command, String expectedError) throws IOException {
@@ -100,6 +107,53 @@ class TransactionTest {
             assertThat(commands.exec()).containsExactly(1L, true);
             assertThat(commands.hgetall("replaced")).isEqualTo(Map.of("new", "2"));
         }
+    }
+
+    @Test
+    void comparesTheValueWithIfeq() throws IOException {
+        try (var client = new RawClient(CLUSTER.getPort("a"))) {
+            assertThat(client.runPipeline(List.of(
+                            "SET state a IFEQ a", "SET state a", "SET state b IFEQ x", "SET state b IFEQ a", "SET state c IFEQ x GET",
+                            "SET state c IFEQ b NX", "SET state c IFEQ")))
+                    .containsExactly("nil", "+OK", "nil", "+OK", "b", "-ERR syntax error", "-ERR syntax error");
+        }
+    }
+
+    @Test
+    void watchesAKeyAcrossCallsOfSessionRun() throws IOException {
+        String exec = "SESSION RUN  1 MULTI 2 INCR watched 1 EXEC";
+        try (var watcher = new RawClient(CLUSTER.getPort("a"));
+                var writer = new RawClient(CLUSTER.getPort("d"))) {
+            watcher.runLine("SESSION RUN  2 WATCH watched");
+            writer.runLine("SET watched 5");
+            assertThat(watcher.runLine(exec)).endsWith("[+OK, +QUEUED, nil]]");
+            watcher.runLine("WATCH watched");
+            assertThat(watcher.runLine("SESSION RUN  2 GET watched")).endsWith("[5]]");
+            assertThat(watcher.runLine(exec)).endsWith("[+OK, +QUEUED, [:6]]]");
+            assertThat(watcher.runPipeline(List.of("WATCH watched", "MULTI", "SET unwatched 1", "EXEC")).getLast())
+                    .startsWith("-EXECABORT")
+                    .contains("only one key");
+            assertThat(watcher.runLine("GET unwatched")).isEqualTo("nil");
+        }
+    }
+
+    @Test
+    void givesConcurrentIncrementsOfAllSitesDistinctResults() throws Exception {
+        var tasks = new ArrayList<Callable<List<String>>>();
+        for (String site : List.of("a", "b", "c", "d")) {
+            tasks.add(() -> {
+                try (var client = new RawClient(CLUSTER.getPort(site))) {
+                    return client.runPipeline(Collections.nCopies(25, "INCR visits"));
+                }
+            });
+        }
+        var replies = new ArrayList<String>();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<List<String>> result : executor.invokeAll(tasks)) {
+                replies.addAll(result.get());
+            }
+        }
+        assertThat(replies).containsExactlyInAnyOrderElementsOf(IntStream.rangeClosed(1, 100).mapToObj(count -> ":" + count).toList());
     }
 
     private static String[] createHset(String key, int fieldCount, int value) {

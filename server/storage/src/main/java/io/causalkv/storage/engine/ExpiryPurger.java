@@ -1,5 +1,9 @@
 package io.causalkv.storage.engine;
 
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import io.causalkv.core.PartitionHeader;
+import io.causalkv.protocol.host.VersionStore.DueTimer;
 import io.causalkv.core.Key;
 import io.causalkv.core.Versioned;
 import io.causalkv.protocol.host.VersionStore.PurgePolicy;
@@ -32,11 +36,16 @@ final class ExpiryPurger {
     /** Bounds the time of a batch that skips the entries of shards with a replica down. */
     private static final int MAX_VISITED_COUNT = 250_000;
 
+    private static final int MAX_DUE_TIMER_COUNT = 32_768;
+
     /** The removals of one batch. */
     record Result(int rowCount, long byteCount) {}
 
     private byte[] resumeKey = ExpiryIndex.getSeekKey(0);
     private boolean atEnd;
+
+    /** A timer stays stored until its hash has been deleted, so one that does not fit is found again. */
+    private final BlockingQueue<DueTimer> dueTimers = new LinkedBlockingQueue<>(MAX_DUE_TIMER_COUNT);
 
     /** The entries to examine even if other work waits, so that purging keeps up with writes. */
     private long requiredCount;
@@ -44,6 +53,12 @@ final class ExpiryPurger {
     /** Counts new entries, of which each is examined up to twice. */
     void addEntryCount(int entryCount) {
         requiredCount += 2L * entryCount;
+    }
+
+    /** Thread-safe. */
+    @Nullable
+    DueTimer pollDueTimer() {
+        return dueTimers.poll();
     }
 
     /** Returns whether another batch should follow the last one at once. */
@@ -92,7 +107,7 @@ final class ExpiryPurger {
         return entries;
     }
 
-    private static final class Batch {
+    private final class Batch {
         /** What the purge needs of a row that expires. Its value may be large. */
         private record Summary(boolean removable, long expiry, long position, int byteCount) {}
 
@@ -130,13 +145,16 @@ final class ExpiryPurger {
         }
 
         private void examineEntry(byte[] entry, Key key, @Nullable Summary row) {
-            if (row != null && row.removable) {
+            if (row != null && row.removable && !PartitionHeader.isTimerKey(key)) {
                 removedBytes += removedKeys.add(key) ? row.byteCount : 0;
             } else if (row != null) {
                 long timeMicros = ExpiryIndex.readTime(entry);
                 long finalMicros = ExpiryIndex.computeFinalTime(row.expiry);
                 if (timeMicros == finalMicros) {
-                    return; // The policy does not cover the row's position or dependencies yet.
+                    if (row.removable) {
+                        dueTimers.offer(new DueTimer(key, row.expiry));
+                    }
+                    return; // It is a timer, or the policy does not cover the row's position or dependencies yet.
                 }
                 if (timeMicros == ExpiryIndex.computeInitialTime(row.expiry, row.position)) {
                     presenceByEntry.put(ExpiryIndex.encodeEntry(finalMicros, key.getEncoded()), true);

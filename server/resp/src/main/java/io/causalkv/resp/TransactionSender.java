@@ -1,0 +1,94 @@
+package io.causalkv.resp;
+
+import io.causalkv.core.transaction.Step;
+import io.causalkv.core.transaction.Transaction;
+import java.util.ArrayList;
+import io.causalkv.client.engine.SessionState;
+import io.causalkv.core.transaction.Condition;
+import io.causalkv.core.transaction.TransactionOutcome;
+import io.causalkv.server.security.Right;
+import io.causalkv.client.model.Failure;
+import java.util.function.Consumer;
+
+/**
+ * Sends the transaction of a command. Its result cannot be backdated like a write of {@link MutationWriter}. If the client
+ * may have left, a transaction that overwrites therefore requires that nobody else has written its items since the
+ * {@link ClientPresence contact time}.
+ */
+final class TransactionSender {
+    private final Execution execution;
+    private final ClientPresence presence;
+    private final ContactWaiter waiter;
+    private final Transaction transaction;
+    private final Consumer<TransactionOutcome> onOutcome;
+    private final Consumer<Failure> onFailure;
+
+    /** The contact time must pass this before another attempt. */
+    private long minContactMicros;
+
+    private TransactionSender(
+            Execution execution, Transaction transaction, Consumer<TransactionOutcome> onOutcome, Consumer<Failure> onFailure) {
+        this.execution = execution;
+        this.transaction = transaction;
+        this.onOutcome = onOutcome;
+        this.onFailure = onFailure;
+        presence = execution.getPresence();
+        waiter = new ContactWaiter(execution, this::attemptTransaction);
+    }
+
+    static void sendTransaction(
+            Execution execution, Transaction transaction, Consumer<TransactionOutcome> onOutcome, Consumer<Failure> onFailure) {
+        execution.checkRight(transaction.getKey(), transaction.isReadOnly() ? Right.READ : Right.WRITE);
+        new TransactionSender(execution, transaction, onOutcome, onFailure).attemptTransaction();
+    }
+
+    private void attemptTransaction() {
+        if (transaction.isReadOnly() || presence.checkConnected() || (!presence.hasExpired() && !overwritesItems())) {
+            sendAttempt(transaction);
+            return;
+        }
+        long nowMicros = execution.getEngine().getClusterTimeMicros();
+        long contactMicros = presence.computeContactMicros(nowMicros);
+        if (nowMicros == 0) {
+            // The engine learns the time from its first request.
+            execution.getEngine().getUncachedValue(new SessionState(), transaction.getKey(), execution.handleWith(_ -> waiter.awaitContact()));
+        } else if (presence.hasExpired()) {
+            waiter.awaitContact();
+        } else if (contactMicros <= minContactMicros) {
+            waiter.awaitLaterContactTime();
+        } else {
+            minContactMicros = contactMicros + MutationWriter.VERSION_RANGE_MICROS;
+            var conditions = new ArrayList<>(transaction.conditions());
+            conditions.add(presence.createWriteBound(transaction.getKey(), minContactMicros));
+            sendAttempt(new Transaction(conditions, transaction.steps()));
+        }
+    }
+
+    /** Returns false if the steps only add, or write absent items, as a late command may in Redis too. */
+    private boolean overwritesItems() {
+        return !transaction.steps().stream().allMatch(step -> step instanceof Step.Try attempt
+                && (attempt.step() instanceof Step.Add || attempt.step() instanceof Step.AddDecimal
+                        || attempt.conditions().contains(new Condition.Absent(step.key()))));
+    }
+
+    private void sendAttempt(Transaction attempt) {
+        execution.getEngine().runTransaction(execution.getSession(), attempt, execution.handleWith(this::handleOutcome, failure -> {
+            if (failure.isIndeterminate()) {
+                execution.recordPossibleWrite();
+            }
+            onFailure.accept(failure);
+        }));
+    }
+
+    private void handleOutcome(TransactionOutcome outcome) {
+        if (outcome.falseConditionIndex() == transaction.conditions().size()) {
+            waiter.awaitLaterContactTime();
+            return;
+        }
+        if (outcome.isApplied() && !transaction.isReadOnly()) {
+            execution.recordPossibleWrite();
+            presence.recordOwnTransaction(execution.getSession().getContext().getMaxPosition());
+        }
+        onOutcome.accept(outcome);
+    }
+}
