@@ -1,8 +1,6 @@
 package io.causalkv.client;
 
 import io.causalkv.client.engine.Callback;
-import io.causalkv.core.PartitionHeader;
-import java.util.function.Predicate;
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.client.model.CausalKvException;
 import io.causalkv.client.model.Failure;
@@ -14,6 +12,7 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Expiration;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
+import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.Utf8;
 import io.causalkv.core.Version;
 import io.causalkv.core.transaction.Receipt;
@@ -29,6 +28,7 @@ import java.util.OptionalLong;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -378,19 +378,30 @@ public final class Session {
 
     private EngineThread.Task<ScanPage> createScan(KeyRange range, int limit) {
         Objects.requireNonNull(range, "range");
-        return (engine, callback) -> engine.scanRange(state, range, limit, Callback.of(
-                page -> callback.handleSuccess(new ScanPage(removeReservedRows(page.items()), page.remainingRange())), callback::handleFailure));
+        return (engine, callback) -> engine.scanRange(
+                state,
+                range,
+                limit,
+                Callback.of(
+                        page -> callback.handleSuccess(
+                                new ScanPage(removeReservedRows(page.items()), page.remainingRange())),
+                        callback::handleFailure));
     }
 
     private EngineThread.Task<List<ReadResult>> createRangeRead(KeyRange range) {
         Objects.requireNonNull(range, "range");
-        return (engine, callback) -> engine.getRange(state, range, Callback.of(items -> callback.handleSuccess(removeReservedRows(items)), callback::handleFailure));
+        return (engine, callback) -> engine.getRange(
+                state,
+                range,
+                Callback.of(items -> callback.handleSuccess(removeReservedRows(items)), callback::handleFailure));
     }
 
     /** Hides the rows that hold the expiry of a Redis hash. */
     private static List<ReadResult> removeReservedRows(List<ReadResult> items) {
         Predicate<ReadResult> isReserved = item -> PartitionHeader.isReservedKey(item.key());
-        return items.stream().anyMatch(isReserved) ? items.stream().filter(isReserved.negate()).toList() : items;
+        return items.stream().anyMatch(isReserved)
+                ? items.stream().filter(isReserved.negate()).toList()
+                : items;
     }
 
     private EngineThread.Task<Version> createPut(Key key, byte[] value, Expiration expiration) {

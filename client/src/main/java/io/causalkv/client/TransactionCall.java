@@ -6,7 +6,6 @@ import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.Expiration;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
-import io.causalkv.core.WriteItem;
 import io.causalkv.core.transaction.Condition;
 import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.StepResult;
@@ -30,7 +29,9 @@ record TransactionCall<T>(Transaction transaction, Function<TransactionOutcome, 
     }
 
     static TransactionCall<ReadResult> getLatest(Key key) {
-        return new TransactionCall<>(Transaction.of(new Step.Read(key)), outcome -> ReadResult.of(key, outcome.getLastResult().findItem()));
+        return new TransactionCall<>(
+                Transaction.of(new Step.Read(key)),
+                outcome -> ReadResult.of(key, outcome.getLastResult().findItem()));
     }
 
     static TransactionCall<Boolean> compareAndSet(

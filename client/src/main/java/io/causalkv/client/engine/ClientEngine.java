@@ -1,6 +1,5 @@
 package io.causalkv.client.engine;
 
-import java.util.stream.Stream;
 import io.causalkv.client.model.ClientHealth;
 import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.Mutation;
@@ -26,6 +25,7 @@ import java.util.Locale;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,7 +145,11 @@ public final class ClientEngine {
 
     /** As the method without {@code reservedKeys}, whose results follow the others and do not count toward the key limit. */
     public void getValues(
-            SessionState session, List<Key> keys, List<Key> reservedKeys, LongConsumer memoryListener, Callback<List<ReadResult>> callback) {
+            SessionState session,
+            List<Key> keys,
+            List<Key> reservedKeys,
+            LongConsumer memoryListener,
+            Callback<List<ReadResult>> callback) {
         if (keys.isEmpty()) {
             callback.handleSuccess(List.of());
         } else if (keys.size() > MAX_MULTI_GET_KEYS) {
@@ -154,7 +158,9 @@ public final class ClientEngine {
                     String.format(
                             Locale.ROOT, "multi-get has %d keys; the limit is %d", keys.size(), MAX_MULTI_GET_KEYS));
         } else if (checkSession(session, keys.get(0), callback) && admitCall(callback)) {
-            List<Key> allKeys = reservedKeys.isEmpty() ? keys : Stream.concat(keys.stream(), reservedKeys.stream()).toList();
+            List<Key> allKeys = reservedKeys.isEmpty()
+                    ? keys
+                    : Stream.concat(keys.stream(), reservedKeys.stream()).toList();
             new MultiGet(dispatcher, session, allKeys, memoryListener, dispatcher.callQuota.releaseOnOutcome(callback))
                     .startRead(this::startTask);
         }

@@ -24,7 +24,9 @@ public record ReadResult(Key key, @Nullable Version version, byte @Nullable [] v
 
     /** Returns the result for what a transaction has read under {@code key}. */
     public static ReadResult of(Key key, @Nullable Versioned item) {
-        return item == null ? new ReadResult(key, null, null) : new ReadResult(key, item.version(), item.value(), item.expiry());
+        return item == null
+                ? new ReadResult(key, null, null)
+                : new ReadResult(key, item.version(), item.value(), item.expiry());
     }
 
     /** Returns the cluster time at which the value expires, or an empty result if it is permanent or absent. */

@@ -1,11 +1,11 @@
 package io.causalkv.backup;
 
-import java.util.HashMap;
+import io.causalkv.core.Key;
 import io.causalkv.core.PartitionHeader;
+import io.causalkv.core.Versioned;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.causalkv.core.Key;
-import io.causalkv.core.Versioned;
 
 /**
  * Leaves the expired fields of hashes out of an export, because an import gives them new versions, which no header
@@ -35,7 +35,9 @@ final class ClearedHashes {
         }
         boolean isCleared = isSecondPass
                 && PartitionHeader.fitsPartition(key)
-                && headersByKey.getOrDefault(PartitionHeader.createHeaderKey(key), PartitionHeader.NONE).clearsItem(key, item.version());
+                && headersByKey
+                        .getOrDefault(PartitionHeader.createHeaderKey(key), PartitionHeader.NONE)
+                        .clearsItem(key, item.version());
         return isCleared ? null : item.value();
     }
 

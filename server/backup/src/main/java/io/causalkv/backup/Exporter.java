@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -59,7 +58,8 @@ public final class Exporter {
                 backup.readItems(manifest, item -> {
                     String keyspace = item.key().getKeyspace();
                     knownKeyspaces.add(keyspace);
-                    byte[] value = keyspaceFilter.test(keyspace) ? clearedHashes.findExportedValue(item.key(), item) : null;
+                    byte[] value =
+                            keyspaceFilter.test(keyspace) ? clearedHashes.findExportedValue(item.key(), item) : null;
                     if (value != null) {
                         JsonLines.writeLine(generator, item.key(), value, item.expiry());
                         exportedCount.incrementAndGet();

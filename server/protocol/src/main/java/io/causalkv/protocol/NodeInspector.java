@@ -1,10 +1,10 @@
 package io.causalkv.protocol;
 
-import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
 import io.causalkv.protocol.consensus.ConsensusService;
 import io.causalkv.protocol.frontier.FrontierTracker;
+import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.model.Entry;
 import io.causalkv.protocol.model.HeldEntry;
 import io.causalkv.protocol.node.LocalNode;

@@ -53,7 +53,10 @@ final class CommandTable {
         addCommand("EXISTS TOUCH", -2, Keys.ALL, new Command.Query(ScanCommands::runExists), ReadPlans::planExists);
         addCommand("TYPE", 2, Keys.FIRST, new Command.Query(ScanCommands::runType), ReadPlans::planType);
         for (HashView view : HashView.values()) {
-            addCommand(view.name(), 2, Keys.FIRST,
+            addCommand(
+                    view.name(),
+                    2,
+                    Keys.FIRST,
                     new Command.Query((execution, arguments) -> HashSnapshot.readHash(view, execution, arguments)),
                     arguments -> ReadPlans.planHashRead(view, arguments));
         }
@@ -84,7 +87,8 @@ final class CommandTable {
         addExpiryCommands(ExpiryForm.PX, "PEXPIRE", "PTTL");
         addExpiryCommands(ExpiryForm.EXAT, "EXPIREAT", "EXPIRETIME");
         addExpiryCommands(ExpiryForm.PXAT, "PEXPIREAT", "PEXPIRETIME");
-        addCommand("PERSIST", 2, Keys.FIRST, new Command.Write(ExpiryCommands::runPersist), ExpiryCommands::planPersist);
+        addCommand(
+                "PERSIST", 2, Keys.FIRST, new Command.Write(ExpiryCommands::runPersist), ExpiryCommands::planPersist);
 
         addCommand("SESSION|RUN", -5, Keys.NONE, new Command.Run());
         addCommand("SESSION|EXPORT", 2, Keys.NONE, new Command.Query(SessionCommands::runExport));
@@ -102,7 +106,12 @@ final class CommandTable {
         addLocal("DISCARD", 1, ConnectionCommands::runDiscard);
         addCommand("EXEC", 1, Keys.NONE, new Command.Exec());
         addCommand("WATCH", -2, Keys.ALL, new Command.Query(Watch::runWatch));
-        addCommand("UNWATCH", 1, Keys.NONE, new Command.Local(ConnectionCommands::runUnwatch), _ -> new Plan(List.of(), _ -> RespValue.Status.OK));
+        addCommand(
+                "UNWATCH",
+                1,
+                Keys.NONE,
+                new Command.Local(ConnectionCommands::runUnwatch),
+                _ -> new Plan(List.of(), _ -> RespValue.Status.OK));
         addLocal("CLIENT|ID", 2, (client, _) -> new RespValue.Numeric(client.getId()));
         addLocal("CLIENT|GETNAME", 2, (client, _) -> new RespValue.Bulk(client.getName()));
         addLocal("CLIENT|SETNAME", 3, ConnectionCommands::runSetName);
@@ -119,8 +128,11 @@ final class CommandTable {
         addLocal("COMMAND|DOCS", -2, (_, _) -> RespValue.ofMap(List.of()));
 
         addRefusals("a transaction has only one key", "MSETNX RENAME RENAMENX COPY");
-        addRefusals("read the value after WATCH, and write it between MULTI and EXEC", "APPEND SETRANGE SETBIT HGETDEL");
-        addRefusals("there are no scripts; WATCH and MULTI make commands on one key atomic", "EVAL EVALSHA SCRIPT FUNCTION FCALL");
+        addRefusals(
+                "read the value after WATCH, and write it between MULTI and EXEC", "APPEND SETRANGE SETBIT HGETDEL");
+        addRefusals(
+                "there are no scripts; WATCH and MULTI make commands on one key atomic",
+                "EVAL EVALSHA SCRIPT FUNCTION FCALL");
         addRefusals("only the Java client and the command line set the expiry of a field", "HEXPIRE HSETEX HGETEX");
         addRefusals(
                 "keys are spread over many nodes, and only a partition can be listed; use a hash and HSCAN",
@@ -213,21 +225,31 @@ final class CommandTable {
 
     /** Adds a command that is always one transaction. */
     private static void addTransaction(String name, int arity, Function<List<byte[]>, Plan> planner) {
-        var command = new Command.Write((execution, arguments) -> planner.apply(arguments).runPlan(execution, List.of(), execution::finishWith));
+        var command = new Command.Write((execution, arguments) ->
+                planner.apply(arguments).runPlan(execution, List.of(), execution::finishWith));
         addCommand(name, arity, Keys.FIRST, command, planner);
     }
 
     private static void addExpiryCommands(ExpiryForm form, String changeName, String queryName) {
-        addCommand(changeName, -3, Keys.FIRST,
+        addCommand(
+                changeName,
+                -3,
+                Keys.FIRST,
                 new Command.Write((execution, arguments) -> ExpiryCommands.runExpire(form, execution, arguments)),
                 (arguments, time) -> ExpiryCommands.planExpire(form, arguments, time));
-        addCommand(queryName, 2, Keys.FIRST,
+        addCommand(
+                queryName,
+                2,
+                Keys.FIRST,
                 new Command.Query((execution, arguments) -> ExpiryCommands.runTtl(form, execution, arguments)),
                 (arguments, time) -> ReadPlans.planTtl(form, arguments, time));
     }
 
     private static void addSetex(ExpiryForm form, String name) {
-        addCommand(name, 4, Keys.FIRST,
+        addCommand(
+                name,
+                4,
+                Keys.FIRST,
                 new Command.Write((execution, arguments) -> WriteCommands.runSetex(form, execution, arguments)),
                 arguments -> WritePlans.planSetex(form, arguments));
     }
@@ -240,12 +262,15 @@ final class CommandTable {
         addCommand(names, arity, keys, command, (Plan.Factory) null);
     }
 
-    private static void addCommand(String names, int arity, Keys keys, Command command, Function<List<byte[]>, Plan> planner) {
+    private static void addCommand(
+            String names, int arity, Keys keys, Command command, Function<List<byte[]>, Plan> planner) {
         addCommand(names, arity, keys, command, (arguments, _) -> planner.apply(arguments));
     }
 
-    private static void addCommand(String names, int arity, Keys keys, Command command, Plan.@Nullable Factory planFactory) {
-        Stream.of(names.split(" ", -1)).forEach(name -> ENTRIES.put(name, new Entry(name, arity, keys, command, planFactory)));
+    private static void addCommand(
+            String names, int arity, Keys keys, Command command, Plan.@Nullable Factory planFactory) {
+        Stream.of(names.split(" ", -1))
+                .forEach(name -> ENTRIES.put(name, new Entry(name, arity, keys, command, planFactory)));
     }
 
     private static void addRefusals(String reason, String names) {

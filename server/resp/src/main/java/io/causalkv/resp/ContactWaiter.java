@@ -1,7 +1,7 @@
 package io.causalkv.resp;
 
-import io.causalkv.core.ErrorCode;
 import io.causalkv.client.model.Failure;
+import io.causalkv.core.ErrorCode;
 
 /** Repeats an attempt to write while it needs a later {@link ClientPresence contact time}, and finally refuses the command. */
 final class ContactWaiter {

@@ -1,8 +1,8 @@
 package io.causalkv.resp;
 
 import io.causalkv.core.Key;
-import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.Counters;
+import io.causalkv.core.transaction.Step;
 import io.causalkv.core.wire.Fields;
 import java.util.List;
 
@@ -28,7 +28,9 @@ final class CounterPlans {
 
     static Plan planHincrby(List<byte[]> arguments) {
         return planAddition(
-                RedisKeys.toFieldKey(arguments.get(1), arguments.get(2)), parseDelta(arguments), "hash value is not an integer");
+                RedisKeys.toFieldKey(arguments.get(1), arguments.get(2)),
+                parseDelta(arguments),
+                "hash value is not an integer");
     }
 
     static Plan planIncrbyfloat(List<byte[]> arguments) {
@@ -37,7 +39,9 @@ final class CounterPlans {
 
     static Plan planHincrbyfloat(List<byte[]> arguments) {
         return planDecimalAddition(
-                RedisKeys.toFieldKey(arguments.get(1), arguments.get(2)), arguments.get(3), "hash value is not a float");
+                RedisKeys.toFieldKey(arguments.get(1), arguments.get(2)),
+                arguments.get(3),
+                "hash value is not a float");
     }
 
     private static long parseDelta(List<byte[]> arguments) {

@@ -1,24 +1,24 @@
 package io.causalkv.resp;
 
-import io.causalkv.client.engine.SessionState;
-import java.util.HashSet;
-import java.util.Objects;
-import io.causalkv.core.transaction.Step;
-import io.causalkv.core.transaction.Condition;
-import java.util.List;
-import io.causalkv.core.Key;
-import io.causalkv.core.transaction.Transaction;
-import io.causalkv.client.engine.ClientEngine;
-import io.causalkv.core.PartitionHeader;
-import java.util.function.Consumer;
-import java.util.ArrayList;
-import io.causalkv.core.KeyRange;
-import java.util.Set;
-import io.causalkv.core.Limits;
-import io.causalkv.protocol.host.VersionStore;
-import io.causalkv.core.transaction.TransactionOutcome;
-import io.causalkv.client.model.ReadResult;
 import io.causalkv.client.engine.Callback;
+import io.causalkv.client.engine.ClientEngine;
+import io.causalkv.client.engine.SessionState;
+import io.causalkv.client.model.ReadResult;
+import io.causalkv.core.Key;
+import io.causalkv.core.KeyRange;
+import io.causalkv.core.Limits;
+import io.causalkv.core.PartitionHeader;
+import io.causalkv.core.transaction.Condition;
+import io.causalkv.core.transaction.Step;
+import io.causalkv.core.transaction.Transaction;
+import io.causalkv.core.transaction.TransactionOutcome;
+import io.causalkv.protocol.host.VersionStore;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Deletes the fields of expired hashes, and then their reserved rows. The store reports a hash once no write from before
@@ -53,7 +53,8 @@ final class ExpiredHashSweeper {
                 protocol -> {
                     var timers = new ArrayList<VersionStore.DueTimer>();
                     while (activeTimerKeys.size() < MAX_PARALLEL_SWEEPS) {
-                        VersionStore.DueTimer timer = protocol.getInspector().getStore().pollDueTimer();
+                        VersionStore.DueTimer timer =
+                                protocol.getInspector().getStore().pollDueTimer();
                         if (timer == null) {
                             break;
                         }
@@ -89,7 +90,8 @@ final class ExpiredHashSweeper {
 
         /** A transaction deletes each cleared field that it reads, and leaves one that has been written again. */
         private void sweepPage(ReadResult headerRow, KeyRange range) {
-            PartitionHeader header = PartitionHeader.decodeHeader(headerRow.version(), headerRow.value()).applyExpiry();
+            PartitionHeader header = PartitionHeader.decodeHeader(headerRow.version(), headerRow.value())
+                    .applyExpiry();
             Condition unchanged = headerRow.isFound()
                     ? new Condition.VersionEquals(headerKey, Objects.requireNonNull(headerRow.version()))
                     : new Condition.Absent(headerKey);
@@ -102,12 +104,15 @@ final class ExpiredHashSweeper {
                 if (remainingRange == null) {
                     steps.add(WritePlans.createTombstoneStep(headerKey));
                     steps.add(WritePlans.createTombstoneStep(timer.key()));
-                    engine.runTransaction(session, new Transaction(List.of(unchanged), steps), continueWith(_ -> finishSweep()));
+                    engine.runTransaction(
+                            session, new Transaction(List.of(unchanged), steps), continueWith(_ -> finishSweep()));
                 } else {
                     // The first such transaction rewrites an expired header.
                     steps.add(new Step.Read(headerKey));
                     engine.runTransaction(
-                            session, new Transaction(List.of(unchanged), steps), continueWith(outcome -> sweepNextPage(outcome, remainingRange)));
+                            session,
+                            new Transaction(List.of(unchanged), steps),
+                            continueWith(outcome -> sweepNextPage(outcome, remainingRange)));
                 }
             }));
         }

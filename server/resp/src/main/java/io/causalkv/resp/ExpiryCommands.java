@@ -1,27 +1,27 @@
 package io.causalkv.resp;
 
-import java.util.Objects;
-import io.causalkv.core.wire.Fields;
-import java.util.Arrays;
-import io.causalkv.core.transaction.Step;
-import java.util.TreeSet;
-import io.causalkv.core.transaction.Condition;
-import io.causalkv.core.ErrorCode;
-import java.util.List;
-import io.causalkv.core.Key;
-import io.causalkv.core.transaction.Transaction;
-import io.causalkv.core.PartitionHeader;
 import io.causalkv.client.engine.ClientEngine;
-import io.causalkv.client.model.ScanPage;
-import io.causalkv.core.InvalidInputException;
-import java.util.function.Consumer;
-import io.causalkv.core.Expiration;
-import io.causalkv.core.KeyRange;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.Set;
 import io.causalkv.client.model.ReadResult;
-import io.causalkv.server.security.Right;
+import io.causalkv.client.model.ScanPage;
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Expiration;
+import io.causalkv.core.InvalidInputException;
+import io.causalkv.core.Key;
+import io.causalkv.core.KeyRange;
+import io.causalkv.core.PartitionHeader;
+import io.causalkv.core.transaction.Condition;
+import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.StepResult;
+import io.causalkv.core.transaction.Transaction;
+import io.causalkv.core.wire.Fields;
+import io.causalkv.server.security.Right;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 
 /** The commands that change or report the expiry of a string or a hash. */
 final class ExpiryCommands {
@@ -31,9 +31,13 @@ final class ExpiryCommands {
 
     /** Runs TTL, PTTL, EXPIRETIME or PEXPIRETIME. As in Redis, the expiry of a field is not that of its hash. */
     static void runTtl(ExpiryForm form, Execution execution, List<byte[]> arguments) {
-        ScanCommands.readFirstItems(execution, arguments, items -> execution.queryTime(
-                form.isAbsolute(),
-                time -> execution.finishWith(form.createReply(items.stream().mapToLong(ReadResult::expiry).findFirst(), time))));
+        ScanCommands.readFirstItems(
+                execution,
+                arguments,
+                items -> execution.queryTime(
+                        form.isAbsolute(),
+                        time -> execution.finishWith(form.createReply(
+                                items.stream().mapToLong(ReadResult::expiry).findFirst(), time))));
     }
 
     /** Plans EXPIRE, PEXPIRE, EXPIREAT or PEXPIREAT. */
@@ -48,11 +52,14 @@ final class ExpiryCommands {
     }
 
     static void runExpire(ExpiryForm form, Execution execution, List<byte[]> arguments) {
-        execution.queryTime(form.isAbsolute(), time -> runChange(execution, arguments, planExpire(form, arguments, time)));
+        execution.queryTime(
+                form.isAbsolute(), time -> runChange(execution, arguments, planExpire(form, arguments, time)));
     }
 
     static void runGetex(Execution execution, List<byte[]> arguments) {
-        execution.queryTime(true, time -> WritePlans.planGetex(arguments, time).runPlan(execution, List.of(), execution::finishWith));
+        execution.queryTime(
+                true,
+                time -> WritePlans.planGetex(arguments, time).runPlan(execution, List.of(), execution::finishWith));
     }
 
     static void runPersist(Execution execution, List<byte[]> arguments) {
@@ -75,15 +82,17 @@ final class ExpiryCommands {
             return;
         }
         var header = new AtomicReference<>(PartitionHeader.NONE);
-        Consumer<Runnable> headerRead = onDone -> execution.getEngine().getValue(
-                execution.getSession().copyState(),
-                PartitionHeader.createHeaderKey(key),
-                execution.handleWith(
-                        row -> {
-                            header.set(PartitionHeader.decodeHeader(row.version(), row.value()));
-                            onDone.run();
-                        },
-                        _ -> onDone.run()));
+        Consumer<Runnable> headerRead = onDone -> execution
+                .getEngine()
+                .getValue(
+                        execution.getSession().copyState(),
+                        PartitionHeader.createHeaderKey(key),
+                        execution.handleWith(
+                                row -> {
+                                    header.set(PartitionHeader.decodeHeader(row.version(), row.value()));
+                                    onDone.run();
+                                },
+                                _ -> onDone.run()));
         execution.runInParallel(
                 List.of(deletion, headerRead),
                 2,
@@ -91,24 +100,33 @@ final class ExpiryCommands {
                 () -> removeExpiryIfEmpty(execution, key, Objects.requireNonNull(header.get()), continuation));
     }
 
-    private static void removeExpiryIfEmpty(Execution execution, Key key, PartitionHeader header, Runnable continuation) {
+    private static void removeExpiryIfEmpty(
+            Execution execution, Key key, PartitionHeader header, Runnable continuation) {
         if (!header.hasExpiry()) {
             continuation.run();
             return;
         }
         ClientEngine engine = execution.getEngine();
         Consumer<ScanPage> onPage = page -> {
-            if (page.items().stream().anyMatch(item -> PartitionHeader.isFieldKey(item.key())
-                    && !header.clearsItem(item.key(), Objects.requireNonNull(item.version())))) {
+            if (page.items().stream()
+                    .anyMatch(item -> PartitionHeader.isFieldKey(item.key())
+                            && !header.clearsItem(item.key(), Objects.requireNonNull(item.version())))) {
                 continuation.run();
             } else {
                 engine.runTransaction(
                         execution.getSession(),
                         Transaction.of(new Step.DescribePartition(key)),
-                        execution.handleWith(_ -> {
-                            execution.getPresence().recordOwnTransaction(execution.getSession().getContext().getMaxPosition());
-                            continuation.run();
-                        }, _ -> continuation.run()));
+                        execution.handleWith(
+                                _ -> {
+                                    execution
+                                            .getPresence()
+                                            .recordOwnTransaction(execution
+                                                    .getSession()
+                                                    .getContext()
+                                                    .getMaxPosition());
+                                    continuation.run();
+                                },
+                                _ -> continuation.run()));
             }
         };
         engine.scanRange(
@@ -123,7 +141,8 @@ final class ExpiryCommands {
         for (byte[] argument : arguments.subList(3, arguments.size())) {
             String name = Arguments.toName(argument);
             if (!Set.of("NX", "XX", "GT", "LT").contains(name)) {
-                throw Fields.createMalformed("Unsupported option " + Arguments.toText(Arrays.copyOf(argument, name.length())));
+                throw Fields.createMalformed(
+                        "Unsupported option " + Arguments.toText(Arrays.copyOf(argument, name.length())));
             }
             options.add(name);
         }
@@ -164,10 +183,12 @@ final class ExpiryCommands {
     }
 
     /** No transaction can read all of the hash, so it reads one field that a scan has found. */
-    private static void changeLargeHash(Execution execution, List<byte[]> arguments, Step.Try change, int attemptNumber) {
+    private static void changeLargeHash(
+            Execution execution, List<byte[]> arguments, Step.Try change, int attemptNumber) {
         if (attemptNumber > MAX_ATTEMPT_COUNT) {
             throw new InvalidInputException(
-                    ErrorCode.SNAPSHOT_CONTENDED, "the first field of the hash was deleted during each of " + MAX_ATTEMPT_COUNT + " attempts");
+                    ErrorCode.SNAPSHOT_CONTENDED,
+                    "the first field of the hash was deleted during each of " + MAX_ATTEMPT_COUNT + " attempts");
         }
         Expiration expiration = ((Step.ExpirePartition) change.step()).expiration();
         ScanCommands.readFirstItems(execution, arguments.subList(0, 2), items -> {

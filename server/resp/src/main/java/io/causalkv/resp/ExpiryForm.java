@@ -1,11 +1,11 @@
 package io.causalkv.resp;
 
 import io.causalkv.core.Expiration;
-import java.util.Locale;
-import java.util.OptionalLong;
 import io.causalkv.core.Versioned;
 import io.causalkv.core.wire.Fields;
 import java.util.List;
+import java.util.Locale;
+import java.util.OptionalLong;
 
 /** The forms of an expiry, by their names as options of SET. A Unix time is converted by the time of most wall clocks. */
 enum ExpiryForm {
@@ -43,7 +43,10 @@ enum ExpiryForm {
         if (expiry.isEmpty() || expiry.getAsLong() == Versioned.NO_EXPIRY) {
             return new RespValue.Numeric(expiry.isEmpty() ? -2 : -1);
         }
-        long micros = Math.max(0, expiry.getAsLong() - (absolute ? time.wallOffsetMicros() : time.clock().getAsLong()));
+        long micros = Math.max(
+                0,
+                expiry.getAsLong()
+                        - (absolute ? time.wallOffsetMicros() : time.clock().getAsLong()));
         return new RespValue.Numeric((micros / 1000 + unitMillis / 2) / unitMillis);
     }
 

@@ -1,14 +1,14 @@
 package io.causalkv.resp;
 
-import io.causalkv.core.Key;
-import java.util.LinkedHashSet;
-import java.util.ArrayList;
-import io.causalkv.core.PartitionHeader;
-import java.util.HashMap;
-import java.util.Map;
 import io.causalkv.client.model.ReadResult;
-import java.util.List;
+import io.causalkv.core.Key;
+import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.Version;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Reads keys, among them fields, from one snapshot with the headers of their hashes, and hides the fields that have expired. */
@@ -18,7 +18,8 @@ final class FieldReader {
     private final List<Key> headerKeys;
     private final Consumer<List<ReadResult>> continuation;
 
-    private FieldReader(Execution execution, List<Key> keys, List<Key> headerKeys, Consumer<List<ReadResult>> continuation) {
+    private FieldReader(
+            Execution execution, List<Key> keys, List<Key> headerKeys, Consumer<List<ReadResult>> continuation) {
         this.execution = execution;
         this.keys = keys;
         this.headerKeys = headerKeys;
@@ -45,12 +46,14 @@ final class FieldReader {
         if (includesTimers) {
             headerKeys.forEach(key -> reservedKeys.add(PartitionHeader.createTimerKey(key)));
         }
-        execution.getEngine().getValues(
-                execution.getSession(),
-                keys,
-                reservedKeys,
-                execution::reserveMemory,
-                execution.handleWith(results -> applyHeaders(results, includesTimers)));
+        execution
+                .getEngine()
+                .getValues(
+                        execution.getSession(),
+                        keys,
+                        reservedKeys,
+                        execution::reserveMemory,
+                        execution.handleWith(results -> applyHeaders(results, includesTimers)));
     }
 
     private void applyHeaders(List<ReadResult> results, boolean includesTimers) {
@@ -70,14 +73,19 @@ final class FieldReader {
             }
         }
         List<ReadResult> requested = results.subList(0, keys.size());
-        continuation.accept(headersByKey.isEmpty()
-                ? requested
-                : requested.stream().map(result -> hideIfCleared(result, headersByKey)).toList());
+        continuation.accept(
+                headersByKey.isEmpty()
+                        ? requested
+                        : requested.stream()
+                                .map(result -> hideIfCleared(result, headersByKey))
+                                .toList());
     }
 
     /** Returns a time that no frontier or context of the snapshot has passed. */
     private long computeMaxTime() {
-        return Math.max(execution.getEngine().getMaxClusterTimeMicros(), execution.getSession().getMaxTimestamp());
+        return Math.max(
+                execution.getEngine().getMaxClusterTimeMicros(),
+                execution.getSession().getMaxTimestamp());
     }
 
     private static ReadResult hideIfCleared(ReadResult result, Map<Key, PartitionHeader> headersByKey) {
@@ -85,7 +93,9 @@ final class FieldReader {
         Version version = result.version();
         return version != null
                         && PartitionHeader.fitsPartition(key)
-                        && headersByKey.getOrDefault(PartitionHeader.createHeaderKey(key), PartitionHeader.NONE).clearsItem(key, version)
+                        && headersByKey
+                                .getOrDefault(PartitionHeader.createHeaderKey(key), PartitionHeader.NONE)
+                                .clearsItem(key, version)
                 ? new ReadResult(key, version, null)
                 : result;
     }

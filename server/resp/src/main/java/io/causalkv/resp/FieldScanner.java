@@ -1,14 +1,14 @@
 package io.causalkv.resp;
 
+import io.causalkv.client.engine.SessionState;
+import io.causalkv.client.model.ScanPage;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
-import io.causalkv.client.engine.SessionState;
 import io.causalkv.core.PartitionHeader;
-import io.causalkv.client.model.ScanPage;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Scans pages of one partition without its reserved rows and expired fields.
@@ -67,12 +67,14 @@ final class FieldScanner {
         }
 
         void readHeader(Key key) {
-            execution.getEngine().getValue(
-                    reader,
-                    PartitionHeader.createHeaderKey(key),
-                    execution.handleWith(
-                            row -> joinResults(row.version() == null ? onPage : _ -> readReservedRows(key)),
-                            failure -> joinResults(_ -> execution.finishWithFailure(failure))));
+            execution
+                    .getEngine()
+                    .getValue(
+                            reader,
+                            PartitionHeader.createHeaderKey(key),
+                            execution.handleWith(
+                                    row -> joinResults(row.version() == null ? onPage : _ -> readReservedRows(key)),
+                                    failure -> joinResults(_ -> execution.finishWithFailure(failure))));
         }
 
         void handlePage(ScanPage received) {
@@ -92,15 +94,17 @@ final class FieldScanner {
         }
 
         private void readReservedRows(Key key) {
-            execution.getEngine().getValues(
-                    execution.getSession(),
-                    List.of(PartitionHeader.createHeaderKey(key), PartitionHeader.createTimerKey(key)),
-                    execution.handleWith(rows -> {
-                        var tracker = new HeaderTracker();
-                        tracker.extractReservedRows(rows);
-                        header = tracker.getHeader();
-                        repeatScan.run();
-                    }));
+            execution
+                    .getEngine()
+                    .getValues(
+                            execution.getSession(),
+                            List.of(PartitionHeader.createHeaderKey(key), PartitionHeader.createTimerKey(key)),
+                            execution.handleWith(rows -> {
+                                var tracker = new HeaderTracker();
+                                tracker.extractReservedRows(rows);
+                                header = tracker.getHeader();
+                                repeatScan.run();
+                            }));
         }
     }
 }

@@ -93,8 +93,7 @@ final class HashScan {
     }
 
     private void scanPage(KeyRange range, int limit, Consumer<ScanPage> step) {
-        execution.submitStep(() ->
-                scanner.scanPage(range, limit, step));
+        execution.submitStep(() -> scanner.scanPage(range, limit, step));
     }
 
     private void writeReply(long nextCursor, List<ReadResult> items) {
@@ -102,7 +101,8 @@ final class HashScan {
                 .filter(item ->
                         Glob.matchesPattern(options.pattern(), item.key().getSortKey()))
                 .toList();
-        RespValue reply = createReply(nextCursor, (options.withValues() ? HashView.HGETALL : HashView.HKEYS).listElements(matches));
+        RespValue reply = createReply(
+                nextCursor, (options.withValues() ? HashView.HGETALL : HashView.HKEYS).listElements(matches));
         execution.reserveMemory(reply.getByteCount());
         execution.finishWith(reply);
     }

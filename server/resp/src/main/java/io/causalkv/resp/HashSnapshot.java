@@ -1,13 +1,13 @@
 package io.causalkv.resp;
 
-import java.util.ArrayList;
-import io.causalkv.core.PartitionHeader;
+import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Limits;
-import io.causalkv.client.model.ReadResult;
+import io.causalkv.core.PartitionHeader;
 import io.causalkv.server.security.Right;
-import java.util.Objects;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** One read of a whole hash from one snapshot. The header comes last, so expired fields are removed at the end. */
 final class HashSnapshot {
@@ -32,21 +32,28 @@ final class HashSnapshot {
             return;
         }
         var snapshot = new HashSnapshot(execution, view);
-        execution.getEngine().readRange(
-                execution.getSession(),
-                fields,
-                Limits.MAX_SCAN_ITEMS,
-                snapshot::convertPage,
-                snapshot::handleRestart,
-                execution.replyWith(snapshot::buildReply));
+        execution
+                .getEngine()
+                .readRange(
+                        execution.getSession(),
+                        fields,
+                        Limits.MAX_SCAN_ITEMS,
+                        snapshot::convertPage,
+                        snapshot::handleRestart,
+                        execution.replyWith(snapshot::buildReply));
     }
 
     private List<Part> convertPage(List<ReadResult> page) {
         List<ReadResult> fields = tracker.extractReservedRows(page);
         List<RespValue> elements = view.listElements(fields);
-        execution.reserveMemory((long) Long.BYTES * fields.size() + elements.stream().mapToLong(RespValue::getByteCount).sum());
+        execution.reserveMemory((long) Long.BYTES * fields.size()
+                + elements.stream().mapToLong(RespValue::getByteCount).sum());
         return List.of(new Part(
-                fields.stream().mapToLong(field -> Objects.requireNonNull(field.version()).getWriteTime()).toArray(), elements));
+                fields.stream()
+                        .mapToLong(
+                                field -> Objects.requireNonNull(field.version()).getWriteTime())
+                        .toArray(),
+                elements));
     }
 
     private void handleRestart() {

@@ -1,8 +1,8 @@
 package io.causalkv.resp;
 
-import java.util.List;
 import io.causalkv.client.model.ReadResult;
 import java.util.ArrayList;
+import java.util.List;
 
 /** The commands that read a whole hash, and what each returns of a field. */
 enum HashView {

@@ -1,9 +1,9 @@
 package io.causalkv.resp;
 
-import java.util.List;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.PartitionHeader;
 import java.util.ArrayList;
+import java.util.List;
 
 /** Finds the {@link PartitionHeader} of a hash among the results of a read. */
 final class HeaderTracker {

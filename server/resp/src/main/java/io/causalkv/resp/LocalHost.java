@@ -41,7 +41,10 @@ final class LocalHost extends NettyHost {
     }
 
     private static boolean isDataRequest(Request request) {
-        return request instanceof Request.Get || request instanceof Request.Scan || request instanceof Request.Write || request instanceof Request.Transact;
+        return request instanceof Request.Get
+                || request instanceof Request.Scan
+                || request instanceof Request.Write
+                || request instanceof Request.Transact;
     }
 
     /** Never calls the listener from inside the protocol, which a further request would then enter recursively. */

@@ -1,13 +1,11 @@
 package io.causalkv.resp;
 
-import io.causalkv.core.transaction.Condition;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import io.causalkv.client.model.Mutation;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
+import io.causalkv.core.transaction.Condition;
 import io.causalkv.core.wire.Fields;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,8 +69,8 @@ final class MultiBlock {
             return refused.error();
         }
         if (getEntry(call).planFactory() == null) {
-            throw Fields.createMalformed(
-                    call.name().replace('|', ' ') + " is not supported after MULTI; use a pipeline without a transaction");
+            throw Fields.createMalformed(call.name().replace('|', ' ')
+                    + " is not supported after MULTI; use a pipeline without a transaction");
         }
         checkKeys(call);
         if (!aborted) {
@@ -117,10 +117,12 @@ final class MultiBlock {
     }
 
     private void startCommands(Execution execution, Consumer<RespValue> onReply) {
-        Execution planning = execution.createPart(this, error -> discardCommands(execution, (RespValue.ErrorReply) error));
+        Execution planning =
+                execution.createPart(this, error -> discardCommands(execution, (RespValue.ErrorReply) error));
         planning.runStep(() -> {
-            List<Condition> conditions =
-                    watch == null ? List.of() : watch.listConditions(redisKey == null ? null : RedisKeys.toStringKey(redisKey));
+            List<Condition> conditions = watch == null
+                    ? List.of()
+                    : watch.listConditions(redisKey == null ? null : RedisKeys.toStringKey(redisKey));
             if (conditions == null) {
                 onReply.accept(RespValue.Aggregate.NULL_ARRAY);
             } else if (conditions.isEmpty() && calls.stream().allMatch(call -> isPlainWrite(execution, call))) {
@@ -166,18 +168,21 @@ final class MultiBlock {
     }
 
     private static void discardCommands(Execution execution, RespValue.ErrorReply error) {
-        execution.finishWith(new RespValue.ErrorReply("EXECABORT Transaction discarded because of: " + error.text(), error.code()));
+        execution.finishWith(
+                new RespValue.ErrorReply("EXECABORT Transaction discarded because of: " + error.text(), error.code()));
     }
 
     private Plan createPlan(ClusterTime time) {
         return Plan.concatenatePlans(calls.stream()
-                .map(call -> Objects.requireNonNull(getEntry(call).planFactory()).createPlan(call.arguments(), time))
+                .map(call ->
+                        Objects.requireNonNull(getEntry(call).planFactory()).createPlan(call.arguments(), time))
                 .toList());
     }
 
     private static boolean isPlainWrite(Execution execution, Call call) {
         return PLAIN_NAMES.contains(call.name())
-                || (call.name().equals("SET") && WriteCommands.isPlainSet(execution, SetOptions.parseSet(call.arguments())));
+                || (call.name().equals("SET")
+                        && WriteCommands.isPlainSet(execution, SetOptions.parseSet(call.arguments())));
     }
 
     private static CommandTable.Entry getEntry(Call call) {

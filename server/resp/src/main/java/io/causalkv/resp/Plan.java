@@ -1,14 +1,14 @@
 package io.causalkv.resp;
 
+import io.causalkv.core.WriteItem;
+import io.causalkv.core.transaction.Condition;
 import io.causalkv.core.transaction.Step;
+import io.causalkv.core.transaction.StepResult;
 import io.causalkv.core.transaction.Transaction;
 import java.util.ArrayList;
-import java.util.function.Function;
-import io.causalkv.core.transaction.Condition;
-import io.causalkv.core.transaction.StepResult;
 import java.util.List;
-import io.causalkv.core.WriteItem;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** A command as steps of a transaction, and the function from their results to its reply. */
 record Plan(List<Step> steps, Function<List<StepResult>, RespValue> replyBuilder) {
@@ -54,8 +54,11 @@ record Plan(List<Step> steps, Function<List<StepResult>, RespValue> replyBuilder
                 execution,
                 new Transaction(conditions, steps),
                 outcome -> {
-                    RespValue reply = outcome.isApplied() ? replyBuilder.apply(outcome.results()) : RespValue.Aggregate.NULL_ARRAY;
-                    execution.reserveMemory(Math.max(0, reply.getByteCount() - CommandRunner.MAX_UNCHARGED_REPLY_BYTES));
+                    RespValue reply = outcome.isApplied()
+                            ? replyBuilder.apply(outcome.results())
+                            : RespValue.Aggregate.NULL_ARRAY;
+                    execution.reserveMemory(
+                            Math.max(0, reply.getByteCount() - CommandRunner.MAX_UNCHARGED_REPLY_BYTES));
                     onReply.accept(reply);
                 },
                 execution::finishWithFailure);

@@ -1,14 +1,14 @@
 package io.causalkv.resp;
 
+import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.Key;
-import io.causalkv.core.transaction.Step;
 import io.causalkv.core.PartitionHeader;
+import io.causalkv.core.WriteItem;
+import io.causalkv.core.transaction.Step;
+import io.causalkv.core.transaction.StepResult;
+import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import io.causalkv.client.model.ReadResult;
-import java.util.List;
-import io.causalkv.core.WriteItem;
-import io.causalkv.core.transaction.StepResult;
 
 /** The reads, as they run inside a transaction. */
 final class ReadPlans {
@@ -18,11 +18,14 @@ final class ReadPlans {
         List<Key> keys = read.keyLister().apply(arguments);
         return new Plan(
                 keys.stream().<Step>map(Step.Read::new).toList(),
-                results -> read.replyBuilder().apply(
-                        arguments,
-                        IntStream.range(0, keys.size())
-                                .mapToObj(index -> ReadResult.of(keys.get(index), results.get(index).findItem()))
-                                .toList()));
+                results -> read.replyBuilder()
+                        .apply(
+                                arguments,
+                                IntStream.range(0, keys.size())
+                                        .mapToObj(index -> ReadResult.of(
+                                                keys.get(index),
+                                                results.get(index).findItem()))
+                                        .toList()));
     }
 
     /** All arguments name the same key. */
@@ -31,19 +34,23 @@ final class ReadPlans {
     }
 
     static Plan planType(List<byte[]> arguments) {
-        return planDescription(arguments, result -> ScanCommands.describeType(result.items().stream().map(WriteItem::key).toList()));
+        return planDescription(
+                arguments,
+                result -> ScanCommands.describeType(
+                        result.items().stream().map(WriteItem::key).toList()));
     }
 
     /** Plans TTL or a relative. */
     static Plan planTtl(ExpiryForm form, List<byte[]> arguments, ClusterTime time) {
-        return planDescription(arguments, result -> form.createReply(
-                result.items().stream().mapToLong(WriteItem::expiry).findFirst(), time));
+        return planDescription(
+                arguments,
+                result -> form.createReply(
+                        result.items().stream().mapToLong(WriteItem::expiry).findFirst(), time));
     }
 
     static Plan planHashRead(HashView view, List<byte[]> arguments) {
         return Plan.of(
-                new Step.ReadPartition(RedisKeys.toStringKey(arguments.get(1)), view.includesValues()),
-                result -> {
+                new Step.ReadPartition(RedisKeys.toStringKey(arguments.get(1)), view.includesValues()), result -> {
                     List<ReadResult> fields = result.items().stream()
                             .filter(item -> PartitionHeader.isFieldKey(item.key()))
                             .map(item -> ReadResult.of(item.key(), item))

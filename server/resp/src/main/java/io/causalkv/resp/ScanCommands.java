@@ -1,10 +1,10 @@
 package io.causalkv.resp;
 
-import io.causalkv.core.Key;
-import io.causalkv.core.PartitionHeader;
 import io.causalkv.client.model.ReadResult;
+import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Limits;
+import io.causalkv.core.PartitionHeader;
 import io.causalkv.server.security.Right;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -21,7 +21,10 @@ final class ScanCommands {
     }
 
     static void runType(Execution execution, List<byte[]> arguments) {
-        replyWithFirstItems(execution, arguments, items -> describeType(items.stream().map(ReadResult::key).toList()));
+        replyWithFirstItems(
+                execution,
+                arguments,
+                items -> describeType(items.stream().map(ReadResult::key).toList()));
     }
 
     /** Returns the reply of TYPE, given the first key of the partition if it has any. */
@@ -80,7 +83,8 @@ final class ScanCommands {
                     long expiry = PartitionHeader.isFieldKey(item.key()) ? scanner.getExpiry() : item.expiry();
                     items.add(new ReadResult(item.key(), item.version(), null, expiry));
                 } else if (remainingRange != null) {
-                    execution.submitStep(() -> findFirstItem(scanner, remainingRange, Math.min(2 * limit, Limits.MAX_SCAN_ITEMS)));
+                    execution.submitStep(
+                            () -> findFirstItem(scanner, remainingRange, Math.min(2 * limit, Limits.MAX_SCAN_ITEMS)));
                     return;
                 }
                 execution.submitStep(this::scanNextRange);

@@ -3,13 +3,14 @@ package io.causalkv.resp;
 import io.causalkv.core.Expiration;
 import io.causalkv.core.Key;
 import io.causalkv.core.transaction.Condition;
-import java.util.Set;
 import io.causalkv.core.wire.Fields;
 import java.util.List;
+import java.util.Set;
 
 /** The options of SET or GETEX. */
 final class SetOptions {
-    private static final Set<String> SET_NAMES = Set.of("NX", "XX", "IFEQ", "GET", "KEEPTTL", "EX", "PX", "EXAT", "PXAT");
+    private static final Set<String> SET_NAMES =
+            Set.of("NX", "XX", "IFEQ", "GET", "KEEPTTL", "EX", "PX", "EXAT", "PXAT");
     private static final Set<String> GETEX_NAMES = Set.of("PERSIST", "EX", "PX", "EXAT", "PXAT");
 
     private final List<byte[]> arguments;

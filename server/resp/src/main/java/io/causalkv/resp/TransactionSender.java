@@ -1,13 +1,13 @@
 package io.causalkv.resp;
 
+import io.causalkv.client.engine.SessionState;
+import io.causalkv.client.model.Failure;
+import io.causalkv.core.transaction.Condition;
 import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.Transaction;
-import java.util.ArrayList;
-import io.causalkv.client.engine.SessionState;
-import io.causalkv.core.transaction.Condition;
 import io.causalkv.core.transaction.TransactionOutcome;
 import io.causalkv.server.security.Right;
-import io.causalkv.client.model.Failure;
+import java.util.ArrayList;
 import java.util.function.Consumer;
 
 /**
@@ -27,7 +27,10 @@ final class TransactionSender {
     private long minContactMicros;
 
     private TransactionSender(
-            Execution execution, Transaction transaction, Consumer<TransactionOutcome> onOutcome, Consumer<Failure> onFailure) {
+            Execution execution,
+            Transaction transaction,
+            Consumer<TransactionOutcome> onOutcome,
+            Consumer<Failure> onFailure) {
         this.execution = execution;
         this.transaction = transaction;
         this.onOutcome = onOutcome;
@@ -37,7 +40,10 @@ final class TransactionSender {
     }
 
     static void sendTransaction(
-            Execution execution, Transaction transaction, Consumer<TransactionOutcome> onOutcome, Consumer<Failure> onFailure) {
+            Execution execution,
+            Transaction transaction,
+            Consumer<TransactionOutcome> onOutcome,
+            Consumer<Failure> onFailure) {
         execution.checkRight(transaction.getKey(), transaction.isReadOnly() ? Right.READ : Right.WRITE);
         new TransactionSender(execution, transaction, onOutcome, onFailure).attemptTransaction();
     }
@@ -51,7 +57,10 @@ final class TransactionSender {
         long contactMicros = presence.computeContactMicros(nowMicros);
         if (nowMicros == 0) {
             // The engine learns the time from its first request.
-            execution.getEngine().getUncachedValue(new SessionState(), transaction.getKey(), execution.handleWith(_ -> waiter.awaitContact()));
+            execution
+                    .getEngine()
+                    .getUncachedValue(
+                            new SessionState(), transaction.getKey(), execution.handleWith(_ -> waiter.awaitContact()));
         } else if (presence.hasExpired()) {
             waiter.awaitContact();
         } else if (contactMicros <= minContactMicros) {
@@ -66,18 +75,22 @@ final class TransactionSender {
 
     /** Returns false if the steps only add, or write absent items, as a late command may in Redis too. */
     private boolean overwritesItems() {
-        return !transaction.steps().stream().allMatch(step -> step instanceof Step.Try attempt
-                && (attempt.step() instanceof Step.Add || attempt.step() instanceof Step.AddDecimal
-                        || attempt.conditions().contains(new Condition.Absent(step.key()))));
+        return !transaction.steps().stream()
+                .allMatch(step -> step instanceof Step.Try attempt
+                        && (attempt.step() instanceof Step.Add
+                                || attempt.step() instanceof Step.AddDecimal
+                                || attempt.conditions().contains(new Condition.Absent(step.key()))));
     }
 
     private void sendAttempt(Transaction attempt) {
-        execution.getEngine().runTransaction(execution.getSession(), attempt, execution.handleWith(this::handleOutcome, failure -> {
-            if (failure.isIndeterminate()) {
-                execution.recordPossibleWrite();
-            }
-            onFailure.accept(failure);
-        }));
+        execution
+                .getEngine()
+                .runTransaction(execution.getSession(), attempt, execution.handleWith(this::handleOutcome, failure -> {
+                    if (failure.isIndeterminate()) {
+                        execution.recordPossibleWrite();
+                    }
+                    onFailure.accept(failure);
+                }));
     }
 
     private void handleOutcome(TransactionOutcome outcome) {

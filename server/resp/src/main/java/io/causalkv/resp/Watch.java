@@ -1,15 +1,15 @@
 package io.causalkv.resp;
 
+import io.causalkv.client.engine.SessionState;
 import io.causalkv.core.Key;
+import io.causalkv.core.context.Context;
+import io.causalkv.core.transaction.Condition;
 import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.Transaction;
-import io.causalkv.client.engine.SessionState;
-import io.causalkv.core.transaction.Condition;
-import io.causalkv.core.context.Context;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import io.causalkv.core.wire.Fields;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** What WATCH has recorded for the next EXEC of a connection, inside or outside SESSION RUN. */
 final class Watch {
@@ -31,7 +31,8 @@ final class Watch {
         Watch previous = client.removeWatch();
         var watch = new Watch();
         client.setWatch(watch);
-        List<Key> keys = ReadCommands.listStringKeys(arguments).stream().distinct().toList();
+        List<Key> keys =
+                ReadCommands.listStringKeys(arguments).stream().distinct().toList();
         boolean isEstablished = previous != null && previous.digest != null;
         if (keys.size() > 1 || (isEstablished && !keys.getFirst().equals(Objects.requireNonNull(previous).key))) {
             throw Fields.createMalformed(ONE_KEY + "; use the fields of one hash");

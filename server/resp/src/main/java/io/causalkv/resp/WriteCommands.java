@@ -1,16 +1,13 @@
 package io.causalkv.resp;
 
-import io.causalkv.core.Expiration;
 import io.causalkv.client.model.Mutation;
+import io.causalkv.core.Expiration;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
-import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.wire.Fields;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** The commands that write. The fields of one hash are written atomically, and different keys independently. */
 final class WriteCommands {
@@ -25,7 +22,8 @@ final class WriteCommands {
             }
             Expiration expiration = options.computeExpiration(time.wallOffsetMicros());
             Key key = RedisKeys.toStringKey(arguments.get(1));
-            boolean hasPassed = options.hasUnixTime() && expiration.micros() <= execution.getEngine().getClusterTimeMicros();
+            boolean hasPassed = options.hasUnixTime()
+                    && expiration.micros() <= execution.getEngine().getClusterTimeMicros();
             applyMutations(
                     execution,
                     List.of(hasPassed ? new Mutation(key, null) : new Mutation(key, arguments.get(2), expiration)),
@@ -101,7 +99,10 @@ final class WriteCommands {
     }
 
     static List<Mutation> listFieldDeletes(List<byte[]> arguments) {
-        return ReadCommands.listFieldKeys(arguments).stream().distinct().map(key -> new Mutation(key, null)).toList();
+        return ReadCommands.listFieldKeys(arguments).stream()
+                .distinct()
+                .map(key -> new Mutation(key, null))
+                .toList();
     }
 
     private static void applyMutations(Execution execution, List<Mutation> mutations, RespValue successReply) {

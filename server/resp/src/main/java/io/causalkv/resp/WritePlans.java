@@ -1,14 +1,14 @@
 package io.causalkv.resp;
 
+import io.causalkv.client.model.Mutation;
 import io.causalkv.core.Expiration;
 import io.causalkv.core.Key;
-import io.causalkv.core.transaction.Step;
-import java.util.function.Function;
 import io.causalkv.core.transaction.Condition;
-import io.causalkv.client.model.Mutation;
+import io.causalkv.core.transaction.Step;
+import io.causalkv.core.transaction.StepResult;
 import io.causalkv.protocol.write.PartitionTombstones;
 import java.util.List;
-import io.causalkv.core.transaction.StepResult;
+import java.util.function.Function;
 
 /** The conditional writes, and the plain ones as they run inside a transaction. */
 final class WritePlans {
@@ -52,7 +52,9 @@ final class WritePlans {
     static Plan planGetex(List<byte[]> arguments, ClusterTime time) {
         Expiration expiration = SetOptions.parseGetex(arguments).computeExpiration(time.wallOffsetMicros());
         Key key = RedisKeys.toStringKey(arguments.get(1));
-        return arguments.size() == 2 ? Plan.of(new Step.Read(key), Plan::toValue) : planExchange(new Step.SetExpiry(key, expiration));
+        return arguments.size() == 2
+                ? Plan.of(new Step.Read(key), Plan::toValue)
+                : planExchange(new Step.SetExpiry(key, expiration));
     }
 
     static Plan planHmset(List<byte[]> arguments) {
@@ -61,11 +63,13 @@ final class WritePlans {
 
     static Plan planHset(List<byte[]> arguments) {
         return planMutations(
-                WriteCommands.listFieldPuts(arguments), results -> new RespValue.Numeric(results.size() - countPresent(results)));
+                WriteCommands.listFieldPuts(arguments),
+                results -> new RespValue.Numeric(results.size() - countPresent(results)));
     }
 
     static Plan planHdel(List<byte[]> arguments) {
-        return planMutations(WriteCommands.listFieldDeletes(arguments), results -> new RespValue.Numeric(countPresent(results)));
+        return planMutations(
+                WriteCommands.listFieldDeletes(arguments), results -> new RespValue.Numeric(countPresent(results)));
     }
 
     /** It always writes the partition's tombstone, so that a leader refuses it while an import is unfinished. */

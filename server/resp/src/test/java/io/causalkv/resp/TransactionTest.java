@@ -1,21 +1,21 @@
 package io.causalkv.resp;
 
-import java.util.concurrent.Callable;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.ExecutorService;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.core.Limits;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -113,8 +113,13 @@ class TransactionTest {
     void comparesTheValueWithIfeq() throws IOException {
         try (var client = new RawClient(CLUSTER.getPort("a"))) {
             assertThat(client.runPipeline(List.of(
-                            "SET state a IFEQ a", "SET state a", "SET state b IFEQ x", "SET state b IFEQ a", "SET state c IFEQ x GET",
-                            "SET state c IFEQ b NX", "SET state c IFEQ")))
+                            "SET state a IFEQ a",
+                            "SET state a",
+                            "SET state b IFEQ x",
+                            "SET state b IFEQ a",
+                            "SET state c IFEQ x GET",
+                            "SET state c IFEQ b NX",
+                            "SET state c IFEQ")))
                     .containsExactly("nil", "+OK", "nil", "+OK", "b", "-ERR syntax error", "-ERR syntax error");
         }
     }
@@ -130,7 +135,8 @@ class TransactionTest {
             watcher.runLine("WATCH watched");
             assertThat(watcher.runLine("SESSION RUN  2 GET watched")).endsWith("[5]]");
             assertThat(watcher.runLine(exec)).endsWith("[+OK, +QUEUED, [:6]]]");
-            assertThat(watcher.runPipeline(List.of("WATCH watched", "MULTI", "SET unwatched 1", "EXEC")).getLast())
+            assertThat(watcher.runPipeline(List.of("WATCH watched", "MULTI", "SET unwatched 1", "EXEC"))
+                            .getLast())
                     .startsWith("-EXECABORT")
                     .contains("only one key");
             assertThat(watcher.runLine("GET unwatched")).isEqualTo("nil");
@@ -153,7 +159,10 @@ class TransactionTest {
                 replies.addAll(result.get());
             }
         }
-        assertThat(replies).containsExactlyInAnyOrderElementsOf(IntStream.rangeClosed(1, 100).mapToObj(count -> ":" + count).toList());
+        assertThat(replies)
+                .containsExactlyInAnyOrderElementsOf(IntStream.rangeClosed(1, 100)
+                        .mapToObj(count -> ":" + count)
+                        .toList());
     }
 
     private static String[] createHset(String key, int fieldCount, int value) {

@@ -27,12 +27,19 @@ final class Findings {
     }
 
     /** Counts a violation that concerns the key of {@code row}. {@code chain} is called only for an example. */
-    synchronized void addViolation(ViolationType type, int row, String cause, Supplier<int[]> chain) {
-        if (counts.merge(type, 1L, Long::sum) <= MAX_EXAMPLES) {
-            List<String> steps =
-                    IntStream.of(chain.get()).mapToObj(this::describeRow).toList();
+    void addViolation(ViolationType type, int row, String cause, Supplier<int[]> chain) {
+        addViolation(type, () -> {
             String subject = rows.getType(row).hasKey() ? "key " + history.getKeyName(rows.getKey(row)) + ": " : "";
-            examples.add(new Violation(type, subject + cause, steps));
+            return new Violation(
+                    type,
+                    subject + cause,
+                    IntStream.of(chain.get()).mapToObj(this::describeRow).toList());
+        });
+    }
+
+    synchronized void addViolation(ViolationType type, Supplier<Violation> example) {
+        if (counts.merge(type, 1L, Long::sum) <= MAX_EXAMPLES) {
+            examples.add(example.get());
         }
     }
 

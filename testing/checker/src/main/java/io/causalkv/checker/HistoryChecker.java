@@ -46,6 +46,7 @@ public final class HistoryChecker {
             }
         }
         new ExpiryChecker(rows, writes, sources, order, findings).checkReads();
+        new TransactionChecker(history, findings).checkTransactions();
         if (size.replicaItemCount > 0) {
             new ReplicaChecker(rows, writes, sources, findings).checkReplicas();
         }

@@ -23,5 +23,11 @@ public enum ViolationType {
     /** No replica ends with a version as new as one that was acknowledged or read. */
     LOST_WRITE,
     /** The replicas of a key end with different contents. */
-    DIVERGENT_REPLICAS
+    DIVERGENT_REPLICAS,
+    /** A transaction missed a write that was acknowledged, or read by a transaction, before it began. */
+    STALE_TRANSACTION,
+    /** A transaction replaced another version than the one that it read, as a second winner or a lost increment does. */
+    LOST_UPDATE,
+    /** No serial order of the transactions agrees with their versions and with real time. */
+    NOT_LINEARIZABLE
 }

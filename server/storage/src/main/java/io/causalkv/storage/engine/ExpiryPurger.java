@@ -1,11 +1,9 @@
 package io.causalkv.storage.engine;
 
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import io.causalkv.core.PartitionHeader;
-import io.causalkv.protocol.host.VersionStore.DueTimer;
 import io.causalkv.core.Key;
+import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.Versioned;
+import io.causalkv.protocol.host.VersionStore.DueTimer;
 import io.causalkv.protocol.host.VersionStore.PurgePolicy;
 import io.causalkv.storage.table.BatchReader;
 import java.io.IOException;
@@ -18,6 +16,8 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;

@@ -1,8 +1,12 @@
 package io.causalkv.checker.format;
 
+import io.causalkv.checker.history.Access;
+import io.causalkv.checker.history.DataOperation;
 import io.causalkv.checker.history.History;
 import io.causalkv.checker.history.Outcome;
 import io.causalkv.checker.history.Recorder;
+import io.causalkv.checker.history.RowType;
+import io.causalkv.checker.history.TransactionLog;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -12,6 +16,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -21,8 +29,19 @@ public final class JsonLinesReader {
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .build();
-    private static final List<String> TYPES =
-            List.of("header", "preload", "put", "delete", "batch", "get", "snapshot", "export", "import", "replica");
+    private static final List<String> TYPES = List.of(
+            "header",
+            "preload",
+            "put",
+            "delete",
+            "batch",
+            "transaction",
+            "get",
+            "snapshot",
+            "export",
+            "import",
+            "replica");
+    private static final int TRANSACTION_FORMAT_VERSION = 2;
     private static final List<String> WRITE_TYPES = List.of("put", "delete");
     private static final List<String> OUTCOMES = List.of("ok", "rejected", "indeterminate");
     private static final List<String> READ_RESULTS = List.of("value", "tombstone", "absent", "refused");
@@ -32,7 +51,16 @@ public final class JsonLinesReader {
     private final Recorder recorder;
     private final NameTable keys = new NameTable();
     private final NameTable sessions = new NameTable();
-    private boolean hasHeader;
+    private int formatVersion;
+
+    // A history with transactions is recorded at its end, when the order of each key's versions is known.
+    private final List<DataOperation> operations = new ArrayList<>();
+    private final List<Access> items = new ArrayList<>();
+    private final List<Consumer<IntPredicate>> deferredRecords = new ArrayList<>();
+
+    private record Version(long timestamp, long id, long revision) {
+        static final Version UNKNOWN = new Version(0, 0, 0);
+    }
 
     /** Numbers names densely, in the order of their first use. */
     private static final class NameTable {
@@ -71,6 +99,7 @@ public final class JsonLinesReader {
                     reader.readLine(new LineFields(MAPPER.readTree(line)));
                 }
             }
+            reader.recordDeferredLines();
         } catch (CharacterCodingException exception) {
             throw new IllegalArgumentException(file + ": not UTF-8 text", exception);
         } catch (JacksonException exception) {
@@ -82,117 +111,191 @@ public final class JsonLinesReader {
             throw new IllegalArgumentException(
                     String.format(Locale.ROOT, "%s:%d: %s", file, lineNumber, exception.getMessage()), exception);
         }
-        if (!reader.hasHeader) {
+        if (reader.formatVersion == 0) {
             throw new IllegalArgumentException(file + ": the history is empty");
         }
     }
 
     private void readLine(LineFields line) {
         String type = line.takeChoice("type", TYPES);
-        if (type.equals("header") == hasHeader) {
+        if (type.equals("header") == (formatVersion != 0)) {
             throw new IllegalArgumentException("the first line, and no other, must have the type 'header'");
-        }
-        if ((type.equals("put") || type.equals("batch")) && line.hasField("ttl_us")) {
-            recorder.recordTimeToLive(line.takeLong("ttl_us"));
         }
         switch (type) {
             case "header" -> readHeader(line);
-            case "preload" ->
-                recorder.recordPreload(takeKey(line), takeTimestamp(line), takeVersionId(line), takeValueHash(line));
-            case "put" ->
-                beginOperation(line)
-                        .recordPut(
-                                takeKey(line),
-                                takeTimestamp(line),
-                                takeVersionId(line),
-                                takeValueHash(line),
-                                takeOutcome(line));
-            case "delete" ->
-                beginOperation(line)
-                        .recordDelete(takeKey(line), takeTimestamp(line), takeVersionId(line), takeOutcome(line));
-            case "batch" -> readBatch(line);
-            case "get" -> {
-                beginOperation(line);
-                readResult(line);
+            case "preload" -> readPreload(line);
+            case "replica" -> readReplicaItem(line);
+            case "export", "import" -> readTokenUse(line, type.equals("export"));
+            default -> {
+                DataOperation operation = readOperation(line, type);
+                if (formatVersion == TRANSACTION_FORMAT_VERSION) {
+                    operations.add(operation);
+                }
+                submitRecord(keyFilter -> operation.recordRows(recorder, keyFilter));
             }
-            case "snapshot" -> {
-                beginOperation(line);
-                line.takeObjects("reads").forEach(this::readResult);
-            }
-            case "export" -> beginOperation(line).recordExport(line.takeLong("token"));
-            case "import" -> beginOperation(line).recordImport(line.takeLong("token"));
-            default -> readReplicaItem(line);
         }
         line.checkAllTaken();
     }
 
     private void readHeader(LineFields line) {
         int version = line.takeInt("format_version");
-        if (version != JsonLinesWriter.FORMAT_VERSION) {
+        if (version != JsonLinesWriter.FORMAT_VERSION && version != TRANSACTION_FORMAT_VERSION) {
             throw new IllegalArgumentException(String.format(
-                    Locale.ROOT, "format_version is %d; expected %d", version, JsonLinesWriter.FORMAT_VERSION));
+                    Locale.ROOT,
+                    "format_version is %d; expected %d or %d",
+                    version,
+                    JsonLinesWriter.FORMAT_VERSION,
+                    TRANSACTION_FORMAT_VERSION));
         }
         history.setClockErrorMicros(line.takeLong("clock_error_us", 0));
-        hasHeader = true;
+        formatVersion = version;
     }
 
-    private Recorder beginOperation(LineFields line) {
-        return recorder.beginOperation(
-                sessions.assignNumber(line.takeName("session")),
-                line.takeInt("site", 0),
-                line.takeLong("start_us"),
-                line.takeLong("end_us"));
+    /** {@code action} records a line, without the keys that its argument rejects. */
+    private void submitRecord(Consumer<IntPredicate> action) {
+        if (formatVersion == TRANSACTION_FORMAT_VERSION) {
+            deferredRecords.add(action);
+        } else {
+            action.accept(_ -> true);
+        }
     }
 
-    private void readBatch(LineFields line) {
-        beginOperation(line).beginBatch();
-        long timestamp = takeTimestamp(line);
-        long versionId = takeVersionId(line);
-        Outcome outcome = takeOutcome(line);
-        for (LineFields write : line.takeObjects("writes")) {
-            if (write.takeChoice("type", WRITE_TYPES).equals("put")) {
-                recorder.recordPut(takeKey(write), timestamp, versionId, takeValueHash(write), outcome);
-            } else {
-                recorder.recordDelete(takeKey(write), timestamp, versionId, outcome);
+    private void recordDeferredLines() {
+        var log = new TransactionLog(operations, items);
+        history.setTransactionLog(log);
+        Set<Integer> excludedKeys = log.findKeysOutOfTimeOrder();
+        IntPredicate keyFilter = key -> !excludedKeys.contains(key);
+        deferredRecords.forEach(action -> action.accept(keyFilter));
+        for (Access write : log.getInferredWrites()) {
+            int session = sessions.assignNumber("(indeterminate transaction " + sessions.names.size() + ")");
+            new DataOperation(false, session, 0, 0, 0, Outcome.INDETERMINATE, null, List.of(), List.of(write))
+                    .recordRows(recorder, keyFilter);
+        }
+    }
+
+    private DataOperation readOperation(LineFields line, String type) {
+        boolean isTransaction = type.equals("transaction");
+        if (isTransaction && formatVersion != TRANSACTION_FORMAT_VERSION) {
+            throw new IllegalArgumentException("a transaction needs format_version " + TRANSACTION_FORMAT_VERSION);
+        }
+        boolean mayPut = isTransaction || type.equals("put") || type.equals("batch");
+        Long timeToLiveMicros = mayPut && line.hasField("ttl_us") ? line.takeLong("ttl_us") : null;
+        int session = sessions.assignNumber(line.takeName("session"));
+        int site = line.takeInt("site", 0);
+        long startMicros = line.takeLong("start_us");
+        long endMicros = line.takeLong("end_us");
+        recorder.beginOperation(session, site, startMicros, endMicros); // Reports an invalid field at its own line.
+        Outcome outcome = mayPut || type.equals("delete") ? takeOutcome(line) : Outcome.OK;
+        List<Access> reads = switch (type) {
+            case "get" -> List.of(takeRead(line));
+            case "snapshot", "transaction" -> takeAccesses(line, "reads", this::takeRead);
+            default -> List.of();
+        };
+        List<Access> writes = switch (type) {
+            case "put" -> List.of(takeAccess(RowType.PUT, line, takeVersion(line)));
+            case "delete" -> List.of(takeAccess(RowType.DELETE, line, takeVersion(line)));
+            case "batch" -> {
+                Version version = takeVersion(line);
+                yield takeAccesses(line, "writes", write -> takeWrite(write, version));
             }
-            write.checkAllTaken();
-        }
+            case "transaction" ->
+                takeAccesses(
+                        line,
+                        "writes",
+                        write -> takeWrite(write, outcome == Outcome.OK ? takeVersion(write) : Version.UNKNOWN));
+            default -> List.of();
+        };
+        return new DataOperation(
+                isTransaction, session, site, startMicros, endMicros, outcome, timeToLiveMicros, reads, writes);
     }
 
-    private void readResult(LineFields read) {
-        int key = takeKey(read);
-        switch (read.takeChoice("result", READ_RESULTS)) {
-            case "value" ->
-                recorder.recordValueRead(key, takeTimestamp(read), takeVersionId(read), takeValueHash(read));
-            case "tombstone" -> recorder.recordTombstoneRead(key, takeTimestamp(read), takeVersionId(read));
-            case "absent" -> recorder.recordAbsentRead(key);
-            default -> recorder.recordRefusedRead(key);
-        }
-        read.checkAllTaken();
+    private void readTokenUse(LineFields line, boolean isExport) {
+        DataOperation use = readOperation(line, "");
+        long token = line.takeLong("token");
+        submitRecord(_ -> {
+            recorder.beginOperation(use.session(), use.site(), use.startMicros(), use.endMicros());
+            if (isExport) {
+                recorder.recordExport(token);
+            } else {
+                recorder.recordImport(token);
+            }
+        });
+    }
+
+    private void readPreload(LineFields line) {
+        Access item = takeAccess(RowType.PRELOAD, line, takeVersion(line));
+        submitItem(
+                item,
+                () -> recorder.recordPreload(item.key(), item.getWriteTime(), item.versionId(), item.valueHash()));
     }
 
     private void readReplicaItem(LineFields line) {
         int node = line.takeInt("node");
         int replicaCount = line.takeInt("replica_count");
-        if (line.takeChoice("result", REPLICA_RESULTS).equals("value")) {
-            recorder.recordReplicaValue(
-                    node, replicaCount, takeKey(line), takeTimestamp(line), takeVersionId(line), takeValueHash(line));
-        } else {
-            recorder.recordReplicaTombstone(
-                    node, replicaCount, takeKey(line), takeTimestamp(line), takeVersionId(line));
+        boolean hasValue = line.takeChoice("result", REPLICA_RESULTS).equals("value");
+        Access item = takeAccess(hasValue ? RowType.REPLICA_VALUE : RowType.REPLICA_TOMBSTONE, line, takeVersion(line));
+        submitItem(
+                item,
+                hasValue
+                        ? () -> recorder.recordReplicaValue(
+                                node, replicaCount, item.key(), item.getWriteTime(), item.versionId(), item.valueHash())
+                        : () -> recorder.recordReplicaTombstone(
+                                node, replicaCount, item.key(), item.getWriteTime(), item.versionId()));
+    }
+
+    private void submitItem(Access item, Runnable action) {
+        if (formatVersion == TRANSACTION_FORMAT_VERSION) {
+            items.add(item);
         }
+        submitRecord(keyFilter -> {
+            if (keyFilter.test(item.key())) {
+                action.run();
+            }
+        });
+    }
+
+    private static List<Access> takeAccesses(LineFields line, String field, Function<LineFields, Access> parser) {
+        var accesses = new ArrayList<Access>();
+        for (LineFields element : line.takeObjects(field)) {
+            accesses.add(parser.apply(element));
+            element.checkAllTaken();
+        }
+        return accesses;
+    }
+
+    private Access takeRead(LineFields read) {
+        return switch (read.takeChoice("result", READ_RESULTS)) {
+            case "value" -> takeAccess(RowType.READ_VALUE, read, takeVersion(read));
+            case "tombstone" -> takeAccess(RowType.READ_TOMBSTONE, read, takeVersion(read));
+            case "absent" -> takeAccess(RowType.READ_ABSENT, read, Version.UNKNOWN);
+            default -> takeAccess(RowType.READ_REFUSED, read, Version.UNKNOWN);
+        };
+    }
+
+    private Access takeWrite(LineFields write, Version version) {
+        return takeAccess(
+                write.takeChoice("type", WRITE_TYPES).equals("put") ? RowType.PUT : RowType.DELETE, write, version);
+    }
+
+    private Access takeAccess(RowType type, LineFields fields, Version version) {
+        return new Access(
+                type,
+                takeKey(fields),
+                version.timestamp,
+                version.id,
+                version.revision,
+                type.hasValue() ? takeValueHash(fields) : 0);
+    }
+
+    private Version takeVersion(LineFields fields) {
+        return new Version(
+                fields.takeLong("timestamp"),
+                fields.takeLong("version_id"),
+                formatVersion == TRANSACTION_FORMAT_VERSION ? fields.takeLong("revision", 0) : 0);
     }
 
     private int takeKey(LineFields fields) {
         return keys.assignNumber(fields.takeName("key"));
-    }
-
-    private static long takeTimestamp(LineFields fields) {
-        return fields.takeLong("timestamp");
-    }
-
-    private static long takeVersionId(LineFields fields) {
-        return fields.takeLong("version_id");
     }
 
     private static int takeValueHash(LineFields fields) {

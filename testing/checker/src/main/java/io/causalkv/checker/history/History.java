@@ -26,6 +26,7 @@ public final class History implements AutoCloseable {
     private IntFunction<String> keyNames = Integer::toString;
     private IntFunction<String> sessionNames = Integer::toString;
     private long clockErrorMicros;
+    private TransactionLog transactionLog = TransactionLog.EMPTY;
 
     /** Returns a new recorder. Thread-safe. */
     public Recorder createRecorder() {
@@ -70,6 +71,15 @@ public final class History implements AutoCloseable {
 
     public long getClockErrorMicros() {
         return clockErrorMicros;
+    }
+
+    /** Sets the operations by which transactions are checked. Neither written form of the history includes them. */
+    public void setTransactionLog(TransactionLog transactionLog) {
+        this.transactionLog = transactionLog;
+    }
+
+    public TransactionLog getTransactionLog() {
+        return transactionLog;
     }
 
     /** Returns a view of the rows recorded so far. */
