@@ -32,6 +32,10 @@ public record BatchCounter(LogEnd current, LogEnd primary, long timeMicros, long
         }
     }
 
+    public BatchCounter withCurrent(LogEnd value) {
+        return new BatchCounter(value, primary, timeMicros, unverifiedTimeMicros);
+    }
+
     public BatchCounter withTime(long value) {
         return new BatchCounter(current, primary, value, unverifiedTimeMicros);
     }

@@ -18,6 +18,14 @@ public interface DurableLog {
      */
     void appendBatch(List<LogRecord> records, Runnable onDurable);
 
+    /** Appends {@code records}, passes the log's new end to {@code recorder} once it is durable, and then runs {@code onDurable}. */
+    default void appendBatch(List<LogRecord> records, EndRecorder recorder, Runnable onDurable) {
+        appendBatch(records, () -> {
+            recorder.recordEnd(getSequence(), findDigest(getSequence()));
+            onDurable.run();
+        });
+    }
+
     /** Returns a number that each durable batch raises, and that no restart lowers. No batch may be in flight. */
     long getSequence();
 
@@ -32,6 +40,12 @@ public interface DurableLog {
 
     /** Marks the current end of the log. Called with no batch and no other checkpoint in flight. */
     Checkpoint beginCheckpoint();
+
+    /** Keeps the end of the log outside its volume. */
+    interface EndRecorder {
+        /** May block, so a host calls it on the thread that has written the batch. */
+        void recordEnd(long sequence, long digest);
+    }
 
     /** A position in the log. */
     interface Checkpoint {

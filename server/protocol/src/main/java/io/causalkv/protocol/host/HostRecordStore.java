@@ -19,9 +19,15 @@ public interface HostRecordStore {
 
     /**
      * Replaces the counter, and runs {@code onFinished} on the node's thread once that is durable or has failed. A failure
-     * leaves an earlier counter. At most one call is in flight.
+     * leaves an earlier counter. It does not wait for the batch in flight, and keeps an end that this batch has recorded.
      */
     void saveCounter(BatchCounter counter, Runnable onFinished);
+
+    /**
+     * Returns the recorder for the next batch. It saves {@code counter}, or a later one of {@link #saveCounter}, with that batch's
+     * end as the current one of {@code diskId}.
+     */
+    DurableLog.EndRecorder prepareCounter(BatchCounter counter, long diskId);
 
     /**
      * Returns the time that an earlier process has passed to {@link #retainTime}, advanced by the machine's monotonic

@@ -4,6 +4,7 @@ import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.host.BatchCounter;
+import io.causalkv.protocol.host.DurableLog;
 import io.causalkv.protocol.host.Host;
 import io.causalkv.protocol.host.HostRecord;
 import io.causalkv.protocol.host.HostRecordStore;
@@ -143,6 +144,8 @@ final class NodeProcess {
             return null;
         }
         return new HostRecordStore() {
+            private BatchCounter requestedCounter = BatchCounter.EMPTY;
+
             @Override
             public HostRecord getInitialRecord() {
                 return initialRecord;
@@ -178,7 +181,15 @@ final class NodeProcess {
 
             // The batch's latency includes this write. A crash before it can persist the batch without the counter.
             @Override
+            public DurableLog.EndRecorder prepareCounter(BatchCounter counter, long diskId) {
+                requestedCounter = counter;
+                return (sequence, digest) -> node.setBatchCounter(
+                        requestedCounter.withCurrent(new BatchCounter.LogEnd(diskId, sequence, digest)));
+            }
+
+            @Override
             public void saveCounter(BatchCounter counter, Runnable onFinished) {
+                requestedCounter = counter;
                 node.setBatchCounter(counter);
                 onFinished.run();
             }
