@@ -1,0 +1,48 @@
+# The batch counter on the write's path
+
+## Problem
+
+A batch is applied only after the log and then the batch counter are durable. That added 4 ms to a write, and a fifth of the main job's writes missed the budget.
+
+The first guess was that the second sync takes that time. It does not: both syncs together almost always end within one poll interval of 1.7 ms. The event loop collected
+the log write at one poll, and the counter's write at the next, on each of the two nodes that a write waits for.
+
+## Choice
+
+The log's thread writes the frame and then the counter, and the loop finds both done at its next poll. The order of the writes and all formats are unchanged, so
+the same old volumes are detected. The counter's time is now that of the batch's start. `CounterWriter` merges these writes with the saves that bypass a stalled log.
+
+The healthy main job at 48,000 ops/s, for 15 s with 5% of the keys. Twelve nodes and the generator had 6 cores of a busy machine with a shared disk, so 2 to 6% of local reads
+missed too. CPU is in thousandths of a core for each node. Each run has one figure, and none had a violation.
+
+| variant | writes that miss, % | median write, ms | CPU of the loop | of the log and counter threads |
+| --- | --- | --- | --- | --- |
+| a poll for each write | 24.2, 25.8, 19.6 | 57.1, 57.3, 56.3 | 141, 142, 123 | 41, 44, 37 |
+| **both writes on the log's thread** | 8.4, 7.6, 8.5 | 53.5, 53.2, 53.5 | 130, 131, 139 | 40, 43, 45 |
+| and the counter with `O_DIRECT`, at a quieter time | 4.0 | 52.7 | 117 | 36 |
+| the bound, which is unsafe: the counter every 100 ms, with no batch waiting | 3.6, 7.7 | 53.0, 53.2 | 136, 133 | 19, 18 (log only) |
+
+The latency is near the bound. **No CPU time is saved.** A higher rate was not measured.
+
+## Other ways to submit the writes
+
+Twelve C processes polled every 1.7 ms, and wrote 8 KiB and then 4 KiB at every second poll, on ext4 and Linux 7.3. The figures are a process's CPU time for each batch, without
+the kernel's own threads, in two runs.
+
+| method | µs | not done at the next poll, % | verdict |
+| --- | --- | --- | --- |
+| no write | 30, 24 | | |
+| **thread, buffered counter** | 134, 114 | 5.3, 1.1 | in use |
+| thread, direct counter | 112, 100 | 4.3, 0.1 | the next step, worth about 3% of a node |
+| io_uring, linked, `IOSQE_ASYNC` | 107, 95 | 0.4, 0.2 | under 1% of a node better than the direct counter: not built |
+| io_uring, linked, submitted inline | 89, 79 | 1.4, 0.0 | blocks the loop |
+| io_uring, parallel, `IOSQE_ASYNC` | 70, 73 | 1.6, 0.2 | needs a copy of the frame: not built |
+| io_uring, parallel, inline | 60, 61 | 0.0, 0.0 | needs that copy, and blocks the loop |
+| io_uring, inline, no counter | 47, 56 | 0.0, 1.0 | the bound |
+
+**An inline submission blocks.** With ext4's device stalled for 2 s during a sync of the file's metadata, `io_uring_enter` of a direct overwrite took 0.5, 2.0 and 2.0 s. With `IOSQE_ASYNC`
+it took under 0.1 ms. The probable cause is the update of the file's times, which waits for the journal.
+
+Parallel writes let the counter be ahead of the log after a crash. To tell that from an old volume, the counter must carry a copy of the frame, from which a start
+completes the log. That puts values in the state directory, and needs their erasure and a feature level. By the table it would save up to 8% of a node's CPU time, before the cost of
+the copy. It would also save a poll on a disk whose sync takes over 0.8 ms.
