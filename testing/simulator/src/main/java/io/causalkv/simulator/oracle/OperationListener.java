@@ -18,5 +18,7 @@ public interface OperationListener {
 
     default void handleWriteFailed(long startMicros, WriteRecord write, Failure failure) {}
 
+    default void handleTransactionFailed(long startMicros, Key key, Failure failure) {}
+
     default void handleWriteAcknowledged(WriteRecord write) {}
 }

@@ -8,6 +8,8 @@ public final class Violation extends RuntimeException {
     public enum Kind {
         /** A read returned less than the session's causal past, or its results were not one snapshot. */
         STALE_READ,
+        /** Transactions fit no order that agrees with real time and with the acknowledged plain writes. */
+        NOT_LINEARIZABLE,
         /** A value was absent before its expiry. */
         EARLY_EXPIRY,
         /** A healthy replica showed a value long after its expiry. */

@@ -53,6 +53,7 @@ public final class WriteRecord {
 
     Outcome outcome = Outcome.PENDING;
     boolean wasRead;
+    boolean isImported;
     /** Whether no disk held the write when an operator accepted the loss. */
     boolean lossAccepted;
     /** The lowest map epoch under which an origin has logged the write. The groups of older maps do not apply to it. */
@@ -95,6 +96,9 @@ public final class WriteRecord {
         return dependencies.findNewest(otherKeyIndex);
     }
 
+/** Returns whether a transaction wrote it. */
+boolean isResult() { return version != null && version.revision() != 0; }
+
     boolean isDelete() {
         return value == null;
     }
@@ -124,6 +128,6 @@ public final class WriteRecord {
                 id,
                 isDelete() ? "delete" : "put",
                 key,
-                version == null ? "" : " @" + version.timestamp());
+                version == null ? "" : " @" + version.timestamp() + (isResult() ? "r" + version.revision() : ""));
     }
 }

@@ -18,6 +18,8 @@ public enum ScenarioKind {
     SITE_SESSION(0),
     /** Nodes die, pause or are cut off while groups reboot. They are replaced automatically, and return during or after that. */
     DEAD_NODES(0),
+    /** Transactions during repeated elections, reboots and disk losses among one shard's members, and during splits and moves. */
+    TRANSACTIONS(0),
     /** A node returns with an old disk while all nodes that could prove that are down, with caps and restarts. */
     HIDDEN_ROLLBACK(0),
     /** Two failure groups go down together. */
@@ -55,7 +57,7 @@ public enum ScenarioKind {
     }
 
     public boolean changesTopology() {
-        return this == TOPOLOGY_CHANGE || this == REPEATED_DAMAGE || this == SITE_SESSION || this == DEAD_NODES;
+        return this == TOPOLOGY_CHANGE || this == REPEATED_DAMAGE || this == SITE_SESSION || this == DEAD_NODES || this == TRANSACTIONS;
     }
 
     /** Returns whether a shard can lose more disks than the guarantees cover. */
@@ -73,6 +75,7 @@ public enum ScenarioKind {
             case RANDOM_FAULTS,
                     SITE_SESSION,
                     DEAD_NODES,
+TRANSACTIONS,
                     HIDDEN_ROLLBACK,
                     DISK_LOSSES,
                     VOLUME_FAULTS,
