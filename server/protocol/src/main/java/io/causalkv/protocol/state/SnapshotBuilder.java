@@ -1,5 +1,6 @@
 package io.causalkv.protocol.state;
 
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.protocol.message.ClusterCreation;
 import io.causalkv.protocol.message.DiskHistory;
@@ -44,11 +45,12 @@ final class SnapshotBuilder {
         records.addAll(state.listSitePasts());
         holds.listHolds().forEach(hold -> records.add(new LogRecord.HoldChanged(hold)));
         holds.getActiveHolds().forEach(hold -> records.addAll(holds.listPropagations(hold.name())));
-        state.getReplicas().forEach(replica -> addReplicaRecords(records, replica));
+        boolean hasLevel5 = FeatureLevels.hasLevel5(state.getMap());
+        state.getReplicas().forEach(replica -> addReplicaRecords(records, replica, hasLevel5));
         return records;
     }
 
-    private static void addReplicaRecords(List<LogRecord> records, Replica replica) {
+    private static void addReplicaRecords(List<LogRecord> records, Replica replica, boolean hasLevel5) {
         for (List<HeldEntry> batch : Batches.splitBySize(
                 replica.listEntries(_ -> 0), held -> held.entry().getByteCount(), Batches.RECORD_BYTES)) {
             records.add(new LogRecord.EntriesReceived(TRANSFER_ID, batch));
@@ -64,6 +66,9 @@ final class SnapshotBuilder {
                 replica.getPurgeHorizon(),
                 List.of());
         records.add(new LogRecord.ReplicaRestored(status, replica.listSettledBounds()));
+        if (hasLevel5) {
+            replica.getRegisterState().addSnapshotRecord(records, replica.getShard(), replica.getPhase());
+        }
         replica.listFences().forEach(fence -> records.add(new LogRecord.FenceAdvanced(status.shardId(), fence)));
         if (!replica.getIntactRanges().isEmpty()) {
             records.add(replica.getIntactRanges());
