@@ -1,6 +1,5 @@
 package io.causalkv.simulator.oracle;
 
-import io.causalkv.core.transaction.Transaction;
 import io.causalkv.client.engine.Callback;
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.client.model.Failure;
@@ -14,6 +13,7 @@ import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
+import io.causalkv.core.transaction.Transaction;
 import io.causalkv.simulator.host.SimulatedClient;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.oracle.ReadChecker.Observation;
@@ -192,18 +192,40 @@ public final class CheckedSession {
                                 }));
     }
 
-/** {@code transaction} must meet the requirements of {@link TransactionChecker}. */
-public void runTransaction(Transaction transaction, Runnable onDone) {
-TransactionChecker checker = ledger.getTransactions();
-TransactionRecord record = checker.beginTransaction(past, transaction, cluster::hasReachedTime);
-long startMicros = beginOperation("transaction", List.of(record, transaction));
-client.getEngine().runTransaction(state, transaction, Callback.of(outcome -> {
-environment.traceOperation(() -> "%s %s returns %s: %s".formatted(name, record, outcome, state.getContext()));
-environment.counters().incrementSum(outcome.isReplayed() ? "transaction.replayed" : outcome.isApplied() ? "transaction.applied" : "transaction.not_applied");
-checker.handleOutcome(record, outcome, past); listener.handleTokenChanged(state); onDone.run(); },
-failure -> { environment.traceOperation(() -> "%s %s fails: %s".formatted(name, record, failure));
-checker.handleFailure(record, failure.isIndeterminate()); environment.counters().incrementSum("transaction", record.outcome);
-listener.handleTransactionFailed(startMicros, transaction.getKey(), failure); onDone.run(); })); }
+    /** {@code transaction} must meet the requirements of {@link TransactionChecker}. */
+    public void runTransaction(Transaction transaction, Runnable onDone) {
+        TransactionChecker checker = ledger.getTransactions();
+        TransactionRecord record = checker.beginTransaction(past, transaction, cluster::hasReachedTime);
+        long startMicros = beginOperation("transaction", List.of(record, transaction));
+        client.getEngine()
+                .runTransaction(
+                        state,
+                        transaction,
+                        Callback.of(
+                                outcome -> {
+                                    environment.traceOperation(() -> "%s %s returns %s: %s"
+                                            .formatted(name, record, outcome, state.getContext()));
+                                    environment
+                                            .counters()
+                                            .incrementSum(
+                                                    outcome.isReplayed()
+                                                            ? "transaction.replayed"
+                                                            : outcome.isApplied()
+                                                                    ? "transaction.applied"
+                                                                    : "transaction.not_applied");
+                                    checker.handleOutcome(record, outcome, past);
+                                    listener.handleTokenChanged(state);
+                                    onDone.run();
+                                },
+                                failure -> {
+                                    environment.traceOperation(
+                                            () -> "%s %s fails: %s".formatted(name, record, failure));
+                                    checker.handleFailure(record, failure.isIndeterminate());
+                                    environment.counters().incrementSum("transaction", record.outcome);
+                                    listener.handleTransactionFailed(startMicros, transaction.getKey(), failure);
+                                    onDone.run();
+                                }));
+    }
 
     private List<Key> listKeys(KeyRange range) {
         return ledger.getKeys().stream().filter(range::containsKey).sorted().toList();

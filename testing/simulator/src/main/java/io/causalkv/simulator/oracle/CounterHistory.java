@@ -29,23 +29,31 @@ final class CounterHistory {
         Long known = valuesByVersion.put(version, value);
         Map.Entry<Version, Long> older = valuesByVersion.lowerEntry(version);
         Map.Entry<Version, Long> newer = valuesByVersion.higherEntry(version);
-        if ((known != null && known != value) || (older != null && older.getValue() <= value) || (newer != null && newer.getValue() >= value)) {
-            throw createViolation("counter %s has value=%s at %s, between %s and %s", key, value, version, older, newer);
+        if ((known != null && known != value)
+                || (older != null && older.getValue() <= value)
+                || (newer != null && newer.getValue() >= value)) {
+            throw createViolation(
+                    "counter %s has value=%s at %s, between %s and %s", key, value, version, older, newer);
         }
         checkTotal();
     }
 
     void checkTotal() {
-        long maxCount = decrements.stream().filter(record -> record.outcome != WriteRecord.Outcome.REJECTED).count();
+        long maxCount = decrements.stream()
+                .filter(record -> record.outcome != WriteRecord.Outcome.REJECTED)
+                .count();
         if (!valuesByVersion.isEmpty() && -valuesByVersion.lastEntry().getValue() > maxCount) {
-            throw createViolation("counter %s is %s after at most %s decrements", key, valuesByVersion.lastEntry(), maxCount);
+            throw createViolation(
+                    "counter %s is %s after at most %s decrements", key, valuesByVersion.lastEntry(), maxCount);
         }
     }
 
     /** Checks that the counter has reached {@code minimum}, as a refused decrement has reported. */
     void checkExhausted(TransactionRecord reader, long minimum) {
         if (!valuesByVersion.containsValue(minimum)) {
-            throw createViolation("%s found counter %s at minimum=%s, but it is %s", reader, key, minimum, valuesByVersion.lastEntry());
+            throw createViolation(
+                    "%s found counter %s at minimum=%s, but it is %s",
+                    reader, key, minimum, valuesByVersion.lastEntry());
         }
     }
 }

@@ -26,12 +26,15 @@ final class KeyHistory {
         static final Floor NONE = new Floor(new Version(Long.MIN_VALUE, 0), true);
 
         Floor uniteWith(Floor other) {
-            return other.version.isNewerThan(version) || (other.version.equals(version) && other.isAbsent) ? other : this;
+            return other.version.isNewerThan(version) || (other.version.equals(version) && other.isAbsent)
+                    ? other
+                    : this;
         }
     }
 
     /** {@code base} is null if the key was absent. */
-    private record Update(TransactionRecord writer, @Nullable Version base, Version result) {}
+    private record Update(
+            TransactionRecord writer, @Nullable Version base, Version result) {}
 
     private final Key key;
     private final WriteLedger ledger;
@@ -84,14 +87,16 @@ final class KeyHistory {
     /** Returns the check that {@code reader} may have found the key absent. Run it once the concurrent transactions have ended. */
     Runnable recordAbsence(TransactionRecord reader, Floor floor) {
         transactionFloor = transactionFloor.uniteWith(new Floor(floor.version, true));
-        boolean isExplained = floor.isAbsent || streamItems().anyMatch(item -> isAtOrAbove(item, floor) && isDead(item));
+        boolean isExplained =
+                floor.isAbsent || streamItems().anyMatch(item -> isAtOrAbove(item, floor) && isDead(item));
         return createCheck(isExplained, deleters, "%s found no %s; expected at least %s", reader, floor);
     }
 
     /** As {@link #recordAbsence}, for a false condition. {@code isContrary} selects the states for which it is false. */
     Runnable recordFalseCondition(TransactionRecord reader, Floor floor, Predicate<WriteItem> isContrary) {
         boolean isExplained = streamItems().anyMatch(item -> isAtOrAbove(item, floor) && isContrary.test(item));
-        return createCheck(isExplained, writers, "the condition of %s on %s holds in every state since %s", reader, floor);
+        return createCheck(
+                isExplained, writers, "the condition of %s on %s holds in every state since %s", reader, floor);
     }
 
     void addUpdate(TransactionRecord writer, @Nullable Version base, WriteItem result) {
@@ -106,7 +111,9 @@ final class KeyHistory {
     void checkUpdates() {
         var effective = new TreeMap<>(repliedItems);
         for (WriteRecord write : ledger.getWrites(key)) {
-            if (write.isLogged() && !write.isImported && (write.isResult() || write.wasRead || write.wasAcknowledged())) {
+            if (write.isLogged()
+                    && !write.isImported
+                    && (write.isResult() || write.wasRead || write.wasAcknowledged())) {
                 effective.put(write.getVersion(), toItem(write));
             }
         }
@@ -133,14 +140,21 @@ final class KeyHistory {
             return !previous.isNewerThan(update.base);
         }
         return streamItems()
-                        .anyMatch(item -> !previous.isNewerThan(item.version()) && update.result.isNewerThan(item.version()) && isDead(item))
+                        .anyMatch(item -> !previous.isNewerThan(item.version())
+                                && update.result.isNewerThan(item.version())
+                                && isDead(item))
                 || deleters.stream().anyMatch(TransactionRecord::hasUnknownOutcome);
     }
 
     /** A transaction whose outcome is unknown now may have written the state in the same decision. */
     private Runnable createCheck(
-            boolean isExplained, List<TransactionRecord> candidates, String format, TransactionRecord reader, Floor floor) {
-        List<TransactionRecord> concurrent = candidates.stream().filter(TransactionRecord::hasUnknownOutcome).toList();
+            boolean isExplained,
+            List<TransactionRecord> candidates,
+            String format,
+            TransactionRecord reader,
+            Floor floor) {
+        List<TransactionRecord> concurrent =
+                candidates.stream().filter(TransactionRecord::hasUnknownOutcome).toList();
         return () -> {
             if (!isExplained && concurrent.stream().allMatch(other -> other.outcome == WriteRecord.Outcome.REJECTED)) {
                 throw createViolation(format, reader, key, floor);

@@ -51,11 +51,15 @@ public final class TransactionChecker {
     TransactionRecord beginTransaction(CausalPast past, Transaction transaction, LongPredicate isTimeReached) {
         var record = new TransactionRecord(transactionCount++, transaction, past.copyPast());
         for (Step step : transaction.steps()) {
-            KeyHistory history = historiesByKey.computeIfAbsent(step.key(), key -> new KeyHistory(key, ledger, isTimeReached));
+            KeyHistory history =
+                    historiesByKey.computeIfAbsent(step.key(), key -> new KeyHistory(key, ledger, isTimeReached));
             history.recordFloors(record);
             switch (step) {
                 case Step.Read _ -> {}
-                case Step.Add _ -> countersByKey.computeIfAbsent(step.key(), CounterHistory::new).addDecrement(record);
+                case Step.Add _ ->
+                    countersByKey
+                            .computeIfAbsent(step.key(), CounterHistory::new)
+                            .addDecrement(record);
                 case Step.Put put -> {
                     writersByValue.put(ByteBuffer.wrap(put.value()), record);
                     history.addWriter(record, !Expiration.NEVER.equals(put.expiration()));
@@ -82,7 +86,8 @@ public final class TransactionChecker {
             deferredChecks.add(history.recordFalseCondition(
                     record,
                     Objects.requireNonNull(floors.get(condition.key())),
-                    item -> (item.value() != null && !testCondition(condition, item)) || (history.isDead(item) && !testCondition(condition, null))));
+                    item -> (item.value() != null && !testCondition(condition, item))
+                            || (history.isDead(item) && !testCondition(condition, null))));
         }
         List<StepResult> results = outcome.results();
         for (int index = 0; index < results.size(); index++) {
@@ -97,10 +102,13 @@ public final class TransactionChecker {
                     Version version = result.version();
                     WriteItem written = results.get(++index).findItem();
                     if (version != null) {
-                        getHistory(step.key()).addUpdate(
-                                record,
-                                base == null ? null : base.version(),
-                                written == null ? new WriteItem(step.key(), version, null, Versioned.NO_EXPIRY) : written);
+                        getHistory(step.key())
+                                .addUpdate(
+                                        record,
+                                        base == null ? null : base.version(),
+                                        written == null
+                                                ? new WriteItem(step.key(), version, null, Versioned.NO_EXPIRY)
+                                                : written);
                         ledger.acknowledgeResult(past, step.key(), version);
                     }
                 }
@@ -125,7 +133,8 @@ public final class TransactionChecker {
         return dependencies;
     }
 
-    private void checkRead(TransactionRecord record, Key key, KeyHistory.Floor floor, @Nullable WriteItem item, CausalPast past) {
+    private void checkRead(
+            TransactionRecord record, Key key, KeyHistory.Floor floor, @Nullable WriteItem item, CausalPast past) {
         for (Condition condition : record.transaction.conditions()) {
             if (condition.key().equals(key) && !testCondition(condition, item)) {
                 throw createViolation("%s ran although %s is false for %s", record, condition, String.valueOf(item));
@@ -146,14 +155,20 @@ public final class TransactionChecker {
         }
     }
 
-    private void checkDecrement(TransactionRecord record, Step.Add step, KeyHistory.Floor floor, StepResult result, CausalPast past) {
+    private void checkDecrement(
+            TransactionRecord record, Step.Add step, KeyHistory.Floor floor, StepResult result, CausalPast past) {
         Version version = result.version();
         if (version == null) {
             Objects.requireNonNull(countersByKey.get(step.key())).checkExhausted(record, step.minimum());
         } else if (result.number() < step.minimum() || !version.isNewerThan(floor.version())) {
             throw createViolation("%s of %s has %s; expected a version above %s", step, record, result, floor);
         } else {
-            checkRead(record, step.key(), floor, new WriteItem(step.key(), version, Counters.encodeCounter(result.number()), Versioned.NO_EXPIRY), past);
+            checkRead(
+                    record,
+                    step.key(),
+                    floor,
+                    new WriteItem(step.key(), version, Counters.encodeCounter(result.number()), Versioned.NO_EXPIRY),
+                    past);
         }
     }
 
@@ -164,7 +179,9 @@ public final class TransactionChecker {
             writer.hasAppeared = true;
             checkNotRejected(writer);
         } else if (counter != null) {
-            counter.addValue(item.version(), Counters.parseCounter(Objects.requireNonNull(item.value())).orElseThrow());
+            counter.addValue(
+                    item.version(),
+                    Counters.parseCounter(Objects.requireNonNull(item.value())).orElseThrow());
         }
     }
 
@@ -186,7 +203,9 @@ public final class TransactionChecker {
 
     private static void checkNotRejected(TransactionRecord record) {
         if (record.hasAppeared && record.outcome == WriteRecord.Outcome.REJECTED) {
-            throw new Violation(Violation.Kind.REJECTED_WRITE_STORED, record + " was reported as not applied, but its value has appeared");
+            throw new Violation(
+                    Violation.Kind.REJECTED_WRITE_STORED,
+                    record + " was reported as not applied, but its value has appeared");
         }
     }
 }

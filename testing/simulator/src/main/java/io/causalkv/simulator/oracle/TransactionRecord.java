@@ -39,7 +39,10 @@ final class TransactionRecord {
 
     /** Omits the steps that write nothing if their key is absent. */
     List<Key> listWrittenKeys() {
-        return transaction.steps().stream().filter(step -> step instanceof Step.Put || step instanceof Step.Add).map(Step::key).toList();
+        return transaction.steps().stream()
+                .filter(step -> step instanceof Step.Put || step instanceof Step.Add)
+                .map(Step::key)
+                .toList();
     }
 
     @Override

@@ -1,63 +1,101 @@
 package io.causalkv.simulator.oracle;
 
-import java.util.Set;
-import java.util.Map;
-import java.util.List;
-import java.util.HashSet;
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
-import io.causalkv.simulator.host.SimulatedNode;
-import io.causalkv.simulator.host.SimulatedCluster;
-import io.causalkv.simulator.host.ClusterObserver;
-import io.causalkv.core.map.Shard;
-import io.causalkv.protocol.node.GroupQuorum;
-import io.causalkv.protocol.host.ProtocolConfig;
-import io.causalkv.core.ErrorCode;
-import io.causalkv.core.map.ClusterMap;
-import io.causalkv.core.Key;
 import io.causalkv.client.model.Failure;
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Shard;
+import io.causalkv.protocol.host.ProtocolConfig;
+import io.causalkv.protocol.node.GroupQuorum;
+import io.causalkv.simulator.host.ClusterObserver;
+import io.causalkv.simulator.host.SimulatedCluster;
+import io.causalkv.simulator.host.SimulatedNode;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /** Checks that a transaction is served while at most one member of its shard is down. */
 public final class TransactionRefusals implements ClusterObserver, OperationListener {
-private final SimulatedCluster cluster;
-private final FaultHistory faults;
-private final RefusalClassifier classifier;
-private final long transitionMicros;
+    private final SimulatedCluster cluster;
+    private final FaultHistory faults;
+    private final RefusalClassifier classifier;
+    private final long transitionMicros;
 
-/** The nodes of a new cluster agree on their leaders only a moment after all are available. */
-private final long createdAtMicros;
+    /** The nodes of a new cluster agree on their leaders only a moment after all are available. */
+    private final long createdAtMicros;
 
-private final Map<Integer, Long> changedAtMicrosByShardId = new HashMap<>();
-private final Set<SimulatedNode> nodesWithReplacedDisk = new HashSet<>();
+    private final Map<Integer, Long> changedAtMicrosByShardId = new HashMap<>();
+    private final Set<SimulatedNode> nodesWithReplacedDisk = new HashSet<>();
 
-public TransactionRefusals(SimulatedCluster cluster, WriteLedger ledger, FaultHistory faults) {
-this.cluster = cluster; createdAtMicros = cluster.getEnvironment().getNowMicros(); this.faults = faults; classifier = new RefusalClassifier(cluster, ledger, faults); transitionMicros = LivenessChecker.computeTransitionMicros(cluster.getConfig()); }
+    public TransactionRefusals(SimulatedCluster cluster, WriteLedger ledger, FaultHistory faults) {
+        this.cluster = cluster;
+        createdAtMicros = cluster.getEnvironment().getNowMicros();
+        this.faults = faults;
+        classifier = new RefusalClassifier(cluster, ledger, faults);
+        transitionMicros = LivenessChecker.computeTransitionMicros(cluster.getConfig());
+    }
 
-@Override
-public void handleMapCommitted(ClusterMap previousMap) {
-cluster.getMap().getShards().stream().filter(shard -> !previousMap.getShards().contains(shard))
-.forEach(shard -> changedAtMicrosByShardId.put(shard.id(), cluster.getEnvironment().getNowMicros())); }
+    @Override
+    public void handleMapCommitted(ClusterMap previousMap) {
+        cluster.getMap().getShards().stream()
+                .filter(shard -> !previousMap.getShards().contains(shard))
+                .forEach(shard -> changedAtMicrosByShardId.put(
+                        shard.id(), cluster.getEnvironment().getNowMicros()));
+    }
 
-@Override
-public void handleDiskReplaced(SimulatedNode node) { nodesWithReplacedDisk.add(node); }
+    @Override
+    public void handleDiskReplaced(SimulatedNode node) {
+        nodesWithReplacedDisk.add(node);
+    }
 
-@Override
-public void handleTransactionFailed(long startMicros, Key key, Failure failure) {
-var quorum = new GroupQuorum(cluster.getMap(), cluster.getNodes().stream().mapToInt(SimulatedNode::getId));
-if (startMicros - Math.max(createdAtMicros, faults.getLastChangeMicros()) < transitionMicros || !quorum.isMetBy(cluster.getNodes().stream().filter(faults::isHealthy).mapToInt(SimulatedNode::getId))
-) { return; }
- String cause = findCause(startMicros, key, failure);
-if (cause == null) { throw new Violation(Violation.Kind.UNAVAILABLE, "a transaction on %s failed avoidably: %s".formatted(key, failure)); }
-cluster.getEnvironment().counters().incrementSum("transaction.refusals." + cause); }
+    @Override
+    public void handleTransactionFailed(long startMicros, Key key, Failure failure) {
+        var quorum =
+                new GroupQuorum(cluster.getMap(), cluster.getNodes().stream().mapToInt(SimulatedNode::getId));
+        if (startMicros - Math.max(createdAtMicros, faults.getLastChangeMicros()) < transitionMicros
+                || !quorum.isMetBy(
+                        cluster.getNodes().stream().filter(faults::isHealthy).mapToInt(SimulatedNode::getId))) {
+            return;
+        }
+        String cause = findCause(startMicros, key, failure);
+        if (cause == null) {
+            throw new Violation(
+                    Violation.Kind.UNAVAILABLE, "a transaction on %s failed avoidably: %s".formatted(key, failure));
+        }
+        cluster.getEnvironment().counters().incrementSum("transaction.refusals." + cause);
+    }
 
-private @Nullable String findCause(long startMicros, Key key, Failure failure) { Shard shard = cluster.getShard(key);
-List<SimulatedNode> downNodes = shard.members().stream().filter(member -> !member.isParticipant() || !faults.isHealthy(cluster.getNode(member.nodeId())))
-.map(member -> cluster.getNode(member.nodeId())).toList();
-if (downNodes.size() > 1 || !classifier.isWritable(key)) { return "two_members_down"; }
-Long changedAtMicros = changedAtMicrosByShardId.get(shard.id());
-if (changedAtMicros != null && startMicros - changedAtMicros < transitionMicros) { return "shard_changed"; }
-if (failure.message().contains("could overwrite the transaction")) { return "unfinished_import"; }
-if (failure.code() == ErrorCode.OVERLOADED && (cluster.getConfig().maxUnsettledBytes() < ProtocolConfig.DEFAULT.maxUnsettledBytes() || cluster.getConfig().maxPendingReads() < ProtocolConfig.DEFAULT.maxPendingReads())) { return "lowered_limits"; }
-// A member that may have forgotten its votes is down until all others have answered it.
-return !downNodes.isEmpty() && classifier.getHealthyReplicas(key).stream().anyMatch(node -> (node.getRebootCount() > 0 || nodesWithReplacedDisk.contains(node))
-&& faults.computeLastOverlapMicros(node, downNodes.getFirst()) < transitionMicros) ? "register_not_copied" : null; }
+    private @Nullable String findCause(long startMicros, Key key, Failure failure) {
+        Shard shard = cluster.getShard(key);
+        List<SimulatedNode> downNodes = shard.members().stream()
+                .filter(member -> !member.isParticipant() || !faults.isHealthy(cluster.getNode(member.nodeId())))
+                .map(member -> cluster.getNode(member.nodeId()))
+                .toList();
+        if (downNodes.size() > 1 || !classifier.isWritable(key)) {
+            return "two_members_down";
+        }
+        Long changedAtMicros = changedAtMicrosByShardId.get(shard.id());
+        if (changedAtMicros != null && startMicros - changedAtMicros < transitionMicros) {
+            return "shard_changed";
+        }
+        if (failure.message().contains("could overwrite the transaction")) {
+            return "unfinished_import";
+        }
+        if (failure.code() == ErrorCode.OVERLOADED
+                && (cluster.getConfig().maxUnsettledBytes() < ProtocolConfig.DEFAULT.maxUnsettledBytes()
+                        || cluster.getConfig().maxPendingReads() < ProtocolConfig.DEFAULT.maxPendingReads())) {
+            return "lowered_limits";
+        }
+        // A member that may have forgotten its votes is down until all others have answered it.
+        return !downNodes.isEmpty()
+                        && classifier.getHealthyReplicas(key).stream()
+                                .anyMatch(node -> (node.getRebootCount() > 0 || nodesWithReplacedDisk.contains(node))
+                                        && faults.computeLastOverlapMicros(node, downNodes.getFirst())
+                                                < transitionMicros)
+                ? "register_not_copied"
+                : null;
+    }
 }

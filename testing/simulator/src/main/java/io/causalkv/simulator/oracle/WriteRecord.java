@@ -96,8 +96,10 @@ public final class WriteRecord {
         return dependencies.findNewest(otherKeyIndex);
     }
 
-/** Returns whether a transaction wrote it. */
-boolean isResult() { return version != null && version.revision() != 0; }
+    /** Returns whether a transaction wrote it. */
+    boolean isResult() {
+        return version != null && version.revision() != 0;
+    }
 
     boolean isDelete() {
         return value == null;

@@ -43,18 +43,28 @@ public final class ElectionAdversary {
 
     private void beginFault() {
         Shard shard = cluster.getShard(key);
-        List<Integer> pair = random.drawSample(shard.members().stream().filter(Member::isParticipant).map(Member::nodeId).toList(), 2);
+        List<Integer> pair = random.drawSample(
+                shard.members().stream()
+                        .filter(Member::isParticipant)
+                        .map(Member::nodeId)
+                        .toList(),
+                2);
         LinkAction cut = LinkAction.dropMessages(
                 random.drawOne(Scope.ofNodes(pair.getLast()), Scope.EVERYTHING), random.drawOne(Direction.values()));
         Fault.Action action = random.drawChance(0.85)
-                ? cut.restrictToType(random.<Class<?>>drawOne(PeerMessage.Consensus.class, PeerMessage.ShardMessage.class))
-                : random.drawOne(NodeAction.PAUSE, NodeAction.KILL, NodeAction.POWER_LOSS, NodeAction.WIPE, NodeAction.OLD_DISK);
+                ? cut.restrictToType(
+                        random.<Class<?>>drawOne(PeerMessage.Consensus.class, PeerMessage.ShardMessage.class))
+                : random.drawOne(
+                        NodeAction.PAUSE, NodeAction.KILL, NodeAction.POWER_LOSS, NodeAction.WIPE, NodeAction.OLD_DISK);
         long durationMicros = random.drawBetween(10 * MILLISECOND, random.drawOne(400 * MILLISECOND, MAX_FAULT_MICROS));
         faults.scheduleFault(new Fault(action, Scope.ofNodes(pair.getFirst()), 0, durationMicros));
         List<Integer> order = random.drawSample(pair, 2);
         var request = new PeerMessage.Consensus(shard, new ConsensusMessage.LeaderRequest());
-        cluster.getEnvironment().events().scheduleAfter(
-                random.nextLong(durationMicros),
-                () -> cluster.getNode(order.getFirst()).runAction(protocol -> protocol.handleMessage(order.getLast(), request)));
+        cluster.getEnvironment()
+                .events()
+                .scheduleAfter(
+                        random.nextLong(durationMicros),
+                        () -> cluster.getNode(order.getFirst())
+                                .runAction(protocol -> protocol.handleMessage(order.getLast(), request)));
     }
 }

@@ -221,8 +221,12 @@ final class FaultGenerator {
         return switch (kind) {
             case RANDOM_FAULTS -> drawRandomFaults(14);
             case ADVERSARIAL_FRONTIER, TOPOLOGY_CHANGE, DISK_LOSSES -> drawRandomFaults(8);
-// The last fault extends the period of the elections, which ElectionAdversary adds.
-case TRANSACTIONS -> Stream.concat(drawRandomFaults(2).stream(), Stream.of(new Fault(NodeAction.COPY_DISK, drawNode(), 2 * FAULT_WINDOW_MICROS, 1))).toList();
+            // The last fault extends the period of the elections, which ElectionAdversary adds.
+            case TRANSACTIONS ->
+                Stream.concat(
+                                drawRandomFaults(2).stream(),
+                                Stream.of(new Fault(NodeAction.COPY_DISK, drawNode(), 2 * FAULT_WINDOW_MICROS, 1)))
+                        .toList();
             case REPEATED_DAMAGE -> drawRepeatedDamage();
             case SITE_SESSION ->
                 Stream.of(drawRandomFaults(3), new SiteFaultGenerator(random, map).drawFaults(firstStartMicros))

@@ -57,7 +57,11 @@ public enum ScenarioKind {
     }
 
     public boolean changesTopology() {
-        return this == TOPOLOGY_CHANGE || this == REPEATED_DAMAGE || this == SITE_SESSION || this == DEAD_NODES || this == TRANSACTIONS;
+        return this == TOPOLOGY_CHANGE
+                || this == REPEATED_DAMAGE
+                || this == SITE_SESSION
+                || this == DEAD_NODES
+                || this == TRANSACTIONS;
     }
 
     /** Returns whether a shard can lose more disks than the guarantees cover. */
@@ -75,7 +79,7 @@ public enum ScenarioKind {
             case RANDOM_FAULTS,
                     SITE_SESSION,
                     DEAD_NODES,
-TRANSACTIONS,
+                    TRANSACTIONS,
                     HIDDEN_ROLLBACK,
                     DISK_LOSSES,
                     VOLUME_FAULTS,

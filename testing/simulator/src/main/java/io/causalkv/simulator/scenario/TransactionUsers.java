@@ -51,7 +51,8 @@ public final class TransactionUsers {
     private boolean stopping;
 
     /** Starts the users. {@code ledger} must have the keys of {@link #listKeys}. */
-    public TransactionUsers(SimulatedCluster cluster, WriteLedger ledger, OperationListener listener, List<Key> workloadKeys) {
+    public TransactionUsers(
+            SimulatedCluster cluster, WriteLedger ledger, OperationListener listener, List<Key> workloadKeys) {
         this.cluster = cluster;
         this.ledger = ledger;
         this.listener = listener;
@@ -60,7 +61,9 @@ public final class TransactionUsers {
         sharedKeys = selectSharedKeys(workloadKeys);
         counterMinimum = random.drawOne(-15, -1000, -1000);
         EngineConfig config = EngineConfig.DEFAULT.withTimeoutMicros(TIMEOUT_MICROS);
-        clients = cluster.getMap().getSites().stream().map(site -> new SimulatedClient(cluster, site, config)).toList();
+        clients = cluster.getMap().getSites().stream()
+                .map(site -> new SimulatedClient(cluster, site, config))
+                .toList();
         for (; activeUserCount < USER_COUNT; activeUserCount++) {
             scheduleOperation(createSession());
         }
@@ -70,7 +73,9 @@ public final class TransactionUsers {
     public static List<Key> listKeys(List<Key> workloadKeys) {
         var keys = new ArrayList<>(workloadKeys);
         for (Key key : selectSharedKeys(workloadKeys)) {
-            Stream.concat(Stream.of("item", "stock"), IntStream.range(0, RECEIPTS_PER_PARTITION).mapToObj(number -> "receipt" + number))
+            Stream.concat(
+                            Stream.of("item", "stock"),
+                            IntStream.range(0, RECEIPTS_PER_PARTITION).mapToObj(number -> "receipt" + number))
                     .forEach(sortKey -> keys.add(withSortKey(key, sortKey)));
         }
         return keys;
@@ -131,18 +136,27 @@ public final class TransactionUsers {
             case 0, 1, 2 -> runTransaction(session, partitionIndex, List.of(), List.of(decrement), onDone);
             case 3, 4 -> runTransaction(session, partitionIndex, List.of(), steps, onDone);
             case 5 -> runTransaction(session, partitionIndex, List.of(new Condition.Absent(key)), steps, onDone);
-            case 6 -> session.getValue(key, Callback.of(
-                    result -> {
-                        Version version = result.isFound() ? result.version() : null;
-                        Condition condition = version == null ? new Condition.Absent(key) : new Condition.VersionEquals(key, version);
-                        runTransaction(session, partitionIndex, List.of(condition), steps, onDone);
-                    },
-                    _ -> onDone.run()));
+            case 6 ->
+                session.getValue(
+                        key,
+                        Callback.of(
+                                result -> {
+                                    Version version = result.isFound() ? result.version() : null;
+                                    Condition condition = version == null
+                                            ? new Condition.Absent(key)
+                                            : new Condition.VersionEquals(key, version);
+                                    runTransaction(session, partitionIndex, List.of(condition), steps, onDone);
+                                },
+                                _ -> onDone.run()));
             case 7, 8 -> session.runTransaction(Transaction.of(new Step.Read(key), new Step.Read(counter)), onDone);
             // The transaction's session does not know of the write, which may still be undecided at the leader.
-            case 9, 10 -> startPlainWrite(session, key, () -> runTransaction(createSession(), partitionIndex, List.of(), steps, onDone));
+            case 9, 10 ->
+                startPlainWrite(
+                        session, key, () -> runTransaction(createSession(), partitionIndex, List.of(), steps, onDone));
             case 11 -> startPlainWrite(session, random.drawElement(workloadKeys), onDone);
-            default -> session.getValues(List.of(key, keys.getLast(), counter), Callback.of(_ -> onDone.run(), _ -> onDone.run()));
+            default ->
+                session.getValues(
+                        List.of(key, keys.getLast(), counter), Callback.of(_ -> onDone.run(), _ -> onDone.run()));
         }
     }
 
@@ -154,7 +168,8 @@ public final class TransactionUsers {
         }
     }
 
-    private void runTransaction(CheckedSession session, int partitionIndex, List<Condition> conditions, List<Step> steps, Runnable onDone) {
+    private void runTransaction(
+            CheckedSession session, int partitionIndex, List<Condition> conditions, List<Step> steps, Runnable onDone) {
         var transaction = new Transaction(conditions, steps);
         if (receiptCounts[partitionIndex] < RECEIPTS_PER_PARTITION && random.nextBoolean()) {
             Key key = withSortKey(transaction.getKey(), "receipt" + receiptCounts[partitionIndex]++);
@@ -174,6 +189,8 @@ public final class TransactionUsers {
     }
 
     private Expiration drawExpiration(double probability) {
-        return random.drawChance(probability) ? Expiration.ofTimeToLive(Duration.ofMillis(random.drawOne(30, 300, 3000))) : Expiration.NEVER;
+        return random.drawChance(probability)
+                ? Expiration.ofTimeToLive(Duration.ofMillis(random.drawOne(30, 300, 3000)))
+                : Expiration.NEVER;
     }
 }
