@@ -29,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One script for each rule about the versions of transactions' results, V1 to V4, and about their old timestamps. */
+@SuppressWarnings("FutureReturnValueIgnored") // Background requests are judged by their effects.
 class ResultVersionTest {
     private static final Transaction INCREMENT = Transaction.of(new Step.Add(KEY, 1));
 

@@ -37,6 +37,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a leader reads while plain writes of the same keys are in flight: rules C3 and C5. */
+@SuppressWarnings("FutureReturnValueIgnored") // Background requests are judged by their effects.
 class TransactionReadTest {
     private static final Key OTHER_KEY = createItemKey(0);
     private static final Transaction PUT_IF_ABSENT = new Transaction(
