@@ -67,7 +67,7 @@ final class BatchCommand extends SessionCommand {
         return session -> createWritePrinter(partition, session.writeAtomically(mutations));
     }
 
-    private static Key parseItemKey(Key partition, String sortKeyText) {
+    static Key parseItemKey(Key partition, String sortKeyText) {
         return sortKeyText.isEmpty() ? partition : KeyText.parseKey(partition + "/" + sortKeyText);
     }
 }

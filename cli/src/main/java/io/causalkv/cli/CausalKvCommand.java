@@ -40,6 +40,7 @@ public final class CausalKvCommand {
             PutCommand.class,
             DeleteCommand.class,
             BatchCommand.class,
+            TransactCommand.class,
             ScanCommand.class,
             ImportCommand.class,
             ImportsCommand.class,

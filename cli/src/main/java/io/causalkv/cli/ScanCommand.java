@@ -49,12 +49,7 @@ final class ScanCommand extends SessionCommand {
             return;
         }
         for (Item item : result.items()) {
-            // JSON quoting keeps a value with line breaks or control characters on one line.
-            output.getOutputWriter()
-                    .println(item.key() + "\t"
-                            + (item.value() == null
-                                    ? "base64:" + item.valueBase64()
-                                    : OutputOptions.formatJson(item.value())));
+            output.getOutputWriter().println(item.formatLine());
         }
         if (result.nextKey() != null) {
             output.printProgress((result.items().size() == limit ? "reached --limit" : "more items may follow")

@@ -50,6 +50,11 @@ abstract class SessionCommand implements Callable<Integer> {
             @Nullable String value,
             @Nullable String valueBase64,
             @Nullable String expiresAt) {
+        /** JSON quoting keeps a value with line breaks or control characters on one line. */
+        String formatLine() {
+            return key + "\t" + (value == null ? "base64:" + valueBase64 : OutputOptions.formatJson(value));
+        }
+
         static Item of(ReadResult result) {
             byte[] bytes = result.value();
             String text = result.getText();
@@ -78,6 +83,11 @@ abstract class SessionCommand implements Callable<Integer> {
         return false;
     }
 
+    /** Returns the exit status after a request that has not failed. */
+    int getExitStatus() {
+        return ExitStatus.SUCCESS;
+    }
+
     @Override
     public final Integer call() throws IOException {
         Function<Session, Runnable> request = prepareRequest();
@@ -86,7 +96,7 @@ abstract class SessionCommand implements Callable<Integer> {
             Session session = client.openSession();
             if (file == null) {
                 request.apply(session).run();
-                return ExitStatus.SUCCESS;
+                return getExitStatus();
             }
             // Saving first finds an unwritable file before a write is made that the file could not record.
             file.mergeSession(session);
@@ -125,7 +135,7 @@ abstract class SessionCommand implements Callable<Integer> {
             return ExitStatus.FAILURE;
         }
         printer.run();
-        return ExitStatus.SUCCESS;
+        return getExitStatus();
     }
 
     private String describeUnsavedSession(Exception cause) {

@@ -1,0 +1,153 @@
+package io.causalkv.cli;
+
+import io.causalkv.client.Session;
+import io.causalkv.client.model.KeyText;
+import io.causalkv.client.model.ReadResult;
+import io.causalkv.core.Expiration;
+import io.causalkv.core.Key;
+import io.causalkv.core.Utf8;
+import io.causalkv.core.transaction.Condition;
+import io.causalkv.core.transaction.Receipt;
+import io.causalkv.core.transaction.Step;
+import io.causalkv.core.transaction.Transaction;
+import io.causalkv.core.transaction.TransactionOutcome;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "transact",
+        description = {
+            "Run a transaction on one partition, and print the counters and the values that it read.",
+            "Conditions and steps are repeatable, and run in the order below. The exit status is 1 if it is not applied."
+        })
+final class TransactCommand extends SessionCommand {
+    private static final Expiration RECEIPT_EXPIRATION = Expiration.ofTimeToLive(Duration.ofDays(1));
+
+    @Parameters(
+            index = "0",
+            paramLabel = "PARTITION",
+            description = "KEYSPACE[@HOME]/PARTITION; %%XX stands for a byte.")
+    private String partitionText = "";
+
+    @Option(names = "--if-absent", paramLabel = "SORT", description = "Require that the item is absent.")
+    private List<String> absentKeys = new ArrayList<>();
+
+    @Option(names = "--if-equals", paramLabel = "SORT=VALUE", description = "Require that the item has this value.")
+    private Map<String, String> expectedValues = new LinkedHashMap<>();
+
+    @Option(names = "--put", paramLabel = "SORT=VALUE", description = "Write the UTF-8 text VALUE.")
+    private Map<String, String> puts = new LinkedHashMap<>();
+
+    @Option(names = "--delete", paramLabel = "SORT", description = "Delete the item.")
+    private List<String> deletes = new ArrayList<>();
+
+    @Option(
+            names = "--add",
+            paramLabel = "SORT=DELTA",
+            description = "Add to a counter. The last DELTA for a SORT counts.")
+    private Map<String, Long> deltas = new LinkedHashMap<>();
+
+    @Option(names = "--set-expiry", paramLabel = "SORT", description = "Give the item the expiry of --ttl.")
+    private List<String> expiringKeys = new ArrayList<>();
+
+    @Option(names = "--get", paramLabel = "SORT", description = "Read the latest value of the item.")
+    private List<String> readKeys = new ArrayList<>();
+
+    @Option(names = "--minimum", paramLabel = "N", description = "Change nothing if a sum of --add is below this.")
+    private long minimum = Long.MIN_VALUE;
+
+    @Option(
+            names = "--ttl",
+            paramLabel = "SECONDS",
+            description = "The expiry for --put and --set-expiry. Default: never.")
+    private @Nullable Long timeToLiveSeconds;
+
+    @Option(
+            names = "--receipt",
+            paramLabel = "SORT",
+            description = "Store the outcome in this item for a day, so that a repetition only prints it.")
+    private @Nullable String receiptKey;
+
+    /** The JSON result. {@code cause} is null if the transaction was applied. */
+    record Result(
+            boolean applied, boolean replayed, @Nullable String cause, List<Item> items) {}
+
+    private boolean isApplied;
+
+    @Override
+    boolean isWrite() {
+        return isApplied;
+    }
+
+    @Override
+    int getExitStatus() {
+        return isApplied ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
+    }
+
+    @Override
+    Function<Session, Runnable> prepareRequest() {
+        if (KeyText.parseKey(partitionText).getSortKey().length > 0) {
+            throw new IllegalArgumentException(
+                    "PARTITION " + partitionText + " has a sort key; give it with an option");
+        }
+        var conditions = new ArrayList<Condition>();
+        absentKeys.forEach(sort -> conditions.add(new Condition.Absent(parseKey(sort))));
+        expectedValues.forEach((sort, value) ->
+                conditions.add(new Condition.ValueEquals(parseKey(sort), Utf8.encodeText("value", value))));
+        var transaction = new Transaction(
+                conditions,
+                listSteps(),
+                receiptKey == null ? null : new Receipt(parseKey(receiptKey), RECEIPT_EXPIRATION));
+        return session -> {
+            TransactionOutcome outcome = session.runTransaction(transaction);
+            isApplied = outcome.isApplied();
+            return () -> printOutcome(outcome);
+        };
+    }
+
+    private List<Step> listSteps() {
+        Expiration expiration = PutCommand.parseExpiration(timeToLiveSeconds);
+        var steps = new ArrayList<Step>();
+        puts.forEach(
+                (sort, value) -> steps.add(new Step.Put(parseKey(sort), Utf8.encodeText("value", value), expiration)));
+        deletes.forEach(sort -> steps.add(new Step.Delete(parseKey(sort))));
+        deltas.forEach((sort, delta) ->
+                steps.addAll(List.of(new Step.Add(parseKey(sort), delta, minimum), new Step.Read(parseKey(sort)))));
+        expiringKeys.forEach(sort -> steps.add(new Step.SetExpiry(parseKey(sort), expiration)));
+        readKeys.forEach(sort -> steps.add(new Step.Read(parseKey(sort))));
+        return steps;
+    }
+
+    private Key parseKey(String sortKeyText) {
+        return BatchCommand.parseItemKey(KeyText.parseKey(partitionText), sortKeyText);
+    }
+
+    private void printOutcome(TransactionOutcome outcome) {
+        if (!outcome.isApplied()) {
+            String cause = outcome.results().isEmpty()
+                    ? "FALSE_CONDITION"
+                    : outcome.getLastResult().status().name();
+            output.printResult(
+                    new Result(false, outcome.isReplayed(), cause, List.of()), () -> "not applied: " + cause);
+            return;
+        }
+        List<Item> items = outcome.results().stream()
+                .flatMap(result -> result.items().stream())
+                .map(item -> Item.of(ReadResult.of(item.key(), item)))
+                .toList();
+        output.printResult(
+                new Result(true, outcome.isReplayed(), null, items),
+                () -> items.isEmpty()
+                        ? "OK"
+                        : items.stream().map(Item::formatLine).collect(Collectors.joining("\n")));
+    }
+}

@@ -1,0 +1,62 @@
+# Transactions at the leader
+
+**Problem.** A hot key must take thousands of transactions a second, although each needs two round trips, and plain writes race them.
+
+## Decisions
+
+No alternative was built; each was rejected on paper.
+
+- **One cycle for all waiting requests of a partition,** evaluated just before a log batch. Rows are loaded when a request arrives, so cold receipts do not lengthen the cycle.
+- **A decision that missed a plain write is withdrawn at once.** Replacing it only after the wait would let a new leader publish it for longer.
+- **The limit of 16 dots applies only where sessions' dots combine.** A flat limit would make a lone session wait for the frontier after 16 writes.
+- **V2 keeps the common settled position as its floor.** A floor from the leader's own watermarks could overwrite a late resubmission unseen.
+- **Range repair keeps comparing timestamps** with the purge horizon. By the revision, an old disk could keep a result whose delete was purged.
+
+## Removed rules
+
+Each rule was removed alone. The tests are in `ResultVersionTest`, `TransactionReadTest` and `TransactionServiceTest`.
+
+| removed or changed | a test that fails |
+| --- | --- |
+| V1 fresh timestamp | `ordersAnUnseenPutWithAnEarlierTimestampAfterTheResult` |
+| V2 no floor | `exceedsATombstoneThatTheLeaderHasPurged` |
+| V2 present | `ordersAnUnseenPutWithAnEarlierTimestampAfterTheResult` |
+| V3 | `keepsAConcurrentDeleteUntilALateResultHasSettled` |
+| V4 | `refusesAResultUntilItExceedsTheVersionsOfAnImport` |
+| C3 gate | `limitsTheDotsThatACounterInheritsFromItsSessions` |
+| C3 undecided | `ignoresAWriteThatItsOriginAborts` |
+| C5 no report | `doesNotShareASecondRoundWithALaterRequest` |
+| C5 committed only | `neverPublishesTheDecisionOfAFirstRoundThatWasRepeated` |
+| C5 bounds | `seesAPutThatSettlesAtTheVotersBeforeTheRoundArrives` |
+| C5 overflow | `seesAPutBeyondTheSizeLimitOfAReport` |
+| C5 whole | `seesANewItemInAReadOfTheWholePartition` |
+| C5 withdrawal | `neverPublishesTheDecisionOfAFirstRoundThatWasRepeated` |
+| C5 second round reports | `finishesBesideContinuousPlainWritesOfItsKey` |
+| C5 later request joins | `doesNotShareASecondRoundWithALaterRequest` |
+| C6 early | `appendsNoDecisionBeforeItIsChosen` |
+| C9 indeterminate | `keepsAConcurrentDeleteUntilALateResultHasSettled` |
+| C9 forward | `evaluatesOnTheDecisionOfAFailedLeader` |
+| C10 dots | `limitsTheDotsThatACounterInheritsFromItsSessions` |
+| C10 caps | `refusesASessionWhoseLimitsWouldHideTheResult` |
+| guard | `refusesASessionThatDependsOnAWriteOfItsKeyWhichTheLeaderLacks` |
+| missing rows | `refusesAKeyWhoseRowTheLeaderHasLost` |
+| inherit | `makesTheReaderOfAFalseConditionDependOnWhatItRead` |
+| session deps | `limitsTheDotsThatACounterInheritsFromItsSessions` |
+| expiry tombstone | `hidesAValueFromLaterGetsOnceTheLeadersClockHasExpiredIt` |
+| one decision | `limitsTheDotsThatACounterInheritsFromItsSessions` |
+| resubmitter | `leavesAnUndecidedResultToTheNextLeader` |
+| newestUntil | `limitsTheValidityOfAReadByTheRevisionOfANewerResult` |
+| C6 retry | `appendsAChosenDecisionAgainAfterAnAbort` |
+| `IncomingRanges` does not wait for recent results | none, with two variants of the script. The rule only serves liveness |
+
+## Measurements
+
+12 node processes with the default topology's delays, on one shared machine, with a Java client at each site. Runs took 10 to 25 s.
+
+| | |
+| --- | --- |
+| one key with receipts, 5,000 a second, home eu1 | exact in 3 runs; p99 385 to 405 ms |
+| the same after a put by each session; with 4 replicas and home sa1 | exact; p99 672 ms; 625 ms |
+| 10,000 a second | exact; p99 386 ms |
+| 2,000 a second while the leader is killed | exact, with no error; no reply for 2.1 s |
+| distinct keys: p99 above the fastest reply of the same site | 8, 11, 12, 13, 85 and 242 ms. The last was just after the start, at load 29. The 85 is unexplained |
