@@ -122,7 +122,7 @@ final class KeyHistory {
             if (previous != null && !mayFollow(update, previous.getKey())) {
                 throw createViolation(
                         "%s wrote %s at %s from base=%s, and has overwritten %s",
-                        update.writer, key, update.result, update.base, previous.getKey());
+                        update.writer, key, update.result, String.valueOf(update.base), previous.getKey());
             }
         }
     }
@@ -131,6 +131,7 @@ final class KeyHistory {
         return item.value() == null || (item.expiry() != Versioned.NO_EXPIRY && isTimeReached.test(item.expiry()));
     }
 
+    @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
     static Violation createViolation(String format, Object... values) {
         return new Violation(Violation.Kind.NOT_LINEARIZABLE, format.formatted(values));
     }
