@@ -18,6 +18,7 @@ for (const options of [{}, { RESP: 2 }, { RESP: 3 }]) {
   const [token, replies] = await client.sendCommand(["SESSION", "RUN", "", "3", "SET", "carts/node-run", value, "2", "INCR", "carts/node-run"]);
   assert.match(replies[1].message, /not an integer/);
   assert.deepEqual((await client.sendCommand(["SESSION", "RUN", token, "2", "GET", "carts/node-run"]))[1], [value]);
-  assert.deepEqual(await client.multi().incr("carts/node-count").expire("carts/node-count", 60).exec(), [1, 1]);
+  const counterKey = `carts/node-count-${value}`;
+  assert.deepEqual(await client.multi().incr(counterKey).expire(counterKey, 60).exec(), [1, 1]);
   await client.close();
 }

@@ -66,7 +66,8 @@ final class LocalHost extends NettyHost {
         public void sendRequest(Request request) {
             currentRequest = request;
             long nowNanos = scheduler.readTime();
-            String overloadCause = isDataRequest(request) ? scheduler.findOverloadCause(0, nowNanos) : null;
+            // All Redis connections share this source, so it has the node's limit and never counts as idle.
+            String overloadCause = isDataRequest(request) ? scheduler.findOverloadCause(1, nowNanos) : null;
             if (overloadCause == null) {
                 node.handleRequest(request, scheduler.startRequest(request, nowNanos, this));
             } else {
