@@ -26,6 +26,14 @@ public record Site(
         this(id, name, region, failureGroups, roundTripMicros, HomePolicy.DEFAULT);
     }
 
+    /**
+     * Returns whether a running cluster may add a site with this valid {@code name}. In a Redis key, any other name that is not
+     * a site is ordinary text, as in {@code alice@example.com/profile}, and such keys would move if it became a home.
+     */
+    public static boolean isAddableName(String name) {
+        return Character.isLetter(name.charAt(0)) && name.indexOf('.') < 0;
+    }
+
     public Site withHomePolicy(HomePolicy newPolicy) {
         return new Site(id, name, region, failureGroups, roundTripMicros, newPolicy);
     }

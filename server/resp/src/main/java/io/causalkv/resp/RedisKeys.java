@@ -3,6 +3,8 @@ package io.causalkv.resp;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Limits;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Site;
 import io.causalkv.core.wire.Fields;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -11,12 +13,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * Maps Redis keys to partitions. {@code KEYSPACE[@HOME]/REST} names the partition {@code REST}; any other key is a
  * partition of the keyspace {@value #DEFAULT_KEYSPACE}. No two Redis keys name the same partition.
+ *
+ * <p>{@code HOME} must be a site, or a name that a later site can have. The others, such as the domain of an e-mail address,
+ * never become sites, so the mapping of a key is the same in every map of a cluster.
  */
 final class RedisKeys {
     static final String DEFAULT_KEYSPACE = "redis";
     private static final byte[] EMPTY = {};
 
+    /** A map of the cluster whose node runs on the thread. Any epoch gives the same result. */
+    private static final ThreadLocal<@Nullable ClusterMap> MAP = new ThreadLocal<>();
+
     private RedisKeys() {}
+
+    /** Call it on a node's event loop before the first command. */
+    static void bindMap(ClusterMap map) {
+        MAP.set(map);
+    }
 
     /** Returns the item that holds a string, which has an empty sort key. */
     static Key toStringKey(byte[] redisKey) {
@@ -44,15 +57,22 @@ final class RedisKeys {
         int prefixEnd = hasHome ? findNameEnd(redisKey, keyspaceEnd + 1) : keyspaceEnd;
         if (prefixEnd > 0 && redisKey[prefixEnd] == '/') {
             String keyspace = new String(redisKey, 0, keyspaceEnd, StandardCharsets.ISO_8859_1);
-            if (hasHome || !keyspace.equals(DEFAULT_KEYSPACE)) {
-                String home = hasHome
-                        ? new String(
-                                redisKey, keyspaceEnd + 1, prefixEnd - keyspaceEnd - 1, StandardCharsets.ISO_8859_1)
-                        : null;
+            String home = hasHome
+                    ? new String(redisKey, keyspaceEnd + 1, prefixEnd - keyspaceEnd - 1, StandardCharsets.ISO_8859_1)
+                    : null;
+            if (home == null ? !keyspace.equals(DEFAULT_KEYSPACE) : canBeSite(home)) {
                 return Key.of(keyspace, home, Arrays.copyOfRange(redisKey, prefixEnd + 1, redisKey.length), sortKey);
             }
         }
         return Key.of(DEFAULT_KEYSPACE, null, redisKey, sortKey);
+    }
+
+    private static boolean canBeSite(String name) {
+        if (Site.isAddableName(name)) {
+            return true;
+        }
+        ClusterMap map = MAP.get();
+        return map != null && map.findSite(name) != null;
     }
 
     /** Returns the index of the byte that follows a valid name at {@code start}, or -1 if there is none. */

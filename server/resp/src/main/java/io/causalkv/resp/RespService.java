@@ -1,5 +1,6 @@
 package io.causalkv.resp;
 
+import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Node;
 import io.causalkv.server.NodeContext;
 import io.causalkv.server.NodeService;
@@ -27,6 +28,8 @@ public final class RespService implements NodeService {
             return () -> {};
         }
         EventLoop loop = node.getEventLoop();
+        ClusterMap map = node.getMap();
+        loop.execute(() -> RedisKeys.bindMap(map));
         Channel listener = node.getAcceptor()
                 .bindPort(
                         new InetSocketAddress(node.getConfig().listenAddress(), self.respPort()),

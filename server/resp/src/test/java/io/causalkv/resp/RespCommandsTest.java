@@ -199,6 +199,16 @@ class RespCommandsTest {
     }
 
     @Test
+    void storesKeysThatOnlyResembleAPrefix() throws IOException {
+        assertThat(client.runPipeline(List.of(
+                        "SET alice@example.com/profile text",
+                        "HINCRBY user@42/visits count 2",
+                        "MGET alice@example.com/profile alice@example.org/profile",
+                        "DEL user@42/visits")))
+                .containsExactly("+OK", ":2", "[text, nil]", ":1");
+    }
+
+    @Test
     void answersALongPipelineInOrderWithAnErrorInItsPosition() throws IOException {
         client.runCommand(Stream.concat(
                         Stream.of("MSET"),

@@ -69,6 +69,13 @@ final class TopologyEdits {
     static Topology adoptTopology(Topology topology, Topology desired) {
         checkAllListed("site", topology.getSiteNames(), desired.getSiteNames());
         checkAllListed("keyspace", listKeyspaceNames(topology), listKeyspaceNames(desired));
+        for (String name : desired.getSiteNames()) {
+            if (!Site.isAddableName(name) && !topology.getSiteNames().contains(name)) {
+                throw new TopologyException("the name '" + name + "' of an added site must start with a letter and have"
+                        + " no '.', because Redis keys such as 'a@" + name
+                        + "/b' may already be stored without a home");
+            }
+        }
         List<Site> ordered = Stream.concat(topology.getSiteNames().stream(), desired.getSiteNames().stream())
                 .distinct()
                 .map(desired::getSite)

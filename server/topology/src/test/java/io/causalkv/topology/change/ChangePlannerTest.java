@@ -160,6 +160,21 @@ class ChangePlannerTest {
     }
 
     @Test
+    void addsNoSiteWhoseNameIsTextInARedisKey() {
+        var cluster = createCluster(TopologyReader.parseText("t", "sites: {a: , eu.west: , '3': }"), 1);
+
+        for (String name : List.of("example.com", "2x")) {
+            Topology desired = TopologyReader.parseText("t", "sites: {a: , eu.west: , '3': , " + name + ": }");
+            assertThatThrownBy(() -> cluster.createPlanner().applyTopology(desired, 1, NONE))
+                    .hasMessageContaining("the name '" + name + "' of an added site");
+        }
+        Topology desired = TopologyReader.parseText("t", "sites: {a: , eu.west: , '3': , eu-east: }");
+        cluster.runChange(cluster.createPlanner().applyTopology(desired, 1, NONE));
+
+        assertThat(cluster.map.getSites()).hasSize(4);
+    }
+
+    @Test
     void createsAKeyspaceWithTheDefaultPolicyWithoutCopying() {
         var cluster = createCluster(REFERENCE, 2);
 
