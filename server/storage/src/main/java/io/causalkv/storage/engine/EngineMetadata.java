@@ -56,6 +56,15 @@ record EngineMetadata(long sequence, long maxTimestamp, long unindexedPosition, 
         return new EngineMetadata(sequence + 1, maxTimestamp, unindexedPosition, changeLists);
     }
 
+    /** Returns the state after the ingestion of {@code file}, whose rows the change index does not list. */
+    EngineMetadata applyIngestion(RangeFile file) {
+        return new EngineMetadata(
+                sequence + 1,
+                Math.max(maxTimestamp, file.maxTimestamp()),
+                Math.max(unindexedPosition, file.maxPosition()),
+                changeLists);
+    }
+
     private static EngineMetadata decodeMetadata(byte[] bytes) {
         ByteBuffer input = ByteBuffer.wrap(bytes);
         long sequence = input.getLong();

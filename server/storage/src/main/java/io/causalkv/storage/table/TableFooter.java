@@ -42,10 +42,7 @@ public final class TableFooter {
     public static void invalidateIfOutOfBounds(Path table, Disk disk) throws IOException {
         long fileBytes = table.toFile().length();
         TableFooter footer = readFooter(table, fileBytes);
-        if (footer == null
-                || footer.bytes.get(JAVA_LONG_UNALIGNED, MAGIC_NUMBER_OFFSET) != TableFormat.MAGIC_NUMBER
-                || footer.hasLaterVersion()
-                || (footer.metaindexHandle.isWithin(fileBytes) && footer.indexHandle.isWithin(fileBytes))) {
+        if (footer == null || !footer.exceedsFile(fileBytes)) {
             return;
         }
         disk.performWrite(() -> {
@@ -55,9 +52,24 @@ public final class TableFooter {
         });
     }
 
+    /** Returns whether {@code table}, which may be on any volume, has a footer with which RocksDB must not open it. */
+    public static boolean isOutOfBounds(Path table) throws IOException {
+        try (FileChannel channel = FileChannel.open(table)) {
+            ByteBuffer tail = ByteBuffer.allocate(TableFormat.FOOTER_BYTES);
+            channel.read(tail, Math.max(0, channel.size() - TableFormat.FOOTER_BYTES));
+            return new TableFooter(MemorySegment.ofArray(tail.array())).exceedsFile(channel.size());
+        }
+    }
+
     /** Returns whether the table has a format that only RocksDB reads, whose footer has a checksum. */
     boolean hasLaterVersion() {
         return bytes.get(JAVA_INT_UNALIGNED, TableFormat.FOOTER_VERSION_OFFSET) > TableFormat.VERSION;
+    }
+
+    private boolean exceedsFile(long fileBytes) {
+        return bytes.get(JAVA_LONG_UNALIGNED, MAGIC_NUMBER_OFFSET) == TableFormat.MAGIC_NUMBER
+                && !hasLaterVersion()
+                && !(metaindexHandle.isWithin(fileBytes) && indexHandle.isWithin(fileBytes));
     }
 
     /** Bypasses the page cache, as RocksDB does. Returns null if RocksDB cannot read the footer either. */
