@@ -19,23 +19,27 @@ final class ChangeBlocks {
     private int blockCount;
     private int rowCount;
     private long byteCount;
-    private long maxPosition = Long.MIN_VALUE;
+    private long maxPosition;
 
-    private ChangeBlocks(TableWriter table, long sequence) {
+    private ChangeBlocks(TableWriter table, EngineMetadata.ChangeList list) {
         this.table = table;
-        this.sequence = sequence;
+        sequence = list.sequence();
+        blockCount = list.blockCount();
+        rowCount = list.rowCount();
+        byteCount = list.byteCount();
+        maxPosition = list.maxPosition();
     }
 
-    /** Writes the blocks of {@code rows} to {@code table}, with one on the heap at a time, and returns their description. */
-    static EngineMetadata.ChangeList writeBlocks(TableWriter table, long sequence, Iterable<EncodedRow> rows)
-            throws RocksDBException {
-        var blocks = new ChangeBlocks(table, sequence);
+    /** Writes the blocks of {@code rows} to {@code table}, with one on the heap at a time, and returns {@code list} extended by them. */
+    static EngineMetadata.ChangeList writeBlocks(
+            TableWriter table, EngineMetadata.ChangeList list, Iterable<EncodedRow> rows) throws RocksDBException {
+        var blocks = new ChangeBlocks(table, list);
         for (EncodedRow row : rows) {
             blocks.addChange(row.key(), RowCodec.readPosition(row.payload(), 0));
         }
         blocks.closeBlock();
         return new EngineMetadata.ChangeList(
-                sequence, blocks.blockCount, blocks.rowCount, blocks.byteCount, blocks.maxPosition);
+                blocks.sequence, blocks.blockCount, blocks.rowCount, blocks.byteCount, blocks.maxPosition);
     }
 
     /** Passes each encoded key of {@code block}, with its position, to {@code consumer}. */

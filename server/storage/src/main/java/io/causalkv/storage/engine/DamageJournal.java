@@ -19,6 +19,8 @@ final class DamageJournal {
     private LocatorRanges ranges = LocatorRanges.EMPTY;
     private boolean metadataLost;
     private long version;
+    /** The part of {@link #ranges} that this process has added and not yet passed to its listener. */
+    private volatile LocatorRanges unreportedRanges = LocatorRanges.EMPTY;
 
     DamageJournal(Path file) throws IOException {
         this.file = file;
@@ -49,6 +51,7 @@ final class DamageJournal {
             return;
         }
         ranges = ranges.uniteWith(lostRanges);
+        unreportedRanges = unreportedRanges.uniteWith(lostRanges);
         metadataLost |= includesMetadata;
         version++;
         ByteBuf fields = Unpooled.buffer().writeBoolean(metadataLost);
@@ -57,6 +60,16 @@ final class DamageJournal {
                 file,
                 ByteBufUtil.getBytes(
                         Unpooled.buffer().writeInt(computeChecksum(fields)).writeBytes(fields)));
+    }
+
+    /** Returns whether the files may lack the row of {@code engineKey} without the listener knowing. Never blocks. */
+    boolean hasUnreportedLoss(byte[] engineKey) {
+        LocatorRanges current = unreportedRanges;
+        return !current.isEmpty() && current.contains(EngineKeys.Range.ROWS.readLocator(engineKey));
+    }
+
+    synchronized void markLossesReported() {
+        unreportedRanges = LocatorRanges.EMPTY;
     }
 
     /** Forgets the losses, unless one has been added since {@code recordedVersion}. */

@@ -18,9 +18,10 @@ import org.rocksdb.RocksDBException;
 record EngineMetadata(long sequence, long maxTimestamp, long unindexedPosition, List<ChangeList> changeLists) {
     static final EngineMetadata EMPTY = new EngineMetadata(0, Long.MIN_VALUE, Long.MIN_VALUE, List.of());
 
+    /** Every write stores all lists, so from half of this number a write extends the last list. */
     private static final int MAX_LIST_COUNT = 4096;
 
-    /** Describes the {@link ChangeBlocks} that list the rows of the write with number {@code sequence}. */
+    /** Describes the {@link ChangeBlocks} that list the rows of consecutive writes, of which the first has number {@code sequence}. */
     record ChangeList(long sequence, int blockCount, int rowCount, long byteCount, long maxPosition) {
         private static final int ENCODED_BYTES = 32;
     }
@@ -106,12 +107,22 @@ record EngineMetadata(long sequence, long maxTimestamp, long unindexedPosition, 
         return changeLists.subList(0, expiredCount);
     }
 
-    /** Returns the state after the write that {@code added} lists. */
+    /** Returns the list that the next write extends. It is a new one, unless there are many and the last has less than its share of {@code maxBytes}. */
+    ChangeList selectOpenList(List<ChangeList> expiredLists, long maxBytes) {
+        boolean extendsLastList = changeLists.size() - expiredLists.size() >= MAX_LIST_COUNT / 2
+                && changeLists.getLast().byteCount() < Math.min(Integer.MAX_VALUE, maxBytes / (MAX_LIST_COUNT / 2));
+        return extendsLastList ? changeLists.getLast() : new ChangeList(sequence + 1, 0, 0, 0, Long.MIN_VALUE);
+    }
+
+    /** Returns the state after a write that has extended the result of {@link #selectOpenList} to {@code added}. */
     EngineMetadata applyWrite(ChangeList added, long addedTimestamp, List<ChangeList> expiredLists) {
         var lists = new ArrayList<>(changeLists.subList(expiredLists.size(), changeLists.size()));
+        if (!lists.isEmpty() && lists.getLast().sequence() == added.sequence()) {
+            lists.removeLast();
+        }
         lists.add(added);
         return new EngineMetadata(
-                added.sequence(),
+                sequence + 1,
                 Math.max(maxTimestamp, addedTimestamp),
                 expiredLists.stream().mapToLong(ChangeList::maxPosition).reduce(unindexedPosition, Math::max),
                 List.copyOf(lists));

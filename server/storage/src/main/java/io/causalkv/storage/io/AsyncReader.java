@@ -27,6 +27,7 @@ public final class AsyncReader implements AutoCloseable {
     private final int[] lengths = new int[MAX_READ_COUNT];
     private final AioContext context;
     private int readCount;
+    private long executedCount;
 
     private AsyncReader(AioContext context) {
         this.context = context;
@@ -68,11 +69,17 @@ public final class AsyncReader implements AutoCloseable {
     /** Submits the added reads, and waits for all of them. It overwrites the results of earlier reads. */
     public void executeReads() {
         context.submitRequests(readCount);
+        executedCount += readCount;
         readCount = 0;
         boolean completed = false;
         while (!completed) {
             completed = context.awaitRequests(WAIT_NANOS);
         }
+    }
+
+    /** Returns the number of reads since the reader was created. */
+    public long getExecutedCount() {
+        return executedCount;
     }
 
     /** Returns the bytes of an executed read, or null if it failed, was short or could not be submitted. */

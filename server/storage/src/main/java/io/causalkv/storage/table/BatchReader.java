@@ -1,16 +1,21 @@
 package io.causalkv.storage.table;
 
 import io.causalkv.storage.io.AsyncReader;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.LiveFileMetaData;
 
-/** Reads a batch of keys with one submission to the disk for each step of their searches. Thread-safe. */
+/**
+ * Reads a batch of keys with one submission to the disk for each step of their searches. It does not call RocksDB, and so
+ * continues while that is reopened. Thread-safe: concurrent batches wait for the disk and decompress blocks independently.
+ */
 public final class BatchReader implements AutoCloseable {
     public static final int MAX_BATCH_SIZE = AsyncReader.MAX_READ_COUNT;
 
@@ -18,32 +23,31 @@ public final class BatchReader implements AutoCloseable {
     public interface Request {
         byte[] getEngineKey();
 
+        /** Returns the sequence number of an open RocksDB snapshot, to read the key's value in that snapshot. */
+        default long getMaxSequence() {
+            return Long.MAX_VALUE;
+        }
+
         /** Receives the value, which is valid only during the call, or null if the key has none. */
         void acceptValue(@Nullable MemorySegment value);
     }
 
-    private final Supplier<List<LiveFileMetaData>> liveFiles;
-    private final ManifestReader manifest;
-    private final long cacheBytes;
-    private final int maxOpenTables;
-    /** Fair, so that neither a refresh nor a purge waits behind more than one batch. */
-    private final ReentrantLock lock = new ReentrantLock(true);
+    private final Predicate<byte[]> isKeyWithheld;
+    /** Also the lock for itself, its tables and their cached partitions. */
+    private final OpenTables openTables;
 
-    private final Arena arena = Arena.ofShared();
-    private @Nullable AsyncReader reader;
-    private @Nullable PartitionCache cache;
-    private @Nullable OpenTables openTables;
-    private TableSet tables;
-    private volatile boolean available = true;
+    private final Deque<BlockFetcher> idleFetchers = new ConcurrentLinkedDeque<>();
+    private volatile boolean available = NativeHashes.areAvailable() && ZstdBlocks.isAvailable();
+    private volatile boolean hasFetcher;
 
-    /** The reader takes its resources at the first read. The database must have nothing in its memtable. */
-    public BatchReader(
-            Supplier<List<LiveFileMetaData>> liveFiles, ManifestReader manifest, long cacheBytes, int maxOpenTables) {
-        this.maxOpenTables = maxOpenTables;
-        this.tables = new TableSet(liveFiles.get(), manifest);
-        this.manifest = manifest;
-        this.liveFiles = liveFiles;
-        this.cacheBytes = Math.max(cacheBytes, AsyncReader.MAX_READ_BYTES);
+    /**
+     * The reader takes its resources at the first read, which must follow {@link #refreshTables}.
+     *
+     * @param isKeyWithheld is evaluated after the search for a key, and leaves the key to RocksDB
+     */
+    public BatchReader(long cacheBytes, int maxOpenTables, Predicate<byte[]> isKeyWithheld) {
+        this.openTables = new OpenTables(Math.max(cacheBytes, AsyncReader.MAX_READ_BYTES), maxOpenTables);
+        this.isKeyWithheld = isKeyWithheld;
     }
 
     /** Returns false once it is known that {@link #readValues} completes no request. */
@@ -53,70 +57,79 @@ public final class BatchReader implements AutoCloseable {
 
     /**
      * Makes the reads that start later use the database's current files, and closes the others. It must follow every
-     * write. Reads continue while it lists the files.
+     * write, and the database must have nothing in its memtable. Reads continue while it lists the files.
      */
-    public synchronized void refreshTables() {
+    public synchronized void refreshTables(Supplier<List<LiveFileMetaData>> liveFiles, ManifestReader manifest) {
         var current = new TableSet(liveFiles.get(), manifest);
-        List<String> deletedPaths = tables.listPathsMissingFrom(current);
-        lock.lock();
-        try {
-            tables = current;
-            if (openTables != null) {
-                deletedPaths.forEach(openTables::closeTable);
-            }
-        } finally {
-            lock.unlock();
+        List<TableSet.FileIdentity> deletedFiles = openTables.getTables().listFilesMissingFrom(current);
+        synchronized (openTables) {
+            openTables.replaceTables(current, deletedFiles);
         }
     }
 
-    /** Completes those of up to {@link #MAX_BATCH_SIZE} requests that it can. The caller reads the others from RocksDB. */
-    public void readValues(List<? extends Request> requests) {
-        lock.lock();
+    /** Makes the reads that start later open the files with {@code fileNames} again. */
+    public void reopenTables(Set<String> fileNames) {
+        synchronized (openTables) {
+            openTables.closeTablesNamed(fileNames);
+        }
+    }
+
+    /**
+     * Completes those of up to {@link #MAX_BATCH_SIZE} requests that it can, and returns the number of disk reads. The caller
+     * reads the others from RocksDB. Adjacent requests that need the same block share its read.
+     */
+    public int readValues(List<? extends Request> requests) {
+        BlockFetcher fetcher = acquireFetcher();
+        if (fetcher == null) {
+            return 0;
+        }
         try {
-            if (cache == null) {
-                cache = new PartitionCache(arena, cacheBytes);
-                if (NativeHashes.areAvailable() && ZstdBlocks.isAvailable()) {
-                    reader = AsyncReader.tryCreateReader();
-                    AsyncReader metadataReader = AsyncReader.tryCreateReader();
-                    openTables = metadataReader == null ? null : new OpenTables(metadataReader, maxOpenTables);
-                }
-                available = reader != null && openTables != null;
-            }
-            if (reader != null && openTables != null) {
-                searchKeys(requests, reader, openTables, cache);
-                openTables.closeExcessTables();
-            }
+            long startCount = fetcher.getReadCount();
+            searchKeys(requests, fetcher);
+            return (int) (fetcher.getReadCount() - startCount);
         } finally {
-            lock.unlock();
+            idleFetchers.push(fetcher);
         }
     }
 
     /** No read may be in progress. */
     @Override
     public void close() {
-        if (openTables != null) {
-            openTables.close();
+        openTables.close();
+        for (BlockFetcher fetcher; (fetcher = idleFetchers.poll()) != null; ) {
+            fetcher.close();
         }
-        if (reader != null) {
-            reader.close();
-        }
-        arena.close();
     }
 
-    private void searchKeys(
-            List<? extends Request> requests, AsyncReader source, OpenTables files, PartitionCache partitions) {
-        var searches = new ArrayList<KeySearch>(requests.size());
-        for (Request request : requests) {
-            searches.add(new KeySearch(request, tables, files, partitions));
-        }
-        searches.removeIf(search -> !search.needsBlock());
-        while (!searches.isEmpty()) {
-            searches.forEach(search -> search.addRead(source));
-            source.executeReads();
-            for (int index = 0; index < searches.size(); index++) {
-                searches.get(index).handleRead(source.getResult(index));
+    private @Nullable BlockFetcher acquireFetcher() {
+        BlockFetcher fetcher = idleFetchers.poll();
+        if (fetcher == null && available) {
+            fetcher = BlockFetcher.tryCreateFetcher();
+            if (fetcher != null) {
+                hasFetcher = true;
+            } else if (!hasFetcher) {
+                available = false;
             }
-            searches.removeIf(search -> !search.needsBlock());
+        }
+        return fetcher;
+    }
+
+    private void searchKeys(List<? extends Request> requests, BlockFetcher fetcher) {
+        var searches = new ArrayList<KeySearch>(requests.size());
+        synchronized (openTables) {
+            for (Request request : requests) {
+                searches.add(new KeySearch(request, openTables, isKeyWithheld));
+            }
+            searches.removeIf(search -> !search.advanceToNextRead(fetcher));
+            openTables.closeExcessTables();
+        }
+        while (!searches.isEmpty()) {
+            searches.forEach(search -> search.addRead(fetcher));
+            fetcher.executeReads();
+            searches.forEach(search -> search.handleRead(fetcher));
+            synchronized (openTables) {
+                searches.removeIf(search -> !search.advanceToNextRead(fetcher));
+            }
         }
     }
 }

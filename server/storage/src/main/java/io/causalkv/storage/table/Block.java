@@ -2,11 +2,13 @@ package io.causalkv.storage.table;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,12 @@ final class Block {
 
     /** Returns the contents of the block that precedes the trailer, or null if it is damaged or cannot be decompressed. */
     static @Nullable MemorySegment verifyBlock(MemorySegment withTrailer) {
+        return verifyBlock(withTrailer, ZstdBlocks::decompressBlock);
+    }
+
+    /** As {@link #verifyBlock(MemorySegment)}, with {@code decompressor} for a compressed block. */
+    static @Nullable MemorySegment verifyBlock(
+            MemorySegment withTrailer, Function<MemorySegment, @Nullable MemorySegment> decompressor) {
         long size = withTrailer.byteSize() - TRAILER_BYTES;
         if (withTrailer.get(JAVA_INT_UNALIGNED, size + 1)
                 != NativeHashes.computeChecksum(withTrailer.asSlice(0, size + 1))) {
@@ -40,7 +48,7 @@ final class Block {
         }
         return switch (withTrailer.get(JAVA_BYTE, size)) {
             case 0 -> withTrailer.asSlice(0, size);
-            case ZstdBlocks.COMPRESSION_TYPE -> ZstdBlocks.decompressBlock(withTrailer.asSlice(0, size));
+            case ZstdBlocks.COMPRESSION_TYPE -> decompressor.apply(withTrailer.asSlice(0, size));
             default -> null;
         };
     }
@@ -87,6 +95,11 @@ final class Block {
 
     int getValueType() {
         return memory.get(JAVA_BYTE, offset + keyLength - KEY_SUFFIX_BYTES);
+    }
+
+    /** Returns the entry's sequence number, which is 0 in an ingested table and may be 0 in the last level. */
+    long getSequence() {
+        return memory.get(JAVA_LONG_UNALIGNED, offset + keyLength - KEY_SUFFIX_BYTES) >>> Byte.SIZE;
     }
 
     MemorySegment getValue() {

@@ -5,6 +5,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The search for one key through the sorted runs. It stops whenever it needs a block from the disk. */
@@ -13,128 +14,145 @@ final class KeySearch {
     private static final int VALUE_TYPE = 1;
     private static final int MERGE_TYPE = 2;
 
-    /** The block of the current table that the search needs next. */
+    /** What the search examines next. */
     private enum Step {
+        NEXT_RUN,
         FILTER,
         INDEX,
-        DATA
+        DATA,
+        /** The request has its result, or has been left to RocksDB. */
+        FINISHED
     }
 
     private final BatchReader.Request request;
     private final TableSet tables;
     private final OpenTables openTables;
-    private final PartitionCache cache;
+    private final Predicate<byte[]> isKeyWithheld;
     private final byte[] key;
     private final long hash;
     private int runIndex = -1;
+    /** Acquired, so that its descriptor stays open during a read. */
     private @Nullable TableFile table;
-    private Step step = Step.FILTER;
-    private int partition;
+    /** The sequence number of those entries of {@link #table} that have none of their own. */
+    private long tableSequence;
+
+    private Step step = Step.NEXT_RUN;
+    private int partitionIndex;
     private @Nullable BlockHandle neededBlock;
+    private int readIndex;
     /** Whether the entries of the key in the current run may continue in the next block or table. */
     private boolean maySpanBlocks;
     /** The result of the merge operator {@code max} for the entries that have been found. */
     private byte @Nullable [] mergedValue;
 
-    KeySearch(BatchReader.Request request, TableSet tables, OpenTables openTables, PartitionCache cache) {
-        this.openTables = openTables;
+    KeySearch(BatchReader.Request request, OpenTables openTables, Predicate<byte[]> isKeyWithheld) {
         this.request = request;
-        this.tables = tables;
-        this.cache = cache;
+        this.tables = openTables.getTables();
+        this.openTables = openTables;
+        this.isKeyWithheld = isKeyWithheld;
         key = request.getEngineKey();
         hash = NativeHashes.computeFilterHash(key);
-        searchNextRuns();
     }
 
-    /** Returns false once the request has its result, or has been left to RocksDB. */
-    boolean needsBlock() {
-        return neededBlock != null && neededBlock.size() + Block.TRAILER_BYTES <= AsyncReader.MAX_READ_BYTES;
-    }
-
-    void addRead(AsyncReader reader) {
-        TableFile current = Objects.requireNonNull(table);
-        BlockHandle handle = Objects.requireNonNull(neededBlock);
-        reader.addRead(
-                current.descriptor(),
-                handle.position(),
-                (int) handle.size() + Block.TRAILER_BYTES,
-                current.alignment());
-    }
-
-    /** Continues with the result of the read. After an error RocksDB repeats the read, and reports it. */
-    void handleRead(@Nullable MemorySegment result) {
-        neededBlock = null;
-        MemorySegment block = result == null || ZstdBlocks.readContentBytes(result) > AsyncReader.MAX_READ_BYTES
-                ? null
-                : Block.verifyBlock(result);
-        if (block == null) {
-            return;
-        }
-        TableFile current = Objects.requireNonNull(table);
-        if (step != Step.DATA) {
-            getPartitions(current).addToCache(cache, partition, block);
-        }
-        if (!searchBlock(current, block)) {
-            searchNextRuns();
-        }
-    }
-
-    private void searchNextRuns() {
-        while (++runIndex < tables.getRunCount()) {
-            TableSet.Member member = tables.findMember(runIndex, key);
-            if (member != null) {
-                TableFile next = openTables.openTable(member);
-                table = next;
-                maySpanBlocks = next == null || next.keySuffixBytes() > 0 || Arrays.equals(member.lastKey(), key);
-                if (next == null || searchPartition(next, next.filter() == null ? Step.INDEX : Step.FILTER)) {
-                    return;
-                }
+    /** Continues until it needs a block from the disk, or returns false at its end. The caller holds the lock of the open tables. */
+    boolean advanceToNextRead(BlockFetcher fetcher) {
+        while (step != Step.FINISHED && neededBlock == null) {
+            if (step == Step.NEXT_RUN) {
+                enterNextRun(fetcher.getReader());
+            } else {
+                searchPartition(fetcher.getReader());
             }
         }
-        deliverMergedValue();
-    }
-
-    /** Returns false if the table lacks the key. */
-    private boolean searchPartition(TableFile current, Step nextStep) {
-        step = nextStep;
-        PartitionIndex partitions = getPartitions(current);
-        partition = partitions.selectPartition(key);
-        if (partition == PartitionIndex.NO_PARTITION) {
-            return step == Step.FILTER && searchPartition(current, Step.INDEX);
-        }
-        MemorySegment block = partitions.findCached(cache, partition);
-        if (block == null) {
-            neededBlock = partitions.getHandle(partition);
+        if (neededBlock != null && neededBlock.size() + Block.TRAILER_BYTES <= AsyncReader.MAX_READ_BYTES) {
             return true;
         }
-        return searchBlock(current, block);
+        releaseTable();
+        return false;
     }
 
-    /** Returns false if the table lacks the key. */
-    private boolean searchBlock(TableFile current, MemorySegment block) {
-        return switch (step) {
-            case FILTER -> BloomFilters.mayContainKey(block, hash) && searchPartition(current, Step.INDEX);
-            case INDEX -> searchIndex(new Block(block), current.keySuffixBytes());
-            case DATA -> searchData(new Block(block));
-        };
+    void addRead(BlockFetcher fetcher) {
+        readIndex = fetcher.addRead(Objects.requireNonNull(table), Objects.requireNonNull(neededBlock));
     }
 
-    private boolean searchIndex(Block index, int keySuffixBytes) {
-        int entryIndex = index.findIndexEntry(key, keySuffixBytes);
-        step = Step.DATA;
+    /** Examines the result of the read. After an error RocksDB repeats the read, and reports it. */
+    void handleRead(BlockFetcher fetcher) {
+        neededBlock = null;
+        MemorySegment block = fetcher.decodeBlock(readIndex);
+        if (block == null) {
+            step = Step.FINISHED;
+        } else if (step == Step.DATA) {
+            searchData(new Block(block));
+        } else {
+            synchronized (openTables) {
+                getPartitions().addToCache(openTables.getCache(), partitionIndex, block);
+            }
+            searchMetadata(block);
+        }
+    }
+
+    private void enterNextRun(AsyncReader reader) {
+        releaseTable();
+        if (++runIndex == tables.getRunCount()) {
+            deliverMergedValue();
+            return;
+        }
+        TableSet.Member member = tables.findMember(runIndex, key);
+        if (member == null) {
+            return;
+        }
+        table = openTables.acquireTable(member, reader);
+        if (table == null) {
+            step = Step.FINISHED;
+            return;
+        }
+        tableSequence = member.minSequence();
+        maySpanBlocks = table.getKeySuffixBytes() > 0 || Arrays.equals(member.lastKey(), key);
+        step = table.getFilter() == null ? Step.INDEX : Step.FILTER;
+    }
+
+    private void searchPartition(AsyncReader reader) {
+        PartitionIndex.Partition partition;
+        try {
+            partition = getPartitions().findPartition(key, openTables.getCache(), reader);
+        } catch (MetadataReader.UnsupportedTableException e) {
+            step = Step.FINISHED;
+            return;
+        }
+        if (partition == null) {
+            step = step == Step.FILTER ? Step.INDEX : Step.NEXT_RUN;
+        } else if (partition.contents() == null) {
+            partitionIndex = partition.index();
+            neededBlock = partition.handle();
+        } else {
+            searchMetadata(partition.contents());
+        }
+    }
+
+    private void searchMetadata(MemorySegment partition) {
+        if (step == Step.FILTER) {
+            step = BloomFilters.mayContainKey(partition, hash) ? Step.INDEX : Step.NEXT_RUN;
+            return;
+        }
+        var index = new Block(partition);
+        int entryIndex = index.findIndexEntry(key, Objects.requireNonNull(table).getKeySuffixBytes());
         neededBlock = entryIndex == index.getEntryCount() ? null : index.readIndexEntry(entryIndex);
-        return neededBlock != null;
+        step = neededBlock == null ? Step.NEXT_RUN : Step.DATA;
     }
 
-    /** Returns false if older runs may add to the result. Several entries of the key in one run are left to RocksDB. */
-    private boolean searchData(Block data) {
+    /** Leaves an entry that follows the request's snapshot, and several operands of the key in one run, to RocksDB. */
+    private void searchData(Block data) {
         if (!data.seekToDataEntry(key)) {
-            return false;
+            step = Step.NEXT_RUN;
+            return;
+        }
+        step = Step.FINISHED;
+        if (Math.max(tableSequence, data.getSequence()) > request.getMaxSequence()) {
+            return;
         }
         int type = data.getValueType();
         if (type == VALUE_TYPE && mergedValue == null) {
-            request.acceptValue(data.getValue());
-            return true;
+            deliverValue(data.getValue());
+            return;
         }
         if (type == VALUE_TYPE || type == MERGE_TYPE) {
             byte[] value = data.getValue().toArray(ValueLayout.JAVA_BYTE);
@@ -142,15 +160,31 @@ final class KeySearch {
         }
         if (type == VALUE_TYPE || type == DELETION_TYPE) {
             deliverMergedValue();
+        } else if (type == MERGE_TYPE && !maySpanBlocks && !data.hasOlderEntry(key)) {
+            step = Step.NEXT_RUN;
         }
-        return type != MERGE_TYPE || maySpanBlocks || data.hasOlderEntry(key);
     }
 
     private void deliverMergedValue() {
-        request.acceptValue(mergedValue == null ? null : MemorySegment.ofArray(mergedValue));
+        deliverValue(mergedValue == null ? null : MemorySegment.ofArray(mergedValue));
     }
 
-    private PartitionIndex getPartitions(TableFile current) {
-        return step == Step.FILTER ? Objects.requireNonNull(current.filter()) : current.index();
+    private void deliverValue(@Nullable MemorySegment value) {
+        step = Step.FINISHED;
+        if (!isKeyWithheld.test(key)) {
+            request.acceptValue(value);
+        }
+    }
+
+    private void releaseTable() {
+        if (table != null) {
+            table.releaseReference();
+            table = null;
+        }
+    }
+
+    private PartitionIndex getPartitions() {
+        TableFile current = Objects.requireNonNull(table);
+        return step == Step.FILTER ? Objects.requireNonNull(current.getFilter()) : current.getIndex();
     }
 }

@@ -1,47 +1,79 @@
 package io.causalkv.storage.table;
 
 import io.causalkv.storage.io.AsyncReader;
+import io.causalkv.storage.table.TableSet.FileIdentity;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Opens each table at its first read, and closes the least recently used ones. Not thread-safe. */
+/** Opens each table at its first read, and closes the least recently used ones. Its users synchronize on it. */
 final class OpenTables implements AutoCloseable {
-    private final AsyncReader reader;
+    private final PartitionCache cache;
     private final int maxOpenCount;
     /** In the order of use. The value is empty for a table that RocksDB has to read. */
-    private final SequencedMap<String, Optional<TableFile>> tablesByPath = new LinkedHashMap<>(16, 0.75f, true);
+    private final SequencedMap<FileIdentity, Optional<TableFile>> tablesByIdentity =
+            new LinkedHashMap<>(16, 0.75f, true);
 
-    /** Takes ownership of {@code reader}. It cannot be that of the searches, whose results an opening would overwrite. */
-    OpenTables(AsyncReader reader, int maxOpenCount) {
-        this.reader = reader;
+    private TableSet tables = TableSet.EMPTY;
+
+    OpenTables(long cacheBytes, int maxOpenCount) {
+        this.cache = new PartitionCache(cacheBytes);
         this.maxOpenCount = maxOpenCount;
     }
 
-    /** Returns null if RocksDB has to read the file, or compaction has deleted it. */
+    TableSet getTables() {
+        return tables;
+    }
+
+    /** {@code deletedFiles} are those of the previous set that {@code current} lacks. */
+    void replaceTables(TableSet current, List<FileIdentity> deletedFiles) {
+        tables = current;
+        deletedFiles.forEach(this::closeTable);
+    }
+
+    PartitionCache getCache() {
+        return cache;
+    }
+
+    /** Returns the table with a reference for the caller, or null if RocksDB has to read it or compaction has deleted it. */
     @Nullable
-    TableFile openTable(TableSet.Member member) {
-        TableId id = member.id();
+    TableFile acquireTable(TableSet.Member member, AsyncReader reader) {
+        TableId id = member.identity().id();
         if (id == null) {
             return null;
         }
-        return tablesByPath
-                .computeIfAbsent(
-                        member.path(),
-                        path -> Optional.ofNullable(
-                                TableFile.tryOpenTable(reader, Path.of(path), id, member.fileBytes())))
-                .orElse(null);
+        Optional<TableFile> table = tablesByIdentity.get(member.identity());
+        if (table == null) {
+            table = Optional.ofNullable(
+                    TableFile.tryOpenTable(reader, Path.of(member.identity().path()), id, member.fileBytes()));
+            // A search that began before a refresh may open a table that no later refresh would close.
+            if (!tables.containsFile(member.identity())) {
+                return table.orElse(null);
+            }
+            tablesByIdentity.put(member.identity(), table);
+        }
+        table.ifPresent(TableFile::addReference);
+        return table.orElse(null);
     }
 
-    /** No search may be in progress. */
-    void closeTable(String path) {
-        tablesByPath.getOrDefault(path, Optional.empty()).ifPresent(table -> reader.closeFile(table.descriptor()));
-        tablesByPath.remove(path);
+    /** The searches that use the table keep it open until they leave it. */
+    private void closeTable(FileIdentity identity) {
+        tablesByIdentity.getOrDefault(identity, Optional.empty()).ifPresent(TableFile::releaseReference);
+        tablesByIdentity.remove(identity);
     }
 
-    /** No search may be in progress. */
+    void closeTablesNamed(Set<String> fileNames) {
+        tablesByIdentity.keySet().stream()
+                .filter(identity -> fileNames.contains(
+                        String.valueOf(Path.of(identity.path()).getFileName())))
+                .toList()
+                .forEach(this::closeTable);
+    }
+
     void closeExcessTables() {
         closeTablesAbove(maxOpenCount);
     }
@@ -49,12 +81,12 @@ final class OpenTables implements AutoCloseable {
     @Override
     public void close() {
         closeTablesAbove(0);
-        reader.close();
+        cache.close();
     }
 
     private void closeTablesAbove(int maxCount) {
-        while (tablesByPath.size() > maxCount) {
-            closeTable(tablesByPath.sequencedKeySet().getFirst());
+        while (tablesByIdentity.size() > maxCount) {
+            closeTable(tablesByIdentity.sequencedKeySet().getFirst());
         }
     }
 }

@@ -13,11 +13,18 @@ import org.rocksdb.LiveFileMetaData;
  * change the result of a read, so the set stays correct until the next write.
  */
 final class TableSet {
-    /** A file with the range of its keys, inclusive. {@code id} is null if the manifest has none for it. */
-    record Member(String path, @Nullable TableId id, long fileBytes, byte[] firstKey, byte[] lastKey) {}
+    static final TableSet EMPTY = new TableSet();
+
+    /** {@code id} is null if the manifest has none for the file. */
+    record FileIdentity(String path, @Nullable TableId id) {}
+
+    /** A file with the range of its keys, inclusive, and the lowest sequence number of its entries. */
+    record Member(FileIdentity identity, long fileBytes, byte[] firstKey, byte[] lastKey, long minSequence) {}
 
     private final List<List<Member>> runs = new ArrayList<>();
-    private final Set<String> paths = new HashSet<>();
+    private final Set<FileIdentity> identities = new HashSet<>();
+
+    private TableSet() {}
 
     /** {@code files} are in RocksDB's order: by level, newest first in level 0, and by key in the others. */
     TableSet(List<LiveFileMetaData> files, ManifestReader manifest) {
@@ -29,13 +36,13 @@ final class TableSet {
                 level = file.level();
             }
             var member = new Member(
-                    file.path() + file.fileName(),
-                    manifest.findId(file),
+                    new FileIdentity(file.path() + file.fileName(), manifest.findId(file)),
                     file.size(),
                     file.smallestKey(),
-                    file.largestKey());
+                    file.largestKey(),
+                    file.smallestSeqno());
             runs.getLast().add(member);
-            paths.add(member.path);
+            identities.add(member.identity);
         }
     }
 
@@ -59,7 +66,13 @@ final class TableSet {
         return low < run.size() && Arrays.compareUnsigned(run.get(low).firstKey, key) <= 0 ? run.get(low) : null;
     }
 
-    List<String> listPathsMissingFrom(TableSet other) {
-        return paths.stream().filter(path -> !other.paths.contains(path)).toList();
+    boolean containsFile(FileIdentity identity) {
+        return identities.contains(identity);
+    }
+
+    List<FileIdentity> listFilesMissingFrom(TableSet other) {
+        return identities.stream()
+                .filter(identity -> !other.containsFile(identity))
+                .toList();
     }
 }

@@ -1,9 +1,9 @@
 package io.causalkv.storage.table;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
@@ -14,34 +14,52 @@ import org.jspecify.annotations.Nullable;
 final class ZstdBlocks {
     static final byte COMPRESSION_TYPE = 7;
 
+    private static final @Nullable MethodHandle CONTEXT_SIZE =
+            NativeHashes.findFunction("ZSTD_estimateDCtxSize", FunctionDescriptor.of(JAVA_LONG));
+    private static final @Nullable MethodHandle INITIALIZE_CONTEXT =
+            NativeHashes.findFunction("ZSTD_initStaticDCtx", FunctionDescriptor.of(ADDRESS, ADDRESS, JAVA_LONG));
     private static final @Nullable MethodHandle DECOMPRESS = NativeHashes.findFunction(
-            "ZSTD_decompress", FunctionDescriptor.of(JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG));
+            "ZSTD_decompressDCtx", FunctionDescriptor.of(JAVA_LONG, ADDRESS, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG));
     private static final @Nullable MethodHandle FIND_FRAME_SIZE = NativeHashes.findFunction(
             "ZSTD_findFrameCompressedSize", FunctionDescriptor.of(JAVA_LONG, ADDRESS, JAVA_LONG));
 
     private ZstdBlocks() {}
 
     static boolean isAvailable() {
-        return DECOMPRESS != null && FIND_FRAME_SIZE != null;
+        return CONTEXT_SIZE != null && INITIALIZE_CONTEXT != null && DECOMPRESS != null && FIND_FRAME_SIZE != null;
     }
 
-    /** Returns the size of the contents of a block with its trailer, whether or not it is compressed. */
-    static long readContentBytes(MemorySegment withTrailer) {
-        long size = withTrailer.byteSize() - Block.TRAILER_BYTES;
-        return withTrailer.get(JAVA_BYTE, size) == COMPRESSION_TYPE ? new Block(withTrailer).readVarint() : size;
+    /** Returns the working memory for the decompressions of one thread. */
+    static MemorySegment createContext(Arena arena) {
+        try {
+            MemorySegment memory =
+                    arena.allocate((long) Objects.requireNonNull(CONTEXT_SIZE).invokeExact(), Long.BYTES);
+            var _ = (MemorySegment) Objects.requireNonNull(INITIALIZE_CONTEXT).invokeExact(memory, memory.byteSize());
+            return memory;
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call ZSTD_initStaticDCtx", e);
+        }
     }
 
     /** Returns the contents of {@code block}, whose checksum must be verified, or null if its frame is invalid. */
     static @Nullable MemorySegment decompressBlock(MemorySegment block) {
+        try (Arena arena = Arena.ofConfined()) {
+            var buffer = MemorySegment.ofArray(new byte[Math.toIntExact(new Block(block).readVarint())]);
+            return decompressBlock(block, createContext(arena), buffer);
+        }
+    }
+
+    /** As {@link #decompressBlock(MemorySegment)}, but returns a prefix of {@code buffer}, or null if that is too small. */
+    static @Nullable MemorySegment decompressBlock(MemorySegment block, MemorySegment context, MemorySegment buffer) {
         var header = new Block(block);
-        MemorySegment contents = MemorySegment.ofArray(new byte[Math.toIntExact(header.readVarint())]);
+        long expectedBytes = header.readVarint();
         MemorySegment frame = block.asSlice(header.getOffset());
         try {
             long byteCount = (long) Objects.requireNonNull(DECOMPRESS)
-                    .invokeExact(contents, contents.byteSize(), frame, frame.byteSize());
-            return byteCount == contents.byteSize() ? contents : null;
+                    .invokeExact(context, buffer, buffer.byteSize(), frame, frame.byteSize());
+            return byteCount == expectedBytes ? buffer.asSlice(0, byteCount) : null;
         } catch (Throwable e) {
-            throw new IllegalStateException("cannot call ZSTD_decompress", e);
+            throw new IllegalStateException("cannot call ZSTD_decompressDCtx", e);
         }
     }
 

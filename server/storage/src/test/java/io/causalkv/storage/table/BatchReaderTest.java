@@ -13,6 +13,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,12 +25,16 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
+import org.rocksdb.EnvOptions;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
+import org.rocksdb.SstFileWriter;
 import org.rocksdb.WriteOptions;
 
 /** Compares the batch reader with RocksDB's own reads. */
@@ -48,8 +55,11 @@ final class BatchReaderTest {
     private Random random = new Random(1);
     private RocksDB database;
     private BatchReader reader;
+    private ManifestReader manifest;
+    private byte[] withheldKey;
+    private Snapshot readSnapshot;
 
-    private static final class TestRequest implements BatchReader.Request {
+    private final class TestRequest implements BatchReader.Request {
         final byte[] key;
         byte[] value;
         boolean completed;
@@ -61,6 +71,11 @@ final class BatchReaderTest {
         @Override
         public byte[] getEngineKey() {
             return key;
+        }
+
+        @Override
+        public long getMaxSequence() {
+            return readSnapshot == null ? Long.MAX_VALUE : readSnapshot.getSequenceNumber();
         }
 
         @Override
@@ -142,6 +157,76 @@ final class BatchReaderTest {
     }
 
     @Test
+    void readsTheValuesOfASnapshotAndLeavesLaterChangesToRocksDb() throws RocksDBException {
+        openDatabase(TableFormat.createTableConfig(), CompactionStyle.LEVEL);
+        putAllKeys();
+        readSnapshot = database.getSnapshot();
+        for (int index = 0; index < 300; index += 3) {
+            database.put(unlogged, keys.get(index), createBytes(10));
+            database.merge(unlogged, keys.get(index + 1), new byte[] {-1, -1, -1});
+            database.delete(unlogged, keys.get(index + 2));
+        }
+        flushTable();
+        assertThat(countCompletedReads()).isEqualTo(KEY_COUNT - 300);
+        Path file = directory.resolve("ingested");
+        try (var fileOptions = new EnvOptions();
+                var writer = new SstFileWriter(fileOptions, options);
+                var ingestion = new IngestExternalFileOptions()) {
+            writer.open(file.toString());
+            writer.put(keys.getLast(), createBytes(10));
+            writer.finish();
+            database.ingestExternalFile(List.of(file.toString()), ingestion);
+        }
+        refreshTables();
+        assertThat(countCompletedReads()).isEqualTo(KEY_COUNT - 301);
+        database.compactRange();
+        refreshTables();
+        assertThat(countCompletedReads()).isEqualTo(KEY_COUNT - 301);
+        database.releaseSnapshot(readSnapshot);
+    }
+
+    @Test
+    void readsConcurrentlyWhileTablesAreClosedAndReplaced() throws Exception {
+        openDatabase(TableFormat.createTableConfig(), CompactionStyle.LEVEL);
+        putAllKeys();
+        try (ExecutorService executor = Executors.newFixedThreadPool(3)) {
+            var completedCounts = new ArrayList<Future<Integer>>();
+            for (int round = 0; round < 4; round++) {
+                for (int taskCount = 0; taskCount < 3; taskCount++) {
+                    completedCounts.add(executor.submit(this::countCompletedReads));
+                }
+                database.put(unlogged, new byte[] {(byte) (60 * round)}, createBytes(10));
+                database.compactRange();
+                refreshTables();
+            }
+            int completedCount = 0;
+            for (Future<Integer> count : completedCounts) {
+                completedCount += count.get();
+            }
+            assertThat(completedCount).isGreaterThan(KEY_COUNT);
+        }
+    }
+
+    @Test
+    void leavesWithheldKeyToRocksDb() throws RocksDBException {
+        openDatabase(TableFormat.createTableConfig(), CompactionStyle.LEVEL);
+        putAllKeys();
+        withheldKey = keys.getFirst();
+        assertThat(countCompletedReads()).isEqualTo(KEY_COUNT - 1);
+    }
+
+    @Test
+    void readsOneBlockForAdjacentKeysOnceTheIndexIsCached() throws RocksDBException {
+        openDatabase(TableFormat.createTableConfig(), CompactionStyle.LEVEL);
+        database.put(unlogged, new byte[] {1}, createBytes(10));
+        database.put(unlogged, new byte[] {2}, createBytes(10));
+        flushTable();
+        assertThat(reader.readValues(List.of(new TestRequest(new byte[] {1})))).isGreaterThan(1);
+        assertThat(reader.readValues(List.of(new TestRequest(new byte[] {1}), new TestRequest(new byte[] {2}))))
+                .isEqualTo(1);
+    }
+
+    @Test
     void leavesLargeValuesAndRangeDeletionsToRocksDb() throws RocksDBException {
         openDatabase(TableFormat.createTableConfig(), CompactionStyle.LEVEL);
         putAllKeys();
@@ -166,7 +251,7 @@ final class BatchReaderTest {
         assertThat(countCompletedReads()).isEqualTo(1);
 
         database.compactRange();
-        reader.refreshTables();
+        refreshTables();
         assertThat(countCompletedReads()).isEqualTo(KEY_COUNT);
     }
 
@@ -239,12 +324,18 @@ final class BatchReaderTest {
                 .setTargetFileSizeBase(100 << 10)
                 .setMaxBytesForLevelBase(200 << 10);
         database = RocksDB.open(options, directory.toString());
-        reader = new BatchReader(database::getLiveFilesMetaData, new ManifestReader(directory), 0, MAX_OPEN_TABLES);
+        reader = new BatchReader(0, MAX_OPEN_TABLES, key -> Arrays.equals(key, withheldKey));
+        manifest = new ManifestReader(directory);
+        refreshTables();
         while (keys.size() < KEY_COUNT) {
             byte[] key = createBytes(9 + random.nextInt(random.nextInt(20) == 0 ? 1000 : 40));
             keys.add(key);
             keys.add(Arrays.copyOf(key, key.length + 1));
         }
+    }
+
+    private void refreshTables() {
+        reader.refreshTables(database::getLiveFilesMetaData, manifest);
     }
 
     private void putAllKeys() throws RocksDBException {
@@ -262,7 +353,7 @@ final class BatchReaderTest {
         try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
             database.flush(flushOptions);
         }
-        reader.refreshTables();
+        refreshTables();
     }
 
     /** Reads all keys, and checks the results. */
@@ -273,8 +364,10 @@ final class BatchReaderTest {
         }
         List<TestRequest> completed =
                 requests.stream().filter(request -> request.completed).toList();
-        for (TestRequest request : completed) {
-            assertThat(request.value).isEqualTo(database.get(request.key));
+        try (ReadOptions readOptions = new ReadOptions().setSnapshot(readSnapshot)) {
+            for (TestRequest request : completed) {
+                assertThat(request.value).isEqualTo(database.get(readOptions, request.key));
+            }
         }
         return completed.size();
     }
