@@ -69,7 +69,7 @@ public final class Leadership {
         return group.replica();
     }
 
-    /** Once this is false, no decision may enter the stream, and {@link TransactionHandler#handleLeadershipEnded} follows within a tick. */
+    /** Once this is false, no decision may enter the stream, and {@link TransactionHandler#handleLeaderChange} follows within a tick. */
     public boolean isActive() {
         ended = ended || !owner.canUseBallot(ballot);
         return !ended;
@@ -139,6 +139,11 @@ public final class Leadership {
 
     boolean isIdle() {
         return decisionsById.isEmpty() && removedIds.isEmpty() && proposals.isEmpty() && rounds.isIdle();
+    }
+
+    /** Returns whether every proposal has its outcome, so that a change of the leader would leave no request indeterminate. */
+    boolean isDrained() {
+        return proposals.isEmpty() && rounds.isIdle() && positionsByDecisionId.size() == decisionsById.size();
     }
 
     /** C7: a decision closes once a quorum knows its entry to be committed, since the next leader reaches one of those members. */

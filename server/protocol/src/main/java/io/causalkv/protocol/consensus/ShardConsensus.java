@@ -33,6 +33,12 @@ final class ShardConsensus {
     private @Nullable Election election;
     private @Nullable Leadership leadership;
 
+    /** The member, possibly this one, that acted under the highest ballot at {@link #leaderHeardAtMicros}. */
+    private int heardLeaderId = ConsensusService.NO_LEADER;
+
+    /** The member to which this node is handing the leadership over. */
+    private int successorId = ConsensusService.NO_LEADER;
+
     // Monotonic times.
     private long electionStartMicros;
     private long nextElectionMicros;
@@ -53,14 +59,19 @@ final class ShardConsensus {
         return group;
     }
 
+    /** An election leaves the proposals in flight indeterminate, so a working leader has precedence over the preferred one. */
     int findLeaderId() {
-        return selector.findLeaderId(canStartElection());
+        return hasWorkingLeader() ? heardLeaderId : findPreferredLeaderId();
     }
 
     @Nullable
     Leadership acquireLeadership() {
+        if (successorId != ConsensusService.NO_LEADER) {
+            return null;
+        }
         if (leadership != null) {
             requestService();
+            recordLeader(node.id());
             return leadership.hasStarted() && leadership.isActive() ? leadership : null;
         }
         if (election == null
@@ -101,6 +112,12 @@ final class ShardConsensus {
                     acquireLeadership();
                 }
             }
+            case ConsensusMessage.HandoverRequest _ -> {
+                if ((leadership != null || election != null) && findPreferredLeaderId() == senderId) {
+                    successorId = senderId;
+                    requestService();
+                }
+            }
             case ConsensusMessage.CopyRequest request ->
                 // The commit applies all that was accepted from earlier starts of the sender.
                 node.commits().runAfterCommit(() -> {
@@ -130,6 +147,7 @@ final class ShardConsensus {
             copy = copy == null ? new RegisterCopy(group) : copy;
             copy = copy.tryFinish() ? null : copy;
         }
+        advanceHandover();
         if (election != null) {
             int timeoutCount = election.hasQuorum() ? PeerRouter.SLOW_LINK_TIMEOUT_COUNT : ELECTION_TIMEOUT_COUNT;
             election.resendPrepares();
@@ -169,6 +187,7 @@ final class ShardConsensus {
     /** Returns whether only a message or a request can cause further work. */
     boolean isIdle() {
         return election == null
+                && successorId == ConsensusService.NO_LEADER
                 && (leadership == null || (leadership.isActive() && leadership.isIdle()))
                 && (replica.isReplaced() || !ConsensusService.needsService(node, replica));
     }
@@ -193,7 +212,7 @@ final class ShardConsensus {
             leadership = null;
             delayNextElection();
             if (current.hasStarted()) {
-                service.getHandler().handleLeadershipEnded(current);
+                service.getHandler().handleLeaderChange(replica);
             }
         }
     }
@@ -203,10 +222,17 @@ final class ShardConsensus {
         if (!canVote(ballot)) {
             return;
         }
-        leaderHeardAtMicros = node.getMonotonicMicros();
+        boolean isNewLeader = heardLeaderId != leaderId || ballot.isAbove(getHighestBallot());
+        if (!getHighestBallot().isAbove(ballot)) {
+            recordLeader(leaderId);
+        }
         group.logChange(change, () -> {
             requestService();
             dropUnusableBallot();
+            if (isNewLeader && ballot.equals(getHighestBallot())) {
+                // Requests that kept waiting here would start a competing election.
+                service.getHandler().handleLeaderChange(replica);
+            }
             if (canVote(ballot)) {
                 group.sendMessage(leaderId, answer.get());
             }
@@ -220,13 +246,47 @@ final class ShardConsensus {
                 || node.getMonotonicMicros() - leaderHeardAtMicros <= node.getTimeoutMicros()) {
             return;
         }
-        leaderHeardAtMicros = node.getMonotonicMicros();
-        int leaderId = findLeaderId();
+        recordLeader(ConsensusService.NO_LEADER);
+        int leaderId = findPreferredLeaderId();
         if (leaderId == node.id()) {
             acquireLeadership();
         } else if (leaderId != ConsensusService.NO_LEADER) {
             group.sendMessage(leaderId, new ConsensusMessage.LeaderRequest());
         }
+    }
+
+    private void advanceHandover() {
+        if (successorId == ConsensusService.NO_LEADER) {
+            if (heardLeaderId != node.id() && hasWorkingLeader() && findPreferredLeaderId() == node.id()) {
+                group.sendMessage(heardLeaderId, new ConsensusMessage.HandoverRequest());
+            }
+        } else if (leadership == null || leadership.isDrained()) {
+            group.sendMessage(successorId, new ConsensusMessage.LeaderRequest());
+            recordLeader(successorId);
+            successorId = ConsensusService.NO_LEADER;
+            election = null;
+            if (leadership != null) {
+                leadership.resign();
+            }
+            service.getHandler().handleLeaderChange(replica);
+        }
+    }
+
+    private int findPreferredLeaderId() {
+        return selector.findLeaderId(canStartElection());
+    }
+
+    private boolean hasWorkingLeader() {
+        return heardLeaderId != ConsensusService.NO_LEADER
+                && node.getMonotonicMicros() - leaderHeardAtMicros <= node.getTimeoutMicros()
+                && (heardLeaderId == node.id()
+                        ? (leadership != null || election != null) && canStartElection()
+                        : group.peers().isResponsive(heardLeaderId));
+    }
+
+    private void recordLeader(int leaderId) {
+        heardLeaderId = leaderId;
+        leaderHeardAtMicros = node.getMonotonicMicros();
     }
 
     private void startElection() {
@@ -236,6 +296,7 @@ final class ShardConsensus {
         election = new Election(group, new Ballot(node.clock().peekPosition(floor), node.id()));
         electionStartMicros = node.getMonotonicMicros();
         highestBallot = election.getBallot();
+        recordLeader(node.id());
         election.start();
         requestService();
     }

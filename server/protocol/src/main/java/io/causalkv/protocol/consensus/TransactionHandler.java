@@ -16,8 +16,8 @@ public interface TransactionHandler {
     /** From now on the replica has every chosen decision as a committed write, and {@code leadership} takes proposals. */
     void handleLeadershipStarted(Leadership leadership);
 
-    /** Follows {@link #handleLeadershipStarted}. A later leader may publish any decision that was proposed. */
-    void handleLeadershipEnded(Leadership leadership);
+    /** This node has stopped leading {@code replica}, or another member is about to lead. A later leader may publish any proposed decision. */
+    void handleLeaderChange(Replica replica);
 
     /** Returns the contents of this node's vote on a proposal with {@code reads}. */
     WriteReport reportWrites(Replica replica, ReadSet reads);

@@ -23,6 +23,7 @@ final class ConsensusCodec {
     private static final int LEADER_REQUEST = 5;
     private static final int COPY_REQUEST = 6;
     private static final int COPY_REPLY = 7;
+    private static final int HANDOVER_REQUEST = 8;
 
     private ConsensusCodec() {}
 
@@ -46,6 +47,7 @@ final class ConsensusCodec {
                 writeList(output, vote.reports(), WriteReport::writeReport);
             }
             case ConsensusMessage.LeaderRequest _ -> output.writeByte(LEADER_REQUEST);
+            case ConsensusMessage.HandoverRequest _ -> output.writeByte(HANDOVER_REQUEST);
             case ConsensusMessage.CopyRequest request ->
                 output.writeByte(COPY_REQUEST).writeLong(request.copyId());
             case ConsensusMessage.CopyReply reply -> {
@@ -72,6 +74,7 @@ final class ConsensusCodec {
                         input.readBoolean(),
                         readList(input, WriteReport::readReport));
             case LEADER_REQUEST -> new ConsensusMessage.LeaderRequest();
+            case HANDOVER_REQUEST -> new ConsensusMessage.HandoverRequest();
             case COPY_REQUEST -> new ConsensusMessage.CopyRequest(input.readLong());
             case COPY_REPLY ->
                 new ConsensusMessage.CopyReply(

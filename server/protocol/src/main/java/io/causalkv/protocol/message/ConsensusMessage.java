@@ -26,8 +26,11 @@ public sealed interface ConsensusMessage {
     record Vote(Ballot ballot, long roundNumber, Ballot promised, boolean accepted, List<WriteReport> reports)
             implements ConsensusMessage {}
 
-    /** States that the sender has open decisions and hears no leader. The addressee sends its value, or starts an election. */
+    /** States that the sender needs a leader and hears none. The addressee sends its value, or starts an election. */
     record LeaderRequest() implements ConsensusMessage {}
+
+    /** Asks the leader to finish its proposals, resign, and send a {@link LeaderRequest} to the sender, which is the preferred leader. */
+    record HandoverRequest() implements ConsensusMessage {}
 
     /** Requests a {@link CopyReply}. {@code copyId} is unique. */
     record CopyRequest(long copyId) implements ConsensusMessage {}

@@ -169,11 +169,11 @@ public final class TransactionService implements TransactionHandler {
     }
 
     @Override
-    public void handleLeadershipEnded(Leadership leadership) {
+    public void handleLeaderChange(Replica replica) {
         Refusal refusal =
-                Objects.requireNonNullElseGet(checkLeader(leadership.getReplica()), this::createLeaderChangeRefusal);
+                Objects.requireNonNullElseGet(checkLeader(replica), this::createLeaderChangeRefusal);
         for (PartitionQueue queue : List.copyOf(queuesByFirstKey.values())) {
-            if (queue.getReplica().equals(leadership.getReplica())) {
+            if (queue.getReplica().equals(replica)) {
                 queue.abandonRequests(refusal);
             }
         }

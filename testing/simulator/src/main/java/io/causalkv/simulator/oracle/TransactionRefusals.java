@@ -24,15 +24,11 @@ public final class TransactionRefusals implements ClusterObserver, OperationList
     private final RefusalClassifier classifier;
     private final long transitionMicros;
 
-    /** The nodes of a new cluster agree on their leaders only a moment after all are available. */
-    private final long createdAtMicros;
-
     private final Map<Integer, Long> changedAtMicrosByShardId = new HashMap<>();
     private final Set<SimulatedNode> nodesWithReplacedDisk = new HashSet<>();
 
     public TransactionRefusals(SimulatedCluster cluster, WriteLedger ledger, FaultHistory faults) {
         this.cluster = cluster;
-        createdAtMicros = cluster.getEnvironment().getNowMicros();
         this.faults = faults;
         classifier = new RefusalClassifier(cluster, ledger, faults);
         transitionMicros = LivenessChecker.computeTransitionMicros(cluster.getConfig());
@@ -55,7 +51,7 @@ public final class TransactionRefusals implements ClusterObserver, OperationList
     public void handleTransactionFailed(long startMicros, Key key, Failure failure) {
         var quorum =
                 new GroupQuorum(cluster.getMap(), cluster.getNodes().stream().mapToInt(SimulatedNode::getId));
-        if (startMicros - Math.max(createdAtMicros, faults.getLastChangeMicros()) < transitionMicros
+        if (startMicros - faults.getLastChangeMicros() < transitionMicros
                 || !quorum.isMetBy(
                         cluster.getNodes().stream().filter(faults::isHealthy).mapToInt(SimulatedNode::getId))) {
             return;
