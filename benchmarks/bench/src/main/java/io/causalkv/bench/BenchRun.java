@@ -1,5 +1,8 @@
 package io.causalkv.bench;
 
+import io.causalkv.bench.checkout.CheckoutReport;
+import io.causalkv.bench.checkout.CheckoutLoad;
+import io.causalkv.bench.workload.Checkout;
 import io.causalkv.bench.admin.FaultApplier;
 import io.causalkv.bench.admin.NodeMonitor;
 import io.causalkv.bench.admin.TargetCluster;
@@ -64,6 +67,19 @@ public final class BenchRun {
      */
     public BenchReport executeRun(LoadSource source, History history, @Nullable Instant plannedStart)
             throws IOException, InterruptedException {
+        Checkout checkout = plan.workload().checkout();
+        if (checkout == null) {
+            return runPhases(source, null, history, plannedStart);
+        }
+        try (var buyers = new CheckoutLoad(plan, checkout, cluster.getAccess())) {
+            buyers.writeStock();
+            return runPhases(source, buyers, history, plannedStart);
+        }
+    }
+
+    private BenchReport runPhases(
+            LoadSource source, @Nullable CheckoutLoad buyers, History history, @Nullable Instant plannedStart)
+            throws IOException, InterruptedException {
         history.setKeyNames(keyId -> plan.dataset().createKey(keyId).toString());
         Context startContext = source.preloadKeys(
                 count -> listener.handlePreload(count, plan.dataset().getKeyCount()));
@@ -74,6 +90,7 @@ public final class BenchRun {
         var replicas = new ReplicaReader(cluster, plan.dataset());
         try (var monitor = new NodeMonitor(cluster, clock, plan.workload().durationSeconds())) {
             Optional<Convergence> convergence;
+            CheckoutReport checkout;
             try (ExecutorService tasks = Executors.newCachedThreadPool()) {
                 try {
                     tasks.execute(() -> evidence.collectEvidence(clock));
@@ -86,12 +103,15 @@ public final class BenchRun {
                         });
                         return true;
                     });
+                    Future<CheckoutReport> purchases =
+                            buyers == null ? null : tasks.submit(() -> buyers.runPurchases(clock));
                     var probe = new ConvergenceProbe(cluster, plan, clock, plan.getEndMicros() + PROGRESS_DELAY_MICROS);
                     Future<Optional<Convergence>> comparison =
                             tasks.submit(() -> probe.measureConvergence(listener::handleConvergence));
                     applyFaults(clock, load);
                     awaitTask(load);
                     awaitTask(progress);
+                    checkout = purchases == null ? null : awaitTask(purchases);
                     listener.handleStep("comparing the replicas");
                     convergence = awaitTask(comparison);
                     replicas.awaitEqualDigests(FINAL_AGREEMENT_TIMEOUT);
@@ -100,6 +120,9 @@ public final class BenchRun {
                 }
             }
             List<String> problems = new ArrayList<>(replicas.recordContents(history));
+            if (buyers != null) {
+                problems.addAll(buyers.listProblems());
+            }
             if (convergence.isEmpty()) {
                 problems.add("the replicas did not converge");
             } else if (convergence.get().evaluateLimit() == Convergence.LimitResult.MISSED) {
@@ -110,7 +133,7 @@ public final class BenchRun {
             listener.handleStep("checking the history");
             CheckResult check = HistoryChecker.checkHistory(history, evidence);
             return new ReportBuilder(plan, timeline, monitor, check)
-                    .buildReport(startTime, convergence.orElse(null), problems);
+                    .buildReport(startTime, convergence.orElse(null), checkout, problems);
         }
     }
 

@@ -123,6 +123,26 @@ final class BenchRunTest {
     }
 
     @Test
+    void sellsEachUnitOnceThroughTheCrashOfTheLeader() throws Exception {
+        RunPlan plan = createPlan("""
+                seed: 5
+                duration_s: 5
+                rate_ops_s: 100
+                checkout: {home: %1$s, stock: 300, buyers: 1000, rate_ops_s: 100}
+                faults: [{at_s: 1, for_s: 3, action: kill, target: "site:%1$s"}]
+                """.formatted(getFirstSite()));
+
+        BenchReport report = runLocally(plan, FaultApplier.createLocal(local));
+
+        assertPassed(report);
+        assertThat(report.checkout()).isNotNull().satisfies(checkout -> {
+            assertThat(checkout.unitsSold()).isEqualTo(300);
+            assertThat(checkout.unitsLeft()).isZero();
+            assertThat(checkout.soldOutReplies()).isPositive();
+        });
+    }
+
+    @Test
     void keepsIdleClientsConnectedToEveryNodeUntilTheyAreClosed() throws Exception {
         try (var idleClients = new IdleClients()) {
             idleClients.startClients(cluster.getAccess(), cluster.getMap(), 120);

@@ -1,5 +1,6 @@
 package io.causalkv.bench.report;
 
+import io.causalkv.bench.checkout.CheckoutReport;
 import io.causalkv.bench.admin.NodeUsage;
 import io.causalkv.bench.measure.NodeOutcomes;
 import io.causalkv.bench.measure.NodeOutcomes.Kind;
@@ -38,6 +39,7 @@ public record BenchReport(
         long roamedSessions,
         long replayedSessions,
         @Nullable Outage outage,
+        @Nullable CheckoutReport checkout,
         Resources resources,
         Checks checks,
         List<FaultWindow> faults,

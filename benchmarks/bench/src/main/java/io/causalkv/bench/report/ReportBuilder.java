@@ -1,5 +1,6 @@
 package io.causalkv.bench.report;
 
+import io.causalkv.bench.checkout.CheckoutReport;
 import io.causalkv.bench.admin.NodeMonitor;
 import io.causalkv.bench.admin.NodeUsage;
 import io.causalkv.bench.measure.Counter;
@@ -49,7 +50,7 @@ public final class ReportBuilder {
         timed = timeline.sumSamples(second -> second < durationSeconds);
     }
 
-    public BenchReport buildReport(Instant startTime, @Nullable Convergence convergence, List<String> problems) {
+    public BenchReport buildReport(Instant startTime, @Nullable Convergence convergence, @Nullable CheckoutReport checkout, List<String> problems) {
         double opsPerSecond = (double) timed.getCount(Counter.OK) / durationSeconds;
         long readCount = total.getHistogram(Series.LOCAL_READ).getTotalCount()
                 + total.getHistogram(Series.REMOTE_READ).getTotalCount();
@@ -90,6 +91,7 @@ public final class ReportBuilder {
                 total.getCount(Counter.ROAMS),
                 total.getCount(Counter.REPLAYED_SESSIONS),
                 summarizeOutage(),
+                checkout,
                 resources,
                 new BenchReport.Checks(
                         check.operationCount(),

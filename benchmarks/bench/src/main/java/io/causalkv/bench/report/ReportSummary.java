@@ -1,5 +1,6 @@
 package io.causalkv.bench.report;
 
+import io.causalkv.bench.checkout.CheckoutReport;
 import io.causalkv.bench.verify.Convergence;
 import java.util.LinkedHashMap;
 import java.util.Locale;
@@ -127,6 +128,10 @@ public final class ReportSummary {
             addDurations(figures, "  visibility", outage.visibilityMs());
             figures.put("  token", formatBytes(outage.tokenBytes()));
         }
+        CheckoutReport checkout = report.checkout();
+        if (checkout != null) {
+            addCheckout(figures, checkout);
+        }
         if (report.chainsStarted() > 0) {
             figures.put("chains", formatValues("%,d observed of %,d", report.chainsObserved(), report.chainsStarted()));
         }
@@ -159,6 +164,27 @@ public final class ReportSummary {
             figures.put("violations", formatCounts(report.checks().violationCounts()));
         }
         return figures;
+    }
+
+    private static void addCheckout(SequencedMap<String, String> figures, CheckoutReport checkout) {
+        figures.put(
+                "checkout",
+                formatValues(
+                        "%,d of %,d units sold, %,d left; %,d sold-out replies, %,d replayed receipts",
+                        checkout.unitsSold(),
+                        checkout.stock(),
+                        checkout.unitsLeft(),
+                        checkout.soldOutReplies(),
+                        checkout.replayedReceipts()));
+        addDurations(figures, "  transaction", checkout.transactionMs());
+        addDurations(figures, "  beyond round trips", checkout.excessMs());
+        if (!checkout.pauses().isEmpty()) {
+            figures.put(
+                    "  pauses",
+                    checkout.pauses().stream()
+                            .map(pause -> formatValues("%.1f s from %.1f s", pause.durationS(), pause.startS()))
+                            .collect(Collectors.joining(", ")));
+        }
     }
 
     /** Formats a second of a run as one line. */

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The contents of a workload file.
@@ -25,7 +26,8 @@ public record Workload(
         List<KeyspaceLoad> keyspaces,
         List<Chain> chains,
         List<Phase> phases,
-        List<ScheduledFault> faults) {
+        List<ScheduledFault> faults,
+        @Nullable Checkout checkout) {
     public static final int MAX_DURATION_SECONDS = 86_400;
     public static final int MAX_USERS = 100_000_000;
     public static final int MAX_KEYS = 1_000_000_000;

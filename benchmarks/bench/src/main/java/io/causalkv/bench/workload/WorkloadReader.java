@@ -48,7 +48,8 @@ public final class WorkloadReader {
                 "keyspaces",
                 "chains",
                 "phases",
-                "faults");
+                "faults",
+                "checkout");
         int durationSeconds = requireNonNullElse(
                 overrides.durationSeconds(), root.getValue("duration_s").asInt(1, Workload.MAX_DURATION_SECONDS));
         double rate =
@@ -68,17 +69,31 @@ public final class WorkloadReader {
                 readPhases(root.getList("phases"), durationSeconds, rate),
                 root.getList("faults").stream()
                         .map(value -> readFault(value, durationSeconds))
-                        .toList());
+                        .toList(),
+                root.findValue("checkout").map(this::readCheckout).orElse(null));
     }
 
-    private SortedMap<String, Double> readSiteWeights(YamlValue value) {
-        List<String> siteNames = map.getNodes().stream()
+    private Checkout readCheckout(YamlValue value) {
+        YamlMapping fields = value.asMapping("home", "listings", "stock", "buyers", "rate_ops_s");
+        return new Checkout(
+                fields.getValue("home").asChoice("site", listSiteNames()),
+                fields.getInt("listings", 1, Checkout.MAX_LISTINGS, 1),
+                fields.getValue("stock").asInt(0, Workload.MAX_KEYS),
+                fields.getValue("buyers").asInt(1, Checkout.MAX_BUYERS),
+                fields.getValue("rate_ops_s").asDouble(1, Workload.MAX_RATE));
+    }
+
+    private List<String> listSiteNames() {
+        return map.getNodes().stream()
                 .map(node -> map.getSiteOf(node.id()))
                 .map(Site::name)
                 .distinct()
                 .toList();
+    }
+
+    private SortedMap<String, Double> readSiteWeights(YamlValue value) {
         var weights = new TreeMap<String, Double>();
-        value.asEntries("site", siteNames).forEach((site, weight) -> weights.put(site, weight.asDouble(0, MAX_WEIGHT)));
+        value.asEntries("site", listSiteNames()).forEach((site, weight) -> weights.put(site, weight.asDouble(0, MAX_WEIGHT)));
         if (weights.values().stream().noneMatch(weight -> weight > 0)) {
             throw value.createError("no site has a positive weight");
         }
