@@ -6,6 +6,7 @@ import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.Expiration;
 import io.causalkv.core.Key;
 import io.causalkv.core.Utf8;
+import io.causalkv.core.Version;
 import io.causalkv.core.transaction.Condition;
 import io.causalkv.core.transaction.Receipt;
 import io.causalkv.core.transaction.Step;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -41,8 +43,20 @@ final class TransactCommand extends SessionCommand {
     @Option(names = "--if-absent", paramLabel = "SORT", description = "Require that the item is absent.")
     private List<String> absentKeys = new ArrayList<>();
 
+    @Option(names = "--if-present", paramLabel = "SORT", description = "Require that the item is present.")
+    private List<String> presentKeys = new ArrayList<>();
+
     @Option(names = "--if-equals", paramLabel = "SORT=VALUE", description = "Require that the item has this value.")
     private Map<String, String> expectedValues = new LinkedHashMap<>();
+
+    @Option(
+            names = "--if-version",
+            paramLabel = "SORT=TIMESTAMP:ID:REVISION",
+            description = "Require that the item has this version, whose fields --json prints.")
+    private Map<String, String> expectedVersions = new LinkedHashMap<>();
+
+    @Option(names = "--get-old", paramLabel = "SORT", description = "Read the item before the changes.")
+    private List<String> earlyReadKeys = new ArrayList<>();
 
     @Option(names = "--put", paramLabel = "SORT=VALUE", description = "Write the UTF-8 text VALUE.")
     private Map<String, String> puts = new LinkedHashMap<>();
@@ -70,6 +84,9 @@ final class TransactCommand extends SessionCommand {
             paramLabel = "SECONDS",
             description = "The expiry for --put and --set-expiry. Default: never.")
     private @Nullable Long timeToLiveSeconds;
+
+    @Option(names = "--keep-ttl", description = "With --put, a present item keeps its expiry.")
+    private boolean keepsExpiry;
 
     @Option(
             names = "--receipt",
@@ -101,6 +118,9 @@ final class TransactCommand extends SessionCommand {
         }
         var conditions = new ArrayList<Condition>();
         absentKeys.forEach(sort -> conditions.add(new Condition.Absent(parseKey(sort))));
+        presentKeys.forEach(sort -> conditions.add(new Condition.Present(parseKey(sort))));
+        expectedVersions.forEach(
+                (sort, version) -> conditions.add(new Condition.VersionEquals(parseKey(sort), parseVersion(version))));
         expectedValues.forEach((sort, value) ->
                 conditions.add(new Condition.ValueEquals(parseKey(sort), Utf8.encodeText("value", value))));
         var transaction = new Transaction(
@@ -117,14 +137,24 @@ final class TransactCommand extends SessionCommand {
     private List<Step> listSteps() {
         Expiration expiration = PutCommand.parseExpiration(timeToLiveSeconds);
         var steps = new ArrayList<Step>();
-        puts.forEach(
-                (sort, value) -> steps.add(new Step.Put(parseKey(sort), Utf8.encodeText("value", value), expiration)));
+        earlyReadKeys.forEach(sort -> steps.add(new Step.Read(parseKey(sort))));
+        puts.forEach((sort, value) -> steps.add(
+                new Step.Put(parseKey(sort), Utf8.encodeText("value", value), keepsExpiry ? null : expiration)));
         deletes.forEach(sort -> steps.add(new Step.Delete(parseKey(sort))));
         deltas.forEach((sort, delta) ->
                 steps.addAll(List.of(new Step.Add(parseKey(sort), delta, minimum), new Step.Read(parseKey(sort)))));
         expiringKeys.forEach(sort -> steps.add(new Step.SetExpiry(parseKey(sort), expiration)));
         readKeys.forEach(sort -> steps.add(new Step.Read(parseKey(sort))));
         return steps;
+    }
+
+    private static Version parseVersion(String text) {
+        if (!text.matches("\\d+:-?\\d+:\\d+")) {
+            throw new IllegalArgumentException("--if-version is '" + text + "', but must be TIMESTAMP:ID:REVISION");
+        }
+        long[] fields =
+                Stream.of(text.split(":", -1)).mapToLong(Long::parseLong).toArray();
+        return new Version(fields[0], fields[1], fields[2]);
     }
 
     private Key parseKey(String sortKeyText) {

@@ -168,6 +168,62 @@ class SessionCommandsTest {
     }
 
     @Test
+    void appliesATransactionOnlyIfItsConditionsHold() {
+        runJson(1, "transact", "orders/lock", "--if-present=owner", "--put=owner=ben");
+        runJson(0, "transact", "orders/lock", "--if-absent=owner", "--put=owner=ana", "--put=state=held");
+        assertThat(runJson(1, "transact", "orders/lock", "--if-absent=owner", "--put=owner=ben", "--delete=state")
+                        .get("cause")
+                        .asString())
+                .isEqualTo("FALSE_CONDITION");
+        runJson(1, "transact", "orders/lock", "--if-equals=owner=ben", "--delete=owner");
+        JsonNode version = runJson(0, "get", "orders/lock/owner").get("version");
+        String condition = "--if-version=owner="
+                + Stream.of("timestamp", "id", "revision")
+                        .map(field -> version.get(field).asString())
+                        .collect(Collectors.joining(":"));
+
+        JsonNode result =
+                runJson(0, "transact", "orders/lock", condition, "--get-old=owner", "--put=owner=eva", "--get=state");
+
+        assertThat(result.get("items").findValuesAsString("value")).containsExactly("ana", "held");
+        runJson(1, "transact", "orders/lock", condition, "--delete=owner");
+        runJson(2, "transact", "orders/lock", "--if-version=owner=1", "--delete=owner");
+        runJson(0, "transact", "orders/lock", "--if-present=owner", "--if-equals=owner=eva", "--delete=owner");
+    }
+
+    @Test
+    void decrementsACounterOnceForEachReceiptAndNotBelowItsMinimum() {
+        runJson(0, "put", "listings/counter/stock", "1");
+        String[] purchase = {"transact", "listings/counter", "--add=stock=-1", "--minimum=0", "--receipt=order1"};
+
+        assertThat(runJson(0, purchase).get("replayed").asBoolean()).isFalse();
+        JsonNode repetition = runJson(0, purchase);
+
+        assertThat(repetition.get("replayed").asBoolean()).isTrue();
+        assertThat(repetition.at("/items/0/value").asString()).isEqualTo("0");
+        assertThat(runJson(1, "transact", "listings/counter", "--add=stock=-1", "--minimum=0")
+                        .get("cause")
+                        .asString())
+                .isEqualTo("BELOW_MINIMUM");
+    }
+
+    @Test
+    void setsKeepsAndRemovesAnExpiryInATransaction() {
+        runJson(0, "put", "carts/expiring/item", "1");
+        JsonNode expiry = runJson(0, "transact", "carts/expiring", "--set-expiry=item", "--ttl=600", "--get=item")
+                .at("/items/0/expires_at");
+
+        assertThat(expiry.isString()).isTrue();
+        assertThat(runJson(0, "transact", "carts/expiring", "--put=item=2", "--keep-ttl", "--get=item")
+                        .at("/items/0/expires_at"))
+                .isEqualTo(expiry);
+        assertThat(runJson(0, "transact", "carts/expiring", "--set-expiry=item", "--get=item")
+                        .at("/items/0")
+                        .hasNonNull("expires_at"))
+                .isFalse();
+    }
+
+    @Test
     void refusesATokenFileLinkCycle() throws IOException {
         Files.createSymbolicLink(getTokenFile(), getTokenFile());
 

@@ -1,11 +1,10 @@
 package io.causalkv.bench;
 
-import io.causalkv.bench.checkout.CheckoutReport;
-import io.causalkv.bench.checkout.CheckoutLoad;
-import io.causalkv.bench.workload.Checkout;
 import io.causalkv.bench.admin.FaultApplier;
 import io.causalkv.bench.admin.NodeMonitor;
 import io.causalkv.bench.admin.TargetCluster;
+import io.causalkv.bench.checkout.CheckoutLoad;
+import io.causalkv.bench.checkout.CheckoutReport;
 import io.causalkv.bench.load.LoadSource;
 import io.causalkv.bench.measure.Timeline;
 import io.causalkv.bench.plan.FaultSchedule;
@@ -19,6 +18,7 @@ import io.causalkv.bench.verify.Convergence;
 import io.causalkv.bench.verify.ConvergenceProbe;
 import io.causalkv.bench.verify.RefusalEvidence;
 import io.causalkv.bench.verify.ReplicaReader;
+import io.causalkv.bench.workload.Checkout;
 import io.causalkv.checker.CheckResult;
 import io.causalkv.checker.HistoryChecker;
 import io.causalkv.checker.history.History;

@@ -119,7 +119,8 @@ public final class CheckoutLoad implements AutoCloseable {
         retryCall(clock, () -> session.putText(Key.of("carts", site.name(), orderId, ""), "1", RETENTION));
 
         Transaction reservation = Transaction.of(new Step.Add(stock, -1, 0))
-                .withReceipt(new Receipt(stock.withSortKey(order.getPartitionKey()), Expiration.ofTimeToLive(RETENTION)));
+                .withReceipt(
+                        new Receipt(stock.withSortKey(order.getPartitionKey()), Expiration.ofTimeToLive(RETENTION)));
         long startMicros = clock.getMicros();
         TransactionOutcome outcome = retryCall(clock, () -> session.runTransaction(reservation));
         long endMicros = clock.getMicros();
@@ -147,7 +148,8 @@ public final class CheckoutLoad implements AutoCloseable {
         List<Node> members =
                 shard.members().stream().map(Member::nodeId).map(map::getNode).toList();
         Node leader = members.stream()
-                .min(Comparator.comparing(node -> !map.getSiteOf(node.id()).name().equals(checkout.home())))
+                .min(Comparator.comparing(
+                        node -> !map.getSiteOf(node.id()).name().equals(checkout.home())))
                 .orElseThrow();
         List<Integer> leaderTripsMicros = map.getSiteOf(leader.id()).roundTripMicros();
         long quorumMicros = members.stream()

@@ -195,7 +195,19 @@ public final class OperationMatrix {
                     scanLimit));
         }
         var workload = new Workload(
-                "operations", options.seed, 1, 1, 1, new TreeMap<>(), 0, 0, keyspaces, List.of(), List.of(), List.of(), null);
+                "operations",
+                options.seed,
+                1,
+                1,
+                1,
+                new TreeMap<>(),
+                0,
+                0,
+                keyspaces,
+                List.of(),
+                List.of(),
+                List.of(),
+                null);
         return RunPlan.of(workload, cluster.getMap(), 0);
     }
 

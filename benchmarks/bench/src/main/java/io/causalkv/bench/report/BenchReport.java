@@ -1,7 +1,7 @@
 package io.causalkv.bench.report;
 
-import io.causalkv.bench.checkout.CheckoutReport;
 import io.causalkv.bench.admin.NodeUsage;
+import io.causalkv.bench.checkout.CheckoutReport;
 import io.causalkv.bench.measure.NodeOutcomes;
 import io.causalkv.bench.measure.NodeOutcomes.Kind;
 import io.causalkv.bench.verify.Convergence;

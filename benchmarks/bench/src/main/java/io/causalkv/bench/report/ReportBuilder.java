@@ -1,8 +1,8 @@
 package io.causalkv.bench.report;
 
-import io.causalkv.bench.checkout.CheckoutReport;
 import io.causalkv.bench.admin.NodeMonitor;
 import io.causalkv.bench.admin.NodeUsage;
+import io.causalkv.bench.checkout.CheckoutReport;
 import io.causalkv.bench.measure.Counter;
 import io.causalkv.bench.measure.Sample;
 import io.causalkv.bench.measure.Series;
@@ -50,7 +50,11 @@ public final class ReportBuilder {
         timed = timeline.sumSamples(second -> second < durationSeconds);
     }
 
-    public BenchReport buildReport(Instant startTime, @Nullable Convergence convergence, @Nullable CheckoutReport checkout, List<String> problems) {
+    public BenchReport buildReport(
+            Instant startTime,
+            @Nullable Convergence convergence,
+            @Nullable CheckoutReport checkout,
+            List<String> problems) {
         double opsPerSecond = (double) timed.getCount(Counter.OK) / durationSeconds;
         long readCount = total.getHistogram(Series.LOCAL_READ).getTotalCount()
                 + total.getHistogram(Series.REMOTE_READ).getTotalCount();

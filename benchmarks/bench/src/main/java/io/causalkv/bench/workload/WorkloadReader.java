@@ -93,7 +93,8 @@ public final class WorkloadReader {
 
     private SortedMap<String, Double> readSiteWeights(YamlValue value) {
         var weights = new TreeMap<String, Double>();
-        value.asEntries("site", listSiteNames()).forEach((site, weight) -> weights.put(site, weight.asDouble(0, MAX_WEIGHT)));
+        value.asEntries("site", listSiteNames())
+                .forEach((site, weight) -> weights.put(site, weight.asDouble(0, MAX_WEIGHT)));
         if (weights.values().stream().noneMatch(weight -> weight > 0)) {
             throw value.createError("no site has a positive weight");
         }

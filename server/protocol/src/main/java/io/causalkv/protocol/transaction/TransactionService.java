@@ -170,8 +170,7 @@ public final class TransactionService implements TransactionHandler {
 
     @Override
     public void handleLeaderChange(Replica replica) {
-        Refusal refusal =
-                Objects.requireNonNullElseGet(checkLeader(replica), this::createLeaderChangeRefusal);
+        Refusal refusal = Objects.requireNonNullElseGet(checkLeader(replica), this::createLeaderChangeRefusal);
         for (PartitionQueue queue : List.copyOf(queuesByFirstKey.values())) {
             if (queue.getReplica().equals(replica)) {
                 queue.abandonRequests(refusal);
