@@ -141,7 +141,11 @@ final class ShardConsensus {
     /** Must run after a commit, so that the records of its previous run have been applied. */
     void handleTick() {
         advanceElection();
-        if (ConsensusService.isRegisterVerified(node, replica) || !replica.isInitialized()) {
+        // While a loss is open, the answers may omit what only a missing disk has. They stay incomplete after its
+        // return.
+        if (ConsensusService.isRegisterVerified(node, replica)
+                || !replica.isInitialized()
+                || losses.getCurrentLoss(replica).isOpen()) {
             copy = null;
         } else {
             copy = copy == null ? new RegisterCopy(group) : copy;

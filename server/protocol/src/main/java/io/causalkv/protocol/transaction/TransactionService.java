@@ -125,7 +125,12 @@ public final class TransactionService implements TransactionHandler {
     public void handleTick() {
         publisher.retryPublications();
         for (PartitionQueue queue : List.copyOf(queuesByFirstKey.values())) {
-            queue.refuseOverdueRequests(() -> explainDelay(queue.getReplica()));
+            Refusal refusal = checkLeader(queue.getReplica());
+            if (refusal != null) {
+                queue.refuseWaitingRequests(refusal);
+            } else {
+                queue.refuseOverdueRequests(() -> explainDelay(queue.getReplica()));
+            }
         }
         retryBlockedQueues();
     }

@@ -80,7 +80,8 @@ public final class TransactionRefusals implements ClusterObserver, OperationList
         if (failure.message().contains("could overwrite the transaction")) {
             return "unfinished_import";
         }
-        if (failure.code() == ErrorCode.OVERLOADED
+        // A transaction that was already proposed reports its cause only in the message.
+        if ((failure.code() == ErrorCode.OVERLOADED || failure.message().contains("the write buffers or the disk"))
                 && (cluster.getConfig().maxUnsettledBytes() < ProtocolConfig.DEFAULT.maxUnsettledBytes()
                         || cluster.getConfig().maxPendingReads() < ProtocolConfig.DEFAULT.maxPendingReads())) {
             return "lowered_limits";
