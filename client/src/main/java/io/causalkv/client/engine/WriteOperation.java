@@ -156,7 +156,12 @@ final class WriteOperation extends Operation {
             context = session.getContext();
             long timeMicros = session.computeVersionTime(dispatcher.view.getClusterTime(nowMicros), context);
             var version = new Version(timeMicros, dispatcher.host.getRandom().nextLong());
-            items = createItems(version, dispatcher.view.getMaxClusterTime(nowMicros));
+            if (session.getVersionTimeMapper() instanceof FixedWriteTime) {
+                long versionId = FixedWriteTime.computeVersionId(createItems(version, timeMicros));
+                items = createItems(new Version(timeMicros, versionId), timeMicros);
+            } else {
+                items = createItems(version, dispatcher.view.getMaxClusterTime(nowMicros));
+            }
         }
         for (int index = 0; index < mutations.size(); index++) {
             Mutation mutation = mutations.get(index);

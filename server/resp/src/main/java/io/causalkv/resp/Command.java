@@ -53,6 +53,9 @@ sealed interface Command {
     /** SESSION RUN, which has a session of its own. */
     record Run() implements Command {}
 
+    /** SESSION TIME, which needs no session. */
+    record Time() implements Command {}
+
     /** EXEC, which runs a {@link MultiBlock}. */
     record Exec() implements Command {}
 }

@@ -102,6 +102,11 @@ final class CommandRunner {
                 slot.completeSlot(reply);
             }
             case Command.Import _ -> startImport(call, slot);
+            case Command.Time _ -> {
+                slot.reserveMemory(estimateMemory(call));
+                var execution = new Execution(client, client.getPrincipal(), new SessionState(), slot, slot::completeSlot);
+                execution.runStep(() -> SessionCommands.runTime(execution));
+            }
             case Command.Run _ -> {
                 var run = SessionRun.parseCall(client, call.arguments());
                 slot.reserveMemory(estimateMemory(call) + run.countCopiedKeyBytes());

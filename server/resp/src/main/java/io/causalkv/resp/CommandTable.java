@@ -91,6 +91,7 @@ final class CommandTable {
                 "PERSIST", 2, Keys.FIRST, new Command.Write(ExpiryCommands::runPersist), ExpiryCommands::planPersist);
 
         addCommand("SESSION|RUN", -5, Keys.NONE, new Command.Run());
+        addCommand("SESSION|TIME", 2, Keys.NONE, new Command.Time());
         addCommand("SESSION|EXPORT", 2, Keys.NONE, new Command.Query(SessionCommands::runExport));
         addCommand("SESSION|IMPORT", 3, Keys.NONE, new Command.Import());
         addLocal("SESSION|RESET", 2, SessionCommands::runReset);

@@ -2,10 +2,12 @@ package io.causalkv.resp;
 
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.InvalidInputException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
-/** SESSION EXPORT, IMPORT and RESET. */
+/** SESSION EXPORT, IMPORT, RESET and TIME. */
 final class SessionCommands {
     private static final long TOKEN_RETRY_MILLIS = 50;
     /** Within these 3 s the frontier covers a write, unless all of its copies are unreachable. */
@@ -42,6 +44,21 @@ final class SessionCommands {
             } else {
                 execution.finishWith(RespErrors.createError(failure));
             }
+        }));
+    }
+
+    /** Replies only while the node's site can serve requests, so that a client can use it as a probe. */
+    static void runTime(Execution execution) {
+        confirmTime(execution, timeMicros -> execution.finishWith(new RespValue.Numeric(timeMicros)));
+    }
+
+    /** Runs {@code step} with the cluster time, once an available node of the site has reported it. */
+    static void confirmTime(Execution execution, LongConsumer step) {
+        execution.getEngine().checkHealth(execution.handleWith(health -> {
+            if (!health.ready()) {
+                throw new InvalidInputException(ErrorCode.ISOLATED, health.detail());
+            }
+            step.accept(execution.getEngine().getClusterTimeMicros());
         }));
     }
 

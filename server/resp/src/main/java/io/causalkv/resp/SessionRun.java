@@ -4,24 +4,27 @@ import io.causalkv.client.engine.SessionState;
 import io.causalkv.core.wire.Fields;
 import io.causalkv.server.security.Principal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One {@code SESSION RUN token count argument... [count argument...]...}. The reply is the new token and an array of
- * the commands' replies, which ends with the first error.
+ * One {@value #SYNTAX}. The reply is the new token and an array of the commands' replies, which ends with the first error.
  */
 final class SessionRun {
-    private static final int TOKEN_INDEX = 2;
+    private static final String SYNTAX =
+            "SESSION RUN [AT time [REPEATED]] token[.token]... count argument... [count argument...]...";
+
+    private static final int MAX_TOKEN_COUNT = 256;
 
     /** The commands outside any session that neither read nor change the state of the connection. */
     private static final Set<String> STATELESS_NAMES = Set.of("PING", "ECHO", "TIME", "INFO");
 
     private final ClientState client;
     private final Principal principal;
-    private final byte[] token;
+    private final List<byte[]> tokens;
+    private final @Nullable CallTime callTime;
     private final SessionState session = new SessionState();
     private final List<Call> calls;
     private final List<RespValue> replies = new ArrayList<>();
@@ -29,9 +32,10 @@ final class SessionRun {
     private int startedCount;
     private boolean advancing;
 
-    private SessionRun(ClientState client, byte[] token, List<Call> calls) {
+    private SessionRun(ClientState client, List<byte[]> tokens, @Nullable CallTime callTime, List<Call> calls) {
         this.client = client;
-        this.token = token;
+        this.tokens = tokens;
+        this.callTime = callTime;
         this.calls = calls;
         principal = client.getPrincipal();
     }
@@ -39,10 +43,15 @@ final class SessionRun {
     /** Throws, before anything runs, if a count is invalid or a transaction has no end. */
     static SessionRun parseCall(ClientState client, List<byte[]> arguments) {
         var calls = new ArrayList<Call>();
-        int countIndex = TOKEN_INDEX + 1;
+        CallTime callTime = parseCallTime(arguments);
+        int tokenIndex = callTime == null ? 2 : callTime.isRepeated() ? 5 : 4;
+        int countIndex = tokenIndex + 1;
+        if (countIndex >= arguments.size()) {
+            throw Fields.createMalformed("expected " + SYNTAX);
+        }
         while (countIndex < arguments.size()) {
             long count = Arguments.parseInteger(
-                    arguments.get(countIndex), "expected SESSION RUN token count argument... [count argument...]...");
+                    arguments.get(countIndex), "expected " + SYNTAX);
             int remainingCount = arguments.size() - countIndex - 1;
             if (count < 1 || count > remainingCount) {
                 throw Fields.createMalformed("count=" + count + " of command " + (calls.size() + 1)
@@ -56,7 +65,36 @@ final class SessionRun {
         if (names.lastIndexOf("MULTI") > Math.max(names.lastIndexOf("EXEC"), names.lastIndexOf("DISCARD"))) {
             throw Fields.createMalformed("MULTI inside SESSION RUN needs an EXEC or DISCARD in the same SESSION RUN");
         }
-        return new SessionRun(client, arguments.get(TOKEN_INDEX), calls);
+        // A later command would have the version of its first attempt, but depend on other results.
+        boolean isOneBlock = names.lastIndexOf("MULTI") == 0 && names.indexOf("EXEC") == names.size() - 1 && !names.contains("DISCARD");
+        if (callTime != null && callTime.isRepeated() && calls.size() > 1 && !isOneBlock) {
+            throw Fields.createMalformed("REPEATED allows only one command, or one MULTI with its EXEC");
+        }
+        return new SessionRun(client, splitTokens(arguments.get(tokenIndex)), callTime, calls);
+    }
+
+    /** No token is as short as the keywords. */
+    private static @Nullable CallTime parseCallTime(List<byte[]> arguments) {
+        return Arguments.toName(arguments.get(2)).equals("AT")
+                ? new CallTime(
+                        Arguments.parseInteger(arguments.get(3), "the time of SESSION RUN AT is not an integer"),
+                        Arguments.toName(arguments.get(4)).equals("REPEATED"))
+                : null;
+    }
+
+    private static List<byte[]> splitTokens(byte[] text) {
+        var tokens = new ArrayList<byte[]>(1);
+        int startIndex = 0;
+        for (int index = 0; index <= text.length && text.length > 0; index++) {
+            if (index == text.length || text[index] == '.') {
+                if (tokens.size() == MAX_TOKEN_COUNT) {
+                    throw Fields.createMalformed("SESSION RUN merges at most " + MAX_TOKEN_COUNT + " tokens");
+                }
+                tokens.add(Arrays.copyOfRange(text, startIndex, index));
+                startIndex = index + 1;
+            }
+        }
+        return tokens;
     }
 
     /** Returns the maximum of its commands, which run one at a time. */
@@ -66,15 +104,32 @@ final class SessionRun {
 
     void startCommands(ReplyQueue.Slot slot) {
         var run = new Execution(client, principal, session, slot, slot::completeSlot);
-        Consumer<SessionState> onDecoded = imported -> {
-            run.reserveMemory(imported.getContext().getByteCount());
-            session.mergeState(imported);
+        run.runStep(() -> importTokens(run, slot, 0));
+    }
+
+    private void importTokens(Execution run, ReplyQueue.Slot slot, int index) {
+        if (index < tokens.size()) {
+            SessionCommands.decodeToken(run, tokens.get(index), imported -> {
+                run.reserveMemory(imported.getContext().getByteCount());
+                session.mergeState(imported);
+                if (index + 1 < tokens.size()) {
+                    run.submitStep(() -> importTokens(run, slot, index + 1));
+                } else {
+                    importTokens(run, slot, index + 1);
+                }
+            });
+            return;
+        }
+        CallTime time = callTime;
+        if (time == null || time.isInRange(run.getEngine().getClusterTimeMicros())) {
             advanceRun(run, slot);
-        };
-        run.runStep(
-                token.length == 0
-                        ? () -> advanceRun(run, slot)
-                        : () -> SessionCommands.decodeToken(run, token, onDecoded));
+        } else {
+            // The engine's time may be old or unknown.
+            SessionCommands.confirmTime(run, nowMicros -> {
+                time.checkRange(nowMicros);
+                advanceRun(run, slot);
+            });
+        }
     }
 
     /** Starts commands until one has to wait. A command that ends within its call continues the loop, not the stack. */
@@ -91,6 +146,7 @@ final class SessionRun {
                 run.runStep(() -> advanceRun(run, slot));
             });
             execution.inheritInputTime(run);
+            execution.setCallTime(callTime == null ? null : callTime.advanceTime(startedCount - 1));
             execution.runStep(() -> startCall(call, execution));
         }
         advancing = false;

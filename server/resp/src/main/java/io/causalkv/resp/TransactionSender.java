@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 /**
  * Sends the transaction of a command. Its result cannot be backdated like a write of {@link MutationWriter}. If the client
  * may have left, a transaction that overwrites therefore requires that nobody else has written its items since the
- * {@link ClientPresence contact time}.
+ * {@link ClientPresence contact time}, or the {@link CallTime}.
  */
 final class TransactionSender {
     private final Execution execution;
@@ -49,6 +49,11 @@ final class TransactionSender {
     }
 
     private void attemptTransaction() {
+        CallTime callTime = execution.findCallTime();
+        if (callTime != null && !transaction.isReadOnly()) {
+            attemptTransactionAt(callTime);
+            return;
+        }
         if (transaction.isReadOnly() || presence.checkConnected() || (!presence.hasExpired() && !overwritesItems())) {
             sendAttempt(transaction);
             return;
@@ -67,10 +72,25 @@ final class TransactionSender {
             waiter.awaitLaterContactTime();
         } else {
             minContactMicros = contactMicros + MutationWriter.VERSION_RANGE_MICROS;
-            var conditions = new ArrayList<>(transaction.conditions());
-            conditions.add(presence.createWriteBound(transaction.getKey(), minContactMicros));
-            sendAttempt(new Transaction(conditions, transaction.steps()));
+            sendBoundedAttempt(presence.createWriteBound(transaction.getKey(), minContactMicros));
         }
+    }
+
+    private void attemptTransactionAt(CallTime callTime) {
+        if (callTime.isRepeated()) {
+            execution.recordPossibleWrite();
+            onFailure.accept(CallTime.NOT_REPEATABLE);
+        } else if (overwritesItems()) {
+            sendBoundedAttempt(callTime.createWriteBound(transaction.getKey()));
+        } else {
+            sendAttempt(transaction);
+        }
+    }
+
+    private void sendBoundedAttempt(Condition writeBound) {
+        var conditions = new ArrayList<>(transaction.conditions());
+        conditions.add(writeBound);
+        sendAttempt(new Transaction(conditions, transaction.steps()));
     }
 
     /** Returns false if the steps only add, or write absent items, as a late command may in Redis too. */
@@ -95,7 +115,11 @@ final class TransactionSender {
 
     private void handleOutcome(TransactionOutcome outcome) {
         if (outcome.falseConditionIndex() == transaction.conditions().size()) {
-            waiter.awaitLaterContactTime();
+            if (execution.findCallTime() == null) {
+                waiter.awaitLaterContactTime();
+            } else {
+                onFailure.accept(CallTime.KEY_CHANGED);
+            }
             return;
         }
         if (outcome.isApplied() && !transaction.isReadOnly()) {

@@ -1,0 +1,147 @@
+package io.causalkv.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** SESSION TIME and SESSION RUN AT. A call with an earlier time stands for one that a proxy has delayed. */
+class CallTimeTest {
+    @RegisterExtension
+    static final SharedCluster CLUSTER = new SharedCluster();
+
+    private RawClient client;
+    private RawClient otherSiteClient;
+
+    @BeforeEach
+    void connectClients() throws Exception {
+        for (String site : List.of("a", "b")) {
+            TestClusters.runUntilSuccess(CLUSTER.getPort(site), "SET timed/ready 1", "SESSION TIME");
+        }
+        client = new RawClient(CLUSTER.getPort("a"));
+        otherSiteClient = new RawClient(CLUSTER.getPort("b"));
+    }
+
+    @AfterEach
+    void closeClients() throws IOException {
+        client.close();
+        otherSiteClient.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "SET timed/1 delayed, SET timed/1 later, GET timed/1, later",
+        "SET timed/2 delayed, DEL timed/2, GET timed/2, nil",
+        "DEL timed/3, HSET timed/3 field later, HGET timed/3 field, later",
+        "MSET timed/4 delayed timed/5 delayed, SET timed/4 later, MGET timed/4 timed/5, '[later, delayed]'",
+        "MULTI;DEL timed/6;HSET timed/6 a delayed;EXEC, HSET timed/6 a later, HGET timed/6 a, later"
+    })
+    void neverOverwritesALaterWrite(String delayed, String later, String read, String expected) throws IOException {
+        long timeMicros = readTime() - 100_000;
+        String laterToken = getToken(runCall(otherSiteClient, "", "", later));
+
+        String delayedReply = runCall(client, "AT " + timeMicros, "", delayed);
+
+        assertThat(getReplies(delayedReply)).doesNotContain("-");
+        assertThat(getReplies(runCall(client, "", laterToken + "." + getToken(delayedReply), read)))
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void appliesARepeatedWriteOnceAcrossSites() throws IOException {
+        String options = "AT " + readTime();
+        String write = "SET timed/counter 100 EX 1000";
+        runCall(client, options, "", write);
+
+        for (int count = 1; count <= 8; count++) {
+            assertThat(client.runLine("INCR timed/counter")).isEqualTo(":" + (100 + count));
+            assertThat(getReplies(runCall(otherSiteClient, options + " REPEATED", "", write)))
+                    .isEqualTo("+OK");
+        }
+    }
+
+    @Test
+    void ordersTheCommandsOfOneCall() throws IOException {
+        String commands = "SET timed/order 3;SET timed/order 1;INCR timed/order;SET timed/other 2;MGET timed/order timed/other";
+
+        assertThat(getReplies(runCall(client, "AT " + readTime(), "", commands)))
+                .isEqualTo("+OK, +OK, :2, +OK, [2, 2]");
+    }
+
+    @Test
+    void refusesAWriteBelowAVersionInTheCausalPast() throws IOException {
+        String options = "AT " + (readTime() - 100_000);
+        String token = getToken(runCall(client, "", "", "SET timed/seen later"));
+
+        assertThat(getReplies(runCall(client, options, token, "SET timed/unseen 1;SET timed/seen earlier")))
+                .startsWith("+OK, -VERSION_EXPIRED (retryable) not written");
+        assertThat(getReplies(runCall(client, "", token, "GET timed/seen"))).isEqualTo("later");
+    }
+
+    @Test
+    void refusesALateTransactionThatWouldOverwrite() throws IOException {
+        client.runLine("SET timed/swap later");
+
+        assertThat(getReplies(runCall(client, "AT " + (readTime() - 20_000_000), "", "GETSET timed/swap delayed")))
+                .startsWith("-VERSION_EXPIRED (retryable) not written");
+        assertThat(getReplies(runCall(client, "AT " + readTime(), "", "GETSET timed/swap current")))
+                .isEqualTo("later");
+    }
+
+    @Test
+    void neverRepeatsATransaction() throws IOException {
+        String options = "AT " + readTime();
+        runCall(client, options, "", "INCR timed/once");
+
+        assertThat(getReplies(runCall(otherSiteClient, options + " REPEATED", "", "INCR timed/once")))
+                .startsWith("-TIMEOUT (retryable, indeterminate)");
+        assertThat(client.runLine("INCR timed/once")).isEqualTo(":2");
+    }
+
+    @Test
+    void refusesAnInvalidCall() throws IOException {
+        long timeMicros = readTime();
+        String token = getToken(runCall(client, "", "", "PING"));
+
+        assertThat(runCall(client, "AT " + (timeMicros - 26_000_000), "", "PING")).startsWith("-VERSION_EXPIRED");
+        assertThat(runCall(client, "AT " + Long.MIN_VALUE, "", "PING")).startsWith("-VERSION_EXPIRED");
+        assertThat(runCall(client, "AT " + Long.MAX_VALUE, "", "PING")).startsWith("-VERSION_AHEAD");
+        assertThat(runCall(client, "AT now", "", "PING")).contains("is not an integer");
+        assertThat(runCall(client, "AT " + timeMicros + " REPEATED", "", "GET a;SET b 1")).contains("only one command");
+        assertThat(client.runLine("SESSION RUN AT " + timeMicros + " REPEATED")).contains("expected SESSION RUN");
+        assertThat(runCall(client, "", token + ".", "PING")).startsWith("-TOKEN_INVALID");
+        assertThat(runCall(client, "", (token + ".").repeat(256) + token, "PING")).contains("at most 256 tokens");
+    }
+
+    private long readTime() throws IOException {
+        return Long.parseLong(client.runLine("SESSION TIME").substring(1));
+    }
+
+    /** {@code commands} are separated by semicolons. */
+    private static String runCall(RawClient connection, String options, String token, String commands) throws IOException {
+        var arguments = new ArrayList<>(List.of(("SESSION RUN " + options).strip().split(" ", -1)));
+        arguments.add(token);
+        for (String command : commands.split(";", -1)) {
+            List<String> words = List.of(command.split(" ", -1));
+            arguments.add(Integer.toString(words.size()));
+            arguments.addAll(words);
+        }
+        return connection.runCommand(arguments.toArray(String[]::new));
+    }
+
+    private static String getToken(String reply) {
+        return RawClient.getFirstElement(reply);
+    }
+
+    private static String getReplies(String reply) {
+        assertThat(reply).startsWith("[");
+        return reply.substring(reply.indexOf(", [") + 3, reply.length() - 2);
+    }
+}
