@@ -14,6 +14,30 @@
       <groupId>io.causalkv</groupId>
       <artifactId>causalkv-client</artifactId>
       <version>${project.version}</version>
+      <classifier>unshaded</classifier>
+    </dependency>
+    <dependency>
+      <groupId>io.causalkv</groupId>
+      <artifactId>causalkv-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-handler</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport-classes-epoll</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport-native-epoll</artifactId>
+      <classifier>linux-x86_64</classifier>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport-native-epoll</artifactId>
+      <classifier>linux-aarch_64</classifier>
     </dependency>
     <dependency>
       <groupId>site.ycsb</groupId>

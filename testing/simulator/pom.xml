@@ -22,6 +22,7 @@
       <groupId>io.causalkv</groupId>
       <artifactId>causalkv-client</artifactId>
       <version>${project.version}</version>
+      <classifier>unshaded</classifier>
     </dependency>
     <dependency>
       <groupId>io.causalkv</groupId>

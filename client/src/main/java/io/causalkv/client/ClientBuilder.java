@@ -11,6 +11,10 @@ import io.causalkv.client.transport.EventLoops;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.DelegatingSslContext;
+import io.netty.handler.ssl.IdentityCipherSuiteFilter;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +25,9 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /** The options of a {@link CausalKvClient}. Only the seeds are required. */
@@ -63,7 +70,21 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** Enables TLS with a context of the caller's. */
+    /** Enables TLS with a context of the caller's. The certificate of a node must name its host. */
+    public ClientBuilder setSslContext(SSLContext context) {
+        var adapter = new JdkSslContext(
+                context, true, null, IdentityCipherSuiteFilter.INSTANCE, null, ClientAuth.NONE, null, false);
+        return setSslContext(new DelegatingSslContext(adapter) {
+            @Override
+            protected void initEngine(SSLEngine engine) {
+                SSLParameters parameters = engine.getSSLParameters();
+                parameters.setEndpointIdentificationAlgorithm("HTTPS");
+                engine.setSSLParameters(parameters);
+            }
+        });
+    }
+
+    /** Enables TLS with a context of Netty. Only the artifact with the classifier {@code unshaded} accepts one of the caller's. */
     public ClientBuilder setSslContext(SslContext context) {
         authorityFile = null;
         sslContexts = () -> context;

@@ -57,6 +57,10 @@ public final class Session {
         thread = tokens.thread();
     }
 
+    SessionState copyState() {
+        return state.copyState();
+    }
+
     /** Reads a key. An absent key is a result, and a refused read is an exception; neither is reported as the other. */
     public ReadResult getValue(Key key) {
         return thread.runTask(createGet(key));

@@ -1,12 +1,14 @@
 package io.causalkv.client;
 
 import io.causalkv.client.model.CausalKvException;
+import io.causalkv.core.ErrorCode;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,11 @@ import org.jspecify.annotations.Nullable;
 public final class SessionCookies {
     private static final Pattern NAME_PATTERN = Pattern.compile("[\\w-]+");
     private static final Pattern ATTRIBUTES_PATTERN = Pattern.compile("(?i)(?!(.*;)? *(max-age|expires) *=)[ -~]+");
+    private static final Set<ErrorCode> INVALID_TOKEN_CODES = Set.of(
+            ErrorCode.TOKEN_INVALID,
+            ErrorCode.TOKEN_FROM_FUTURE,
+            ErrorCode.FOREIGN_CLUSTER,
+            ErrorCode.UNSUPPORTED_VERSION);
 
     private final CausalKvClient client;
     private final String namePrefix;
@@ -73,6 +80,21 @@ public final class SessionCookies {
     public Session resumeSession(@Nullable String cookieHeader) {
         Session session = client.openSession();
         parseTokensByName(cookieHeader).values().forEach(session::importToken);
+        return session;
+    }
+
+    /** As {@link #resumeSession}, without the tokens that are corrupt or of another cluster. */
+    Session resumeValidTokens(String cookieHeader) {
+        Session session = client.openSession();
+        for (String token : parseTokensByName(cookieHeader).values()) {
+            try {
+                session.importToken(token);
+            } catch (CausalKvException e) {
+                if (!INVALID_TOKEN_CODES.contains(e.getCode())) {
+                    throw e;
+                }
+            }
+        }
         return session;
     }
 

@@ -16,8 +16,8 @@ record CallTime(long timeMicros, boolean isRepeated) {
     static final Failure KEY_CHANGED = new Failure(
             ErrorCode.VERSION_EXPIRED, "not written, because the key has changed since the time of SESSION RUN AT");
 
-    static final Failure NOT_REPEATABLE = new Failure(
-            ErrorCode.TIMEOUT, "a transaction is not repeated, because its first attempt may have run");
+    static final Failure NOT_REPEATABLE =
+            new Failure(ErrorCode.TIMEOUT, "a transaction is not repeated, because its first attempt may have run");
 
     /** Replicas refuse a version that is over 30 s old, and the engine retries for 5 s. */
     private static final long MAX_AGE_MICROS = 25_000_000;

@@ -104,7 +104,8 @@ final class CommandRunner {
             case Command.Import _ -> startImport(call, slot);
             case Command.Time _ -> {
                 slot.reserveMemory(estimateMemory(call));
-                var execution = new Execution(client, client.getPrincipal(), new SessionState(), slot, slot::completeSlot);
+                var execution =
+                        new Execution(client, client.getPrincipal(), new SessionState(), slot, slot::completeSlot);
                 execution.runStep(() -> SessionCommands.runTime(execution));
             }
             case Command.Run _ -> {

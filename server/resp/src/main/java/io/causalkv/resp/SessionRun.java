@@ -50,8 +50,7 @@ final class SessionRun {
             throw Fields.createMalformed("expected " + SYNTAX);
         }
         while (countIndex < arguments.size()) {
-            long count = Arguments.parseInteger(
-                    arguments.get(countIndex), "expected " + SYNTAX);
+            long count = Arguments.parseInteger(arguments.get(countIndex), "expected " + SYNTAX);
             int remainingCount = arguments.size() - countIndex - 1;
             if (count < 1 || count > remainingCount) {
                 throw Fields.createMalformed("count=" + count + " of command " + (calls.size() + 1)
@@ -66,7 +65,9 @@ final class SessionRun {
             throw Fields.createMalformed("MULTI inside SESSION RUN needs an EXEC or DISCARD in the same SESSION RUN");
         }
         // A later command would have the version of its first attempt, but depend on other results.
-        boolean isOneBlock = names.lastIndexOf("MULTI") == 0 && names.indexOf("EXEC") == names.size() - 1 && !names.contains("DISCARD");
+        boolean isOneBlock = names.lastIndexOf("MULTI") == 0
+                && names.indexOf("EXEC") == names.size() - 1
+                && !names.contains("DISCARD");
         if (callTime != null && callTime.isRepeated() && calls.size() > 1 && !isOneBlock) {
             throw Fields.createMalformed("REPEATED allows only one command, or one MULTI with its EXEC");
         }

@@ -69,7 +69,8 @@ class CallTimeTest {
 
     @Test
     void ordersTheCommandsOfOneCall() throws IOException {
-        String commands = "SET timed/order 3;SET timed/order 1;INCR timed/order;SET timed/other 2;MGET timed/order timed/other";
+        String commands =
+                "SET timed/order 3;SET timed/order 1;INCR timed/order;SET timed/other 2;MGET timed/order timed/other";
 
         assertThat(getReplies(runCall(client, "AT " + readTime(), "", commands)))
                 .isEqualTo("+OK, +OK, :2, +OK, [2, 2]");
@@ -110,14 +111,17 @@ class CallTimeTest {
         long timeMicros = readTime();
         String token = getToken(runCall(client, "", "", "PING"));
 
-        assertThat(runCall(client, "AT " + (timeMicros - 26_000_000), "", "PING")).startsWith("-VERSION_EXPIRED");
+        assertThat(runCall(client, "AT " + (timeMicros - 26_000_000), "", "PING"))
+                .startsWith("-VERSION_EXPIRED");
         assertThat(runCall(client, "AT " + Long.MIN_VALUE, "", "PING")).startsWith("-VERSION_EXPIRED");
         assertThat(runCall(client, "AT " + Long.MAX_VALUE, "", "PING")).startsWith("-VERSION_AHEAD");
         assertThat(runCall(client, "AT now", "", "PING")).contains("is not an integer");
-        assertThat(runCall(client, "AT " + timeMicros + " REPEATED", "", "GET a;SET b 1")).contains("only one command");
+        assertThat(runCall(client, "AT " + timeMicros + " REPEATED", "", "GET a;SET b 1"))
+                .contains("only one command");
         assertThat(client.runLine("SESSION RUN AT " + timeMicros + " REPEATED")).contains("expected SESSION RUN");
         assertThat(runCall(client, "", token + ".", "PING")).startsWith("-TOKEN_INVALID");
-        assertThat(runCall(client, "", (token + ".").repeat(256) + token, "PING")).contains("at most 256 tokens");
+        assertThat(runCall(client, "", (token + ".").repeat(256) + token, "PING"))
+                .contains("at most 256 tokens");
     }
 
     private long readTime() throws IOException {
@@ -125,8 +129,10 @@ class CallTimeTest {
     }
 
     /** {@code commands} are separated by semicolons. */
-    private static String runCall(RawClient connection, String options, String token, String commands) throws IOException {
-        var arguments = new ArrayList<>(List.of(("SESSION RUN " + options).strip().split(" ", -1)));
+    private static String runCall(RawClient connection, String options, String token, String commands)
+            throws IOException {
+        var arguments =
+                new ArrayList<>(List.of(("SESSION RUN " + options).strip().split(" ", -1)));
         arguments.add(token);
         for (String command : commands.split(";", -1)) {
             List<String> words = List.of(command.split(" ", -1));
