@@ -82,7 +82,7 @@ public final class BenchRun {
             throws IOException, InterruptedException {
         history.setKeyNames(keyId -> plan.dataset().createKey(keyId).toString());
         Context startContext = source.preloadKeys(
-                count -> listener.handlePreload(count, plan.dataset().getKeyCount()));
+                count -> listener.handlePreload(count, plan.dataset().getPreloadedKeyCount()));
         Instant startTime = chooseStartTime(plannedStart);
         var clock = new RunClock(startTime);
         listener.handleStart(startTime, clock);
@@ -133,7 +133,7 @@ public final class BenchRun {
             listener.handleStep("checking the history");
             CheckResult check = HistoryChecker.checkHistory(history, evidence);
             return new ReportBuilder(plan, timeline, monitor, check)
-                    .buildReport(startTime, convergence.orElse(null), checkout, problems);
+                    .buildReport(startTime, convergence.orElse(null), checkout, replicas.getLogicalBytes(), problems);
         }
     }
 

@@ -43,7 +43,7 @@ final class PeerLoad implements AutoCloseable {
         this.dataset = dataset;
         this.servers = servers;
         List<WriteCursors> cursors = dataset.getKeyspaces().stream()
-                .map(keyspace -> new WriteCursors(keyspace, 0))
+                .map(keyspace -> new WriteCursors(keyspace, 0, 1))
                 .toList();
         for (int index = 0; index < sessionCount; index++) {
             UniformRandomProvider random = seeds.split()::nextLong;
@@ -118,7 +118,8 @@ final class PeerLoad implements AutoCloseable {
         long startNanos = System.nanoTime();
         byte[] value = session.getValue(key);
         readMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos));
-        if (value == null || !ValueCodec.isIntact(keyId, value)) {
+        if (value == null
+                || !ValueCodec.isIntact(dataset.getKeyspaceOf(keyId).getLoad().valueSize(), keyId, value)) {
             wrongValues.increment();
         }
     }

@@ -118,6 +118,9 @@ public final class NodeMonitor implements AutoCloseable {
         private long peerSentBytes;
         private long diskWrittenBytes;
         private long diskReadBytes;
+        private long storeBytes;
+        private long diskLookupCount;
+        private long lookupDiskReadCount;
         private double gcMillis;
         private int restartCount;
 
@@ -133,6 +136,9 @@ public final class NodeMonitor implements AutoCloseable {
                     peerSentBytes,
                     diskWrittenBytes,
                     diskReadBytes,
+                    storeBytes,
+                    diskLookupCount,
+                    lookupDiskReadCount,
                     Math.round(gcMillis),
                     restartCount);
         }
@@ -190,8 +196,13 @@ public final class NodeMonitor implements AutoCloseable {
                 peerSentBytes += computeIncrease(baseline, status, "peer_sent_bytes_total") / secondCount;
                 diskWrittenBytes += computeIncrease(baseline, status, "process_disk_written_bytes_total") / secondCount;
                 diskReadBytes += computeIncrease(baseline, status, "process_disk_read_bytes_total") / secondCount;
+                diskLookupCount += computeIncrease(baseline, status, "storage_batched_lookups_total") / secondCount;
+                lookupDiskReadCount += (computeIncrease(baseline, status, "storage_batched_disk_reads_total")
+                                + computeIncrease(baseline, status, "storage_unbatched_reads_total"))
+                        / secondCount;
                 gcMillis += (double) computeIncrease(baseline, status, "process_gc_millis_total") / secondCount;
             }
+            storeBytes = getMetric(status, "storage_store_disk_bytes");
             long residentBytes = getMetric(status, "process_resident_bytes");
             maxResidentBytes = Math.max(maxResidentBytes, residentBytes);
             if (second <= durationSeconds) {

@@ -5,6 +5,9 @@ package io.causalkv.bench.admin;
  *
  * @param node {@code SITE/INDEX}
  * @param cpuCores user and system time, divided by the run's duration
+ * @param storeBytes the disk space of the store at the end
+ * @param diskLookupCount the lookups that missed the row cache
+ * @param lookupDiskReadCount their disk reads. One that RocksDB made counts as one more
  * @param restartCount includes restarts that the workload did not ask for
  */
 public record NodeUsage(
@@ -14,5 +17,8 @@ public record NodeUsage(
         long peerSentBytes,
         long diskWrittenBytes,
         long diskReadBytes,
+        long storeBytes,
+        long diskLookupCount,
+        long lookupDiskReadCount,
         long gcMillis,
         int restartCount) {}

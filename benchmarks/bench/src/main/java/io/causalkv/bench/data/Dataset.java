@@ -30,6 +30,12 @@ public final class Dataset {
         return keyCount;
     }
 
+    public int getPreloadedKeyCount() {
+        return keyspaces.stream()
+                .mapToInt(data -> data.getPreloadedPartitionCount() * data.getItemCount())
+                .sum();
+    }
+
     public List<KeyspaceData> getKeyspaces() {
         return List.copyOf(keyspaces);
     }
@@ -46,7 +52,7 @@ public final class Dataset {
         return getKeyspaceOf(keyId).createKey(keyId);
     }
 
-    /** Returns the keys of a home that are in the stripes from {@code startStripe} up to {@code endStripe}. Lazy. */
+    /** Returns the preloaded keys of a home that are in the stripes from {@code startStripe} up to {@code endStripe}. Lazy. */
     public PrimitiveIterator.OfInt iterateKeyIds(int homeIndex, long startStripe, long endStripe, long stripeCount) {
         return keyspaces.stream()
                 .map(data -> data.listKeyIds(homeIndex, startStripe, endStripe, stripeCount))

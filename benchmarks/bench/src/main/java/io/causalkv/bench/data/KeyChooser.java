@@ -24,7 +24,7 @@ public final class KeyChooser {
         partitionsPerHome = data.getPartitionCount() / homeCount;
         latest = data.getLoad().distribution() instanceof Distribution.Latest;
         globalRanks = createRankSampler(data.getPartitionCount(), 1);
-        homeRanks = createRankSampler(Math.max(1, partitionsPerHome), homeCount);
+        homeRanks = createRankSampler(Math.max(1, data.getPreloadedPartitionCount() / homeCount), homeCount);
     }
 
     public KeyspaceData getData() {
@@ -83,7 +83,7 @@ public final class KeyChooser {
         return switch (data.getLoad().distribution()) {
             case Distribution.Uniform() -> () -> random.nextInt(rankCount);
             case Distribution.Zipf(double theta) -> createZipfSampler(rankCount, theta);
-            case Distribution.Latest(double theta) -> createZipfSampler(rankCount, theta);
+            case Distribution.Latest(double theta, int _) -> createZipfSampler(rankCount, theta);
             case Distribution.Hotspot(int hotKeyCount, double hotFraction) -> {
                 int hotCount = Math.min(rankCount, Math.ceilDiv(hotKeyCount, shareCount * data.getItemCount()));
                 yield () -> hotCount == rankCount || random.nextDouble() < hotFraction

@@ -1,5 +1,6 @@
 package io.causalkv.bench.data;
 
+import io.causalkv.bench.workload.Distribution;
 import io.causalkv.bench.workload.KeyspaceLoad;
 import io.causalkv.core.Key;
 import java.util.Arrays;
@@ -45,12 +46,20 @@ public final class KeyspaceData {
         return firstKeyId;
     }
 
-    /** Returns the number of keys, which is the workload's number rounded up to whole partitions. */
+    /** Returns the number of keys, which is the workload's number and its new keys, rounded up to whole partitions. */
     public int getKeyCount() {
         return getPartitionCount() * itemCount;
     }
 
     public int getPartitionCount() {
+        return getPreloadedPartitionCount()
+                + (load.distribution() instanceof Distribution.Latest latest
+                        ? Math.ceilDiv(latest.newKeyCount(), itemCount)
+                        : 0);
+    }
+
+    /** Returns the number of partitions that are written before the run. The others follow them. */
+    public int getPreloadedPartitionCount() {
         return Math.ceilDiv(load.keyCount(), itemCount);
     }
 
@@ -102,7 +111,7 @@ public final class KeyspaceData {
 
     IntStream listKeyIds(int homeIndex, long startStripe, long endStripe, long stripeCount) {
         int firstPartition = getFirstPartition(homeIndex);
-        long keyCount = (long) Math.ceilDiv(getPartitionCount() - firstPartition, homes.size()) * itemCount;
+        long keyCount = (long) Math.ceilDiv(getPreloadedPartitionCount() - firstPartition, homes.size()) * itemCount;
         return IntStream.range((int) (keyCount * startStripe / stripeCount), (int) (keyCount * endStripe / stripeCount))
                 .map(index -> getKeyId(firstPartition + index / itemCount * homes.size(), index % itemCount));
     }

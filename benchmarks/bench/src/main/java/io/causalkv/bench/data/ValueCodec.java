@@ -5,9 +5,10 @@ import io.causalkv.core.Limits;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
- * Incompressible values that can be verified with no table of what was written. A value is the 8-byte identifier of its
+ * Values that can be verified with no table of what was written. A random value is the 8-byte identifier of its
  * write, followed by pseudorandom bytes that are derived from that identifier, the key and the length.
  */
 public final class ValueCodec {
@@ -18,7 +19,11 @@ public final class ValueCodec {
 
     /** Returns the value of write {@code writeId} to key {@code keyId}. Equal arguments give equal values. */
     public static byte[] createValue(ValueSize size, long keyId, long writeId) {
-        byte[] value = new byte[computeLength(size, computeSeed(keyId, writeId, 0))];
+        int length = computeLength(size, computeSeed(keyId, writeId, 0));
+        if (size.format() == ValueSize.Format.JSON) {
+            return JsonValues.createRecord(length, writeId, computeSeed(keyId, writeId, length));
+        }
+        byte[] value = new byte[length];
         long seed = computeSeed(keyId, writeId, value.length);
         WORDS.set(value, 0, writeId);
         int wordCount = value.length / Long.BYTES;
@@ -33,6 +38,13 @@ public final class ValueCodec {
     }
 
     /** Returns whether every byte of {@code value} is what some write to {@code keyId} produces. */
+    public static boolean isIntact(ValueSize size, long keyId, byte[] value) {
+        return size.format() == ValueSize.Format.JSON
+                ? Arrays.equals(value, createValue(size, keyId, JsonValues.readWriteId(value)))
+                : isIntact(keyId, value);
+    }
+
+    /** As {@link #isIntact(ValueSize, long, byte[])}, for a random value of any size. */
     public static boolean isIntact(long keyId, byte[] value) {
         if (value.length < ValueSize.MIN_BYTES) {
             return false;

@@ -12,11 +12,18 @@ public final class WriteCursors {
 
     private final AtomicLongArray cursors;
 
-    /** Creates cursors that start at {@code startFraction} of each home's partitions. */
-    public WriteCursors(KeyspaceData data, double startFraction) {
+    private final int step;
+
+    /** The generators take turns in the new partitions of {@code data}. If it has none, they start at equal distances. */
+    public WriteCursors(KeyspaceData data, int generatorIndex, int generatorCount) {
+        boolean hasNewPartitions = data.getPartitionCount() > data.getPreloadedPartitionCount();
+        step = hasNewPartitions ? generatorCount : 1;
+        long start = hasNewPartitions
+                ? Math.ceilDiv(data.getPreloadedPartitionCount(), data.getHomeCount()) + generatorIndex - step
+                : (long) generatorIndex * data.getPartitionCount() / generatorCount / data.getHomeCount();
         cursors = new AtomicLongArray(data.getHomeCount() * STRIDE);
         for (int homeIndex = 0; homeIndex < data.getHomeCount(); homeIndex++) {
-            cursors.set(homeIndex * STRIDE, (long) (startFraction * data.getPartitionCount() / data.getHomeCount()));
+            cursors.set(homeIndex * STRIDE, start);
         }
     }
 
@@ -25,6 +32,6 @@ public final class WriteCursors {
     }
 
     long advanceCursor(int homeIndex) {
-        return cursors.incrementAndGet(homeIndex * STRIDE);
+        return cursors.addAndGet(homeIndex * STRIDE, step);
     }
 }

@@ -31,10 +31,9 @@ final class SharedState {
         this.access = access;
         this.options = options;
         tokenCodec = new TokenCodec(plan.map().getClusterId(), List.of());
-        double startFraction =
-                (double) options.share().index() / options.share().count();
         writeCursors = plan.dataset().getKeyspaces().stream()
-                .map(data -> new WriteCursors(data, startFraction))
+                .map(data -> new WriteCursors(
+                        data, options.share().index(), options.share().count()))
                 .toList();
     }
 

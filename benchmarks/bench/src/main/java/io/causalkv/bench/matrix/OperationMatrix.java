@@ -173,7 +173,7 @@ public final class OperationMatrix {
     private CallLoop createLoop(MatrixOperation operation, int valueBytes, Skew skew, Pacing pacing) {
         Dataset dataset = createPlan(valueBytes, skew).dataset();
         KeyspaceData data = dataset.getKeyspaces().get(operation == MatrixOperation.SCAN ? 1 : 0);
-        var chooser = new KeyChooser(data, new WriteCursors(data, 0), new SplitMix64(seeds.nextLong()));
+        var chooser = new KeyChooser(data, new WriteCursors(data, 0, 1), new SplitMix64(seeds.nextLong()));
         return new CallLoop(client, () -> operation.prepareCall(chooser), pacing);
     }
 

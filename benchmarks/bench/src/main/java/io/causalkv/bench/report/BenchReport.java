@@ -95,13 +95,15 @@ public record BenchReport(
             Percentiles visibilityMs,
             Percentiles tokenBytes) {}
 
-    /** A logical byte is a key or value byte of an acknowledged write. */
+    /** A logical byte is a key or value byte of an acknowledged write, or, for the stored bytes, of a replica at the end. */
     public record Resources(
             double serverCores,
             double generatorCores,
             Percentiles generatorDelayMs,
             double peerBytesPerLogicalByte,
             double diskBytesPerLogicalByte,
+            double storedBytesPerLogicalByte,
+            double diskReadsPerMiss,
             long maxNodeResidentBytes,
             double stealFraction) {}
 

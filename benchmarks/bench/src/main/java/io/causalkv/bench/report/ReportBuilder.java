@@ -54,11 +54,12 @@ public final class ReportBuilder {
             Instant startTime,
             @Nullable Convergence convergence,
             @Nullable CheckoutReport checkout,
+            double storedLogicalBytes,
             List<String> problems) {
         double opsPerSecond = (double) timed.getCount(Counter.OK) / durationSeconds;
         long readCount = total.getHistogram(Series.LOCAL_READ).getTotalCount()
                 + total.getHistogram(Series.REMOTE_READ).getTotalCount();
-        Resources resources = summarizeResources();
+        Resources resources = summarizeResources(storedLogicalBytes);
         List<TimelinePoint> points = IntStream.range(0, durationSeconds)
                 .mapToObj(this::summarizeSecond)
                 .toList();
@@ -121,7 +122,7 @@ public final class ReportBuilder {
                 plan.warmUpSeconds(),
                 workload.rate(),
                 workload.userCount(),
-                plan.dataset().getKeyCount(),
+                plan.dataset().getPreloadedKeyCount(),
                 plan.homes().size(),
                 plan.map().getNodes().size());
     }
@@ -174,7 +175,7 @@ public final class ReportBuilder {
                 .orElse(null);
     }
 
-    private Resources summarizeResources() {
+    private Resources summarizeResources(double storedLogicalBytes) {
         long logicalBytes = timed.getCount(Counter.WRITTEN_BYTES);
         return new Resources(
                 nodes.stream().mapToDouble(NodeUsage::cpuCores).sum(),
@@ -184,6 +185,12 @@ public final class ReportBuilder {
                         nodes.stream().mapToDouble(NodeUsage::peerSentBytes).sum(), (double) logicalBytes),
                 divideOrZero(
                         nodes.stream().mapToDouble(NodeUsage::diskWrittenBytes).sum(), (double) logicalBytes),
+                divideOrZero(nodes.stream().mapToDouble(NodeUsage::storeBytes).sum(), storedLogicalBytes),
+                divideOrZero(
+                        nodes.stream()
+                                .mapToDouble(NodeUsage::lookupDiskReadCount)
+                                .sum(),
+                        nodes.stream().mapToDouble(NodeUsage::diskLookupCount).sum()),
                 nodes.stream().mapToLong(NodeUsage::maxResidentBytes).max().orElse(0),
                 stealFraction);
     }

@@ -159,6 +159,11 @@ public final class ReportSummary {
                 formatValues(
                         "%.2f bytes between nodes, %.2f bytes to disk",
                         resources.peerBytesPerLogicalByte(), resources.diskBytesPerLogicalByte()));
+        figures.put(
+                "stores",
+                formatValues(
+                        "%.2f bytes on disk per byte, %.2f disk reads per cache miss",
+                        resources.storedBytesPerLogicalByte(), resources.diskReadsPerMiss()));
         figures.put("node memory", formatValues("%,d MiB resident at most", resources.maxNodeResidentBytes() >> 20));
         if (report.violationCount() > 0) {
             figures.put("violations", formatCounts(report.checks().violationCounts()));

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.DoubleAdder;
 import java.util.stream.Collectors;
 
 /** Reads the contents of all replicas, a sample during a run and everything at its end. */
@@ -36,6 +37,7 @@ public final class ReplicaReader {
 
     private final TargetCluster cluster;
     private final Dataset dataset;
+    private final DoubleAdder logicalBytes = new DoubleAdder();
 
     private interface EntryConsumer {
         void acceptEntry(int keyId, int replicaCount, DumpEntry entry);
@@ -66,6 +68,8 @@ public final class ReplicaReader {
                 if (entry.tombstone()) {
                     recorder.recordReplicaTombstone(node.id(), replicaCount, keyId, version.timestamp(), version.id());
                 } else {
+                    logicalBytes.add(entry.key().getEncoded().length
+                            + dataset.getKeyspaceOf(keyId).getLoad().valueSize().computeMeanBytes());
                     recorder.recordReplicaValue(
                             node.id(), replicaCount, keyId, version.timestamp(), version.id(), entry.valueChecksum());
                 }
@@ -77,6 +81,11 @@ public final class ReplicaReader {
                     "cannot read the contents of node %s: %s".formatted(cluster.formatNode(node), failure)));
         }
         return problems;
+    }
+
+    /** Returns the key and value bytes that {@link #recordContents} has found, with each value at its keyspace's mean size. */
+    public double getLogicalBytes() {
+        return logicalBytes.sum();
     }
 
     /**

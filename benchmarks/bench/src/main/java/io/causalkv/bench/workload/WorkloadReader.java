@@ -113,7 +113,10 @@ public final class WorkloadReader {
         if (keyspaces.stream().noneMatch(keyspace -> keyspace.weight() > 0)) {
             throw list.createError("no keyspace has a positive weight");
         }
-        long keyCount = keyspaces.stream().mapToLong(KeyspaceLoad::keyCount).sum();
+        long keyCount = keyspaces.stream()
+                .mapToLong(load -> (long) load.keyCount()
+                        + (load.distribution() instanceof Distribution.Latest latest ? latest.newKeyCount() : 0))
+                .sum();
         if (keyCount > Workload.MAX_KEYS) {
             throw list.createError(String.format(
                     Locale.ROOT, "there are %d keys in all; the maximum is %d", keyCount, Workload.MAX_KEYS));
@@ -161,18 +164,27 @@ public final class WorkloadReader {
     }
 
     private static ValueSize readValueSize(YamlValue value) {
-        YamlMapping fields = value.asMapping("median", "p99");
+        YamlMapping fields = value.asMapping("median", "p99", "format");
         int median = fields.getValue("median").asInt(1, Limits.MAX_VALUE_BYTES);
-        return new ValueSize(median, fields.getInt("p99", median, Limits.MAX_VALUE_BYTES, median));
+        String format = fields.findValue("format")
+                .map(name -> name.asChoice("format", List.of("random", "json")))
+                .orElse("random");
+        return new ValueSize(
+                median,
+                fields.getInt("p99", median, Limits.MAX_VALUE_BYTES, median),
+                ValueSize.Format.valueOf(format.toUpperCase(Locale.ROOT)));
     }
 
     private static Distribution readDistribution(YamlValue value, int keyCount) {
-        String type = value.asMapping("type", "theta", "hot_keys", "hot_fraction")
+        String type = value.asMapping("type", "theta", "new_keys", "hot_keys", "hot_fraction")
                 .getValue("type")
                 .asChoice("distribution", List.of("zipf", "latest", "uniform", "hotspot"));
         return switch (type) {
-            case "zipf" -> new Distribution.Zipf(readTheta(value));
-            case "latest" -> new Distribution.Latest(readTheta(value));
+            case "zipf" -> new Distribution.Zipf(readTheta(value.asMapping("type", "theta")));
+            case "latest" -> {
+                YamlMapping fields = value.asMapping("type", "theta", "new_keys");
+                yield new Distribution.Latest(readTheta(fields), fields.getInt("new_keys", 0, Workload.MAX_KEYS, 0));
+            }
             case "hotspot" -> {
                 YamlMapping fields = value.asMapping("type", "hot_keys", "hot_fraction");
                 yield new Distribution.Hotspot(
@@ -186,8 +198,8 @@ public final class WorkloadReader {
         };
     }
 
-    private static double readTheta(YamlValue distribution) {
-        return distribution.asMapping("type", "theta").getValue("theta").asDouble(0, MAX_THETA);
+    private static double readTheta(YamlMapping distribution) {
+        return distribution.getValue("theta").asDouble(0, MAX_THETA);
     }
 
     private static List<Chain> readChains(List<YamlValue> values, List<KeyspaceLoad> keyspaces) {

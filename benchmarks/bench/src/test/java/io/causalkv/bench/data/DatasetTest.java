@@ -49,6 +49,24 @@ final class DatasetTest {
     }
 
     @Test
+    void writesEachNewKeyOnceFromSeveralGeneratorsAndPreloadsNone() {
+        Dataset dataset = createPlan("    distribution: {type: latest, theta: 0.9, new_keys: 2400}")
+                .dataset();
+        KeyspaceData data = dataset.getKeyspaces().getFirst();
+        List<Integer> keyIds = new ArrayList<>();
+        for (int generatorIndex = 0; generatorIndex < 2; generatorIndex++) {
+            var chooser = new KeyChooser(data, new WriteCursors(data, generatorIndex, 2), new SplitMix64(1L));
+            assertThat(chooser.chooseKey(3, false)).isLessThan(1200);
+            IntStream.range(0, 500).forEach(_ -> keyIds.add(chooser.chooseKey(3, true)));
+        }
+
+        assertThat(dataset.getPreloadedKeyCount()).isEqualTo(1200);
+        assertThat(keyIds).doesNotHaveDuplicates().allMatch(keyId -> keyId >= 1200 && keyId < 3600);
+        dataset.iterateKeyIds(3, 0, 1, 1)
+                .forEachRemaining((IntConsumer) keyId -> assertThat(keyId).isLessThan(1200));
+    }
+
+    @Test
     void choosesTheSessionsHomeInProportionToLocality() {
         KeyChooser chooser = createChooser("    locality: 0.7");
         String home = createPlan("").homes().get(3).name();
@@ -94,7 +112,7 @@ final class DatasetTest {
 
     private static KeyChooser createChooser(String keyspaceFields) {
         KeyspaceData data = createPlan(keyspaceFields).dataset().getKeyspaces().getFirst();
-        return new KeyChooser(data, new WriteCursors(data, 0), new SplitMix64(1L));
+        return new KeyChooser(data, new WriteCursors(data, 0, 1), new SplitMix64(1L));
     }
 
     private static double measureShare(KeyChooser chooser, IntPredicate keyFilter) {

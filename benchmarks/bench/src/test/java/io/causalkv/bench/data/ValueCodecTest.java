@@ -13,6 +13,26 @@ import org.junit.jupiter.api.Test;
 
 final class ValueCodecTest {
     @Test
+    void createsVerifiableJsonRecordsThatCompressAboutThreeTimes() throws IOException {
+        var size = new ValueSize(600, 6000, ValueSize.Format.JSON);
+        var compressed = new ByteArrayOutputStream();
+        long byteCount = 0;
+        for (int firstKeyId = 0; firstKeyId < 2000; firstKeyId += 16) {
+            try (var block = new DeflaterOutputStream(compressed)) {
+                for (int keyId = firstKeyId; keyId < firstKeyId + 16; keyId++) {
+                    byte[] value = ValueCodec.createValue(size, keyId, keyId * 0x9E3779B97F4A7C15L);
+                    assertThat(value).asString().matches("\\{\"id\":\"[0-9a-f]{16}\",.*\"description\":\"[a-z ]*\"}");
+                    assertThat(ValueCodec.isIntact(size, keyId, value)).isTrue();
+                    assertThat(ValueCodec.isIntact(size, keyId + 1, value)).isFalse();
+                    block.write(value);
+                    byteCount += value.length;
+                }
+            }
+        }
+        assertThat((double) byteCount / compressed.size()).isBetween(2.7, 4.0);
+    }
+
+    @Test
     void detectsAnyChangedByteTruncationAndWrongKey() {
         byte[] value = ValueCodec.createValue(ValueSize.ofConstant(101), 7, 42);
 
