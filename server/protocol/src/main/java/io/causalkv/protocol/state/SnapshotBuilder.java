@@ -45,6 +45,7 @@ final class SnapshotBuilder {
         records.addAll(state.listSitePasts());
         holds.listHolds().forEach(hold -> records.add(new LogRecord.HoldChanged(hold)));
         holds.getActiveHolds().forEach(hold -> records.addAll(holds.listPropagations(hold.name())));
+        records.addAll(holds.listBackupHolds());
         boolean hasLevel5 = FeatureLevels.hasLevel5(state.getMap());
         state.getReplicas().forEach(replica -> addReplicaRecords(records, replica, hasLevel5));
         return records;

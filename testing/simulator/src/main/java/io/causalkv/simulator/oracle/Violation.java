@@ -10,6 +10,8 @@ public final class Violation extends RuntimeException {
         STALE_READ,
         /** Transactions fit no order that agrees with real time and with the acknowledged plain writes. */
         NOT_LINEARIZABLE,
+        /** A backup lacks a dependency of one of its values, or a write that was acknowledged before it began. */
+        INCONSISTENT_BACKUP,
         /** A value was absent before its expiry. */
         EARLY_EXPIRY,
         /** A healthy replica showed a value long after its expiry. */
