@@ -14,6 +14,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is running, but is isolated, stalled or still catching up."
+      - alert: CausalKvNodeStalling
+        expr: rate(causalkv_loop_stall_seconds_total[5m]) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} often cannot run for 100 ms or more."
       - alert: CausalKvKeysNotWritable
         expr: sum(rate(causalkv_refusals_total{cause=~"NOT_ENOUGH_REPLICAS|ISOLATED"}[1m])) > 0
         for: 2m

@@ -18,7 +18,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "status", description = "Show the sites by failure group, and what share of keys can be served now.")
+@Command(name = "status", description = "Show the sites by failure group, the share of keys that can be served, slow nodes and the busiest keys.")
 final class StatusCommand implements Callable<Integer> {
     @Mixin
     private ConnectionOptions connection;
@@ -26,9 +26,12 @@ final class StatusCommand implements Callable<Integer> {
     @Option(
             names = "--check",
             description =
-                    "Exit with status 1 unless every node, shard, site session and voter is serving, and no removed node awaits"
+                    "Exit with status 1 unless every node, shard, site session and voter is serving, no node is slow, and no removed node awaits"
                             + " 'topology confirm-stopped'.")
     private boolean check;
+
+    @Option(names = "--all-nodes", description = "List every node, not only the 12 that are slowest or lag most.")
+    private boolean allNodes;
 
     @Mixin
     private OutputOptions output;
@@ -37,7 +40,7 @@ final class StatusCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         try (NodeConnection node = SeedSelector.connectToBestSeed(connection)) {
             byte[] json =
-                    node.runAdminCommand(ClusterStatus.COMMAND, new byte[0]).join();
+                    node.runAdminCommand(allNodes ? ClusterStatus.ALL_NODES_COMMAND : ClusterStatus.COMMAND, new byte[0]).join();
             ClusterStatus status = Json.decode(json, ClusterStatus.class);
             output.printResult(status, () -> formatStatus(status));
             return check && status.health() != ClusterStatus.Health.UP ? ExitStatus.FAILURE : ExitStatus.SUCCESS;
@@ -57,7 +60,7 @@ final class StatusCommand implements Callable<Integer> {
                         status.observer()),
                 formatSites(status),
                 formatAvailability(status.availability()),
-                formatProblemShards(status) + formatProblemNodes(status));
+                (status.activity() == null ? "" : ActivityTables.formatActivity(status.activity()) + "\n") + formatProblemShards(status) + formatProblemNodes(status));
     }
 
     private static String formatSites(ClusterStatus status) {

@@ -1,5 +1,6 @@
 package io.causalkv.monitoring;
 
+import io.causalkv.server.security.Principal;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.causalkv.monitoring.NodeSummary.CatchUp;
 import io.causalkv.monitoring.NodeSummary.Load;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster as one node sees it: the result of {@code /status.json} and of the command {@code cluster-status}. Its
- * size grows with the number of sites, not of nodes.
+ * size grows with the number of sites, not of nodes, unless all nodes are requested.
  *
  * @param clusterId in hexadecimal
  * @param observer the node that collected the status
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param problemNodes the first of the {@code problemNodeCount} nodes that are not serving or are catching up
  * @param problemShards the first of the {@code problemShardCount} shards that are not readable, the lost ones first
  * @param silentNodes the nodes that have been silent for longest, with what their replacement waits for
+ * @param activity null from a release without it
  */
 public record ClusterStatus(
         String clusterId,
@@ -39,8 +41,19 @@ public record ClusterStatus(
         List<ProblemNode> problemNodes,
         int problemShardCount,
         List<ProblemShard> problemShards,
-        List<SilentNode> silentNodes) {
+        List<SilentNode> silentNodes,
+        @Nullable ClusterActivity activity) {
     public static final String COMMAND = "cluster-status";
+
+    /** As {@link #COMMAND}, with a row for every node. */
+    public static final String ALL_NODES_COMMAND = "cluster-status-all-nodes";
+
+    /** See {@link ClusterActivity#selectFor}. */
+    ClusterStatus selectFor(Principal principal, boolean includesAllNodes) {
+        return new ClusterStatus(clusterId, epoch, observer, health, headline, explanation, nodeCount, servingNodeCount, availability, load,
+                failureGroups, sites, problemNodeCount, problemNodes, problemShardCount, problemShards, silentNodes,
+                activity == null ? null : activity.selectFor(principal, includesAllNodes));
+    }
 
     /** Whether all, some or none of a set of nodes are serving. The cluster is DOWN if some key is not readable. */
     public enum Health {

@@ -1,5 +1,7 @@
 package io.causalkv.monitoring;
 
+import io.causalkv.server.security.Principal;
+import org.jspecify.annotations.Nullable;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.METHOD_NOT_ALLOWED;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
@@ -76,22 +78,25 @@ final class HttpRoutes {
             case "/health" -> fetchDiagnostics().thenApplyAsync(_ -> createText(OK, "ok"), executor);
             case "/ready" -> fetchDiagnostics().thenApplyAsync(HttpRoutes::createReadiness, executor);
             case "/ready/redis" -> fetchDiagnostics().thenComposeAsync(this::fetchRedisReadiness, executor);
-            default -> isAuthenticated(request) ? routeAuthenticated(path) : completedFuture(createChallenge());
+            default -> {
+                Principal principal = findPrincipal(request);
+                yield principal == null ? completedFuture(createChallenge()) : routeAuthenticated(path, principal);
+            }
         };
     }
 
-    private CompletableFuture<FullHttpResponse> routeAuthenticated(String path) {
+    private CompletableFuture<FullHttpResponse> routeAuthenticated(String path, Principal principal) {
         return switch (path) {
             case "/" -> completedFuture(readAsset("index.html", "text/html"));
             case "/status.css" -> completedFuture(readAsset("status.css", "text/css"));
             case "/status.js" -> completedFuture(readAsset("status.js", "text/javascript"));
-            case "/status.json" ->
-                collector.fetchClusterStatusJson().thenApply(json -> createResponse(OK, "application/json", json));
+            case "/status.json", "/status-all-nodes.json" ->
+                collector.fetchClusterStatusJson(principal, !path.equals("/status.json")).thenApply(json -> createResponse(OK, "application/json", json));
             case "/metrics" ->
                 fetchMetrics().thenApply(text -> createResponse(OK, "text/plain; version=0.0.4", text.getBytes(UTF_8)));
             default ->
                 completedFuture(createText(
-                        NOT_FOUND, "the paths are /, /status.json, /metrics, /health, /ready and /ready/redis"));
+                        NOT_FOUND, "the paths are /, /status.json, /status-all-nodes.json, /metrics, /health, /ready and /ready/redis"));
         };
     }
 
@@ -108,21 +113,21 @@ final class HttpRoutes {
         return node.queryProtocol(ProtocolNode::getDiagnostics);
     }
 
-    private boolean isAuthenticated(HttpRequest request) {
+    /** Returns null if the request has no valid credentials. */
+    private @Nullable Principal findPrincipal(HttpRequest request) {
         if (!node.getSecurity().isEnabled()) {
-            return true;
+            return Principal.UNRESTRICTED;
         }
         String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
         if (!header.regionMatches(true, 0, BASIC_SCHEME, 0, BASIC_SCHEME.length())) {
-            return false;
+            return null;
         }
         try {
             byte[] decoded = Base64.getDecoder().decode(header.substring(BASIC_SCHEME.length()));
             String[] credentials = new String(decoded, UTF_8).split(":", 2);
-            node.getSecurity().authenticate(credentials[0], credentials.length == 2 ? credentials[1] : "");
-            return true;
+            return node.getSecurity().authenticate(credentials[0], credentials.length == 2 ? credentials[1] : "");
         } catch (IllegalArgumentException invalidCredentials) {
-            return false;
+            return null;
         }
     }
 

@@ -1,5 +1,10 @@
 package io.causalkv.monitoring;
 
+import io.causalkv.protocol.model.Watermarks;
+import io.causalkv.server.metrics.RequestKind;
+import io.causalkv.server.metrics.RequestRecorder;
+import java.util.Set;
+import java.util.function.ToLongFunction;
 import io.causalkv.monitoring.NodeSummary.Control;
 import io.causalkv.monitoring.NodeSummary.Load;
 import io.causalkv.protocol.NodeDiagnostics;
@@ -28,6 +33,9 @@ final class NodeSampler {
             long timeMillis,
             long requestCount,
             long refusalCount,
+            NodeStatus status,
+ RequestRecorder.Snapshot requests,
+ double stalledShare,
             NodeDiagnostics diagnostics,
             List<ShardCondition> shards,
             @Nullable Control control) {}
@@ -76,7 +84,10 @@ final class NodeSampler {
                 status.uptimeMillis(),
                 requestCount,
                 refusalCount,
-                protocol.getDiagnostics(),
+status,
+ node.getAdmission().scheduler().takeRequestSnapshot(),
+ node.getAdmission().scheduler().computeStalledShare(),
+ protocol.getDiagnostics(),
                 protocol.listShardConditions(),
                 control));
     }
@@ -102,6 +113,31 @@ final class NodeSampler {
                 load,
                 condition.findCatchUp(),
                 later.shards,
-                later.control);
+                later.control,
+                createActivity(earlier.status, later, condition),
+                null);
+    }
+
+    private static NodeActivity createActivity(NodeStatus earlier, Sample later, NodeCondition condition) {
+        ToLongFunction<String> getIncrease = name -> sumMetrics(later.status, name) - sumMetrics(earlier, name);
+        long logWriteMicros = Math.max(
+                getIncrease.applyAsLong("storage_log_write_micros_total")
+                        / Math.max(1, getIncrease.applyAsLong("storage_log_batches_total")),
+                sumMetrics(later.status, "storage_log_pending_micros"));
+        var summarizer = new ActivitySummarizer(later.requests);
+        return new NodeActivity(
+                new NodeActivity.Speed(
+                        summarizer.computeP99Millis(Set.of(RequestKind.GET, RequestKind.SCAN)),
+                        summarizer.computeP99Millis(Set.of(RequestKind.WRITE, RequestKind.TRANSACTION)),
+                        logWriteMicros / 1000.0,
+                        later.stalledShare,
+                        condition.getReplicationLagMicros() / 1000,
+                        sumMetrics(later.status, "storage_store_disk_bytes"),
+                        sumMetrics(later.status, "storage_free_disk_bytes")),
+                condition.findOldestStream().map(Watermarks::origin).orElse(-1),
+                summarizer.listKeyRates(),
+                summarizer.listKeyspaceRates(),
+                summarizer.listUserRates(),
+                summarizer.listSlowRequests());
     }
 }

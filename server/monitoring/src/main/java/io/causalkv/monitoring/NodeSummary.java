@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one node contributes to the {@link ClusterStatus}. Its maximum size does not depend on that of the cluster.
  *
+ * @param activity null from a release without it
  * @param siteSession null except at the node that collects the summaries of its site
  */
 public record NodeSummary(
@@ -17,7 +18,8 @@ public record NodeSummary(
         @Nullable CatchUp catchUp,
         List<ShardCondition> shards,
         @Nullable Control control,
-        @Nullable SiteSessionState siteSession) {
+        @Nullable NodeActivity activity,
+ @Nullable SiteSessionState siteSession) {
     NodeSummary(
             int nodeId,
             NodeState state,
@@ -25,11 +27,11 @@ public record NodeSummary(
             @Nullable CatchUp catchUp,
             List<ShardCondition> shards,
             @Nullable Control control) {
-        this(nodeId, state, load, catchUp, shards, control, null);
+        this(nodeId, state, load, catchUp, shards, control, null, null);
     }
 
     NodeSummary withSiteSession(SiteSessionState sessionState) {
-        return new NodeSummary(nodeId, state, load, catchUp, shards, control, sessionState);
+        return new NodeSummary(nodeId, state, load, catchUp, shards, control, activity, sessionState);
     }
 
     /**

@@ -33,11 +33,13 @@ import org.jspecify.annotations.Nullable;
 /** Combines the summaries of the nodes that answered with the observer's own view of the frontier. */
 final class StatusBuilder {
     private static final int MAX_PROBLEM_NODES = 24;
+    private static final int MAX_SLOW_NODE_NAMES = 5;
     private static final int MAX_PROBLEM_SHARDS = 48;
 
     private final ClusterMap map;
     private final NodeDiagnostics observer;
     private final ShardAvailability shards;
+    private final ClusterActivity activity;
     private final Map<Integer, NodeSummary> summaries = new HashMap<>();
 
     StatusBuilder(ClusterMap map, NodeDiagnostics observer, List<NodeSummary> summaries) {
@@ -45,6 +47,7 @@ final class StatusBuilder {
         this.observer = observer;
         summaries.forEach(summary -> this.summaries.put(summary.nodeId(), summary));
         shards = new ShardAvailability(map, this::listShardConditions);
+        activity = ClusterActivity.combineSummaries(map, summaries);
     }
 
     ClusterStatus createStatus() {
@@ -85,7 +88,8 @@ final class StatusBuilder {
                 problemNodes.stream().limit(MAX_PROBLEM_NODES).toList(),
                 problemShards.size(),
                 problemShards.stream().limit(MAX_PROBLEM_SHARDS).toList(),
-                listSilentNodes());
+                listSilentNodes(),
+ activity);
     }
 
     /** Omits the nodes that have returned or left the map since a voter's last poll. */
@@ -110,9 +114,10 @@ final class StatusBuilder {
         if (!describeSessionProblems().isEmpty()) {
             return "Some sites refuse Redis commands without a token";
         }
-        return computeHealth(map.getNodes()) == Health.UP
-                ? "All nodes are serving"
-                : "All keys are readable and writable, with reduced redundancy";
+        if (computeHealth(map.getNodes()) != Health.UP) {
+            return "All keys are readable and writable, with reduced redundancy";
+        }
+        return describeSlowNodes().isEmpty() ? "All nodes are serving" : "All nodes are serving, but some are slow";
     }
 
     private String createExplanation(List<GroupStatus> groups, List<SiteStatus> sites) {
@@ -146,11 +151,20 @@ final class StatusBuilder {
         }
         SilentNode.describeNodes(listSilentNodes())
                 .forEach(sentence -> text.append(' ').append(sentence));
-        text.append(describeSessionProblems()).append(describeControlProblem()).append(describeUnconfirmedNodes());
+        text.append(describeSlowNodes()).append(describeSessionProblems()).append(describeControlProblem()).append(describeUnconfirmedNodes());
         if (!observer.available()) {
             text.append(" This node is not serving, so it may see less than others do.");
         }
         return text.toString();
+    }
+
+    /** Returns the empty string if no node is slow. */
+    private String describeSlowNodes() {
+        List<String> names = activity.listSlowNodeNames();
+        String suffix = names.size() > MAX_SLOW_NODE_NAMES ? " and " + (names.size() - MAX_SLOW_NODE_NAMES) + " more." : ".";
+        return names.isEmpty()
+                ? ""
+                : names.stream().limit(MAX_SLOW_NODE_NAMES).collect(Collectors.joining(", ", " Slow nodes: ", suffix));
     }
 
     /** Returns the empty string if the control plane is complete, or has not been needed yet. */
@@ -300,7 +314,8 @@ final class StatusBuilder {
         }
         return availability.writable() == 1
                         && describeSessionProblems().isEmpty()
-                        && describeControlProblem().isEmpty()
+&& describeSlowNodes().isEmpty()
+ && describeControlProblem().isEmpty()
                         && describeUnconfirmedNodes().isEmpty()
                         && computeHealth(map.getNodes()) == Health.UP
                 ? Health.UP

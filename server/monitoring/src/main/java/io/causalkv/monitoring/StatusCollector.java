@@ -20,7 +20,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -42,7 +43,7 @@ final class StatusCollector {
     private final Map<Integer, SharedFetch<List<NodeSummary>>> fetchesBySiteId = new ConcurrentHashMap<>();
     private final SharedFetch<List<NodeSummary>> localFetch = new SharedFetch<>();
     private final SharedFetch<SiteSessionState> sessionFetch = new SharedFetch<>();
-    private final SharedFetch<byte[]> clusterFetch = new SharedFetch<>();
+    private final SharedFetch<ClusterStatus> clusterFetch = new SharedFetch<>();
 
     StatusCollector(NodeContext node, Executor executor) {
         this.node = node;
@@ -50,33 +51,39 @@ final class StatusCollector {
         sampler = new NodeSampler(node, executor);
     }
 
+    /** Summaries name keys, so only nodes and administrators get them. Any user gets the part of the status that it may see. */
     void registerCommands() {
-        registerCommand(NODE_COMMAND, () -> fetchLocalNode().thenApplyAsync(Json::encode, executor));
-        registerCommand(SITE_COMMAND, () -> fetchLocalSite().thenApplyAsync(Json::encode, executor));
-        registerCommand(ClusterStatus.COMMAND, this::fetchClusterStatusJson);
+        registerCommand(NODE_COMMAND, Principal::checkClusterAdmin, _ -> fetchLocalNode().thenApplyAsync(Json::encode, executor));
+        registerCommand(SITE_COMMAND, Principal::checkClusterAdmin, _ -> fetchLocalSite().thenApplyAsync(Json::encode, executor));
+        registerCommand(ClusterStatus.COMMAND, Principal::checkNotRevoked, principal -> fetchClusterStatusJson(principal, false));
+        registerCommand(ClusterStatus.ALL_NODES_COMMAND, Principal::checkNotRevoked, principal -> fetchClusterStatusJson(principal, true));
     }
 
-    CompletableFuture<byte[]> fetchClusterStatusJson() {
+    CompletableFuture<byte[]> fetchClusterStatusJson(Principal principal, boolean includesAllNodes) {
         return clusterFetch.fetchValue(() -> node.queryProtocol(ProtocolNode::getDiagnostics)
-                .thenComposeAsync(this::collectStatus, executor)
-                .thenApply(Json::encode));
+                .thenComposeAsync(this::collectStatus, executor))
+                .thenApply(status -> Json.encode(status.selectFor(principal, includesAllNodes)));
     }
 
     void close() {
         connections.values().forEach(NodeConnection::close);
     }
 
-    /** These commands reveal no key or value, so any user may run them, as any user may fetch the map. */
-    private void registerCommand(String name, Supplier<CompletableFuture<byte[]>> action) {
+    private void registerCommand(String name, Consumer<Principal> accessCheck, Function<Principal, CompletableFuture<byte[]>> action) {
         node.registerAdminCommand(name, new AdminCommand() {
             @Override
             public CompletableFuture<byte[]> execute(byte[] payload) {
-                return CompletableFuture.completedFuture(name).thenComposeAsync(_ -> action.get(), executor);
+                return executeFor(Principal.UNRESTRICTED, payload);
+            }
+
+            @Override
+            public CompletableFuture<byte[]> executeFor(Principal principal, byte[] payload) {
+                return CompletableFuture.completedFuture(principal).thenComposeAsync(action, executor);
             }
 
             @Override
             public void checkAccess(Principal principal, byte[] payload) {
-                principal.checkNotRevoked();
+                accessCheck.accept(principal);
                 if (payload.length > 0) {
                     throw Fields.createMalformed("the command " + name + " takes no payload");
                 }

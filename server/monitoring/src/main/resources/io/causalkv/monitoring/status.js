@@ -12,6 +12,8 @@ const getElement = (id) => document.getElementById(id);
 const formatCount = (value) => compactFormat.format(Math.round(value));
 const formatState = (state) => state.replace("_", " ");
 const formatMillis = (millis) => (millis < 1000 ? `${millis} ms` : `${(millis / 1000).toFixed(1)} s`);
+const formatLatency = (millis) => (millis === null ? "–" : `${millis.toFixed(1)} ms`);
+const formatGigabytes = (byteCount) => `${(byteCount / 1e9).toFixed(2)} GB`;
 
 // Rounds down, so that only a share of exactly 1 is shown as 100%.
 const formatShare = (share) => (share === 1 ? "100%" : `${(Math.floor(share * 1000) / 10).toFixed(1)}%`);
@@ -116,9 +118,9 @@ function createProblemRow(node) {
   return createElement("tr", "", ...cells);
 }
 
-function createNoteRow(text) {
+function createNoteRow(text, columnCount = 3) {
   const cell = createElement("td", "muted", text);
-  cell.colSpan = 3;
+  cell.colSpan = columnCount;
   return createElement("tr", "", cell);
 }
 
@@ -138,6 +140,50 @@ function renderKeyspaces(keyspaces) {
   getElement("keyspaces").replaceChildren(...rows);
 }
 
+function createRow(labels, numbers) {
+  return createElement(
+    "tr",
+    "",
+    ...labels.map((label) => createElement("td", "label", ...[label].flat())),
+    ...numbers.map((text) => createElement("td", "number", text)),
+  );
+}
+
+function renderRows(id, rows, columnCount) {
+  getElement(id).replaceChildren(...(rows.length > 0 ? rows : [createNoteRow("None", columnCount)]));
+}
+
+function createSpeedRow({ name, state, slow, requests_per_second: requestsPerSecond, speed }) {
+  return createRow(
+    [name, slow ? [createBadge(state), " ", createBadge("slow")] : createBadge(state)],
+    [
+      formatCount(requestsPerSecond),
+      ...[speed.read_p99_millis, speed.write_p99_millis, speed.log_write_millis].map(formatLatency),
+      `${Math.round(100 * speed.stalled_share)}%`,
+      formatMillis(speed.replication_lag_millis),
+      ...[speed.store_bytes, speed.free_bytes].map(formatGigabytes),
+    ],
+  );
+}
+
+function renderActivity(activity) {
+  const nodeRows = activity.nodes.map(createSpeedRow);
+  const omittedCount = activity.node_count - nodeRows.length;
+  if (omittedCount > 0) nodeRows.push(createNoteRow(`and ${omittedCount} more with less lag`, 10));
+  renderRows("node-speeds", nodeRows, 10);
+  const wait = activity.frontier_wait;
+  getElement("frontier-wait").textContent = wait
+    ? `The frontier waits longest for the writes of ${wait.origin} at ${wait.receiver}: ${formatMillis(wait.lag_millis)}.`
+    : "";
+  for (const name of ["keys", "keyspaces", "users"]) {
+    renderRows(`busiest-${name}`, activity[name].map((rate) => createRow([rate.name], [compactFormat.format(rate.requests_per_second)])), 2);
+  }
+  const slowRows = activity.slow_requests.map(({ node, request }) =>
+    createRow([request.kind, request.key ?? `(in ${request.keyspace})`, node], [formatMillis(request.duration_millis), `${request.age_seconds} s`]),
+  );
+  renderRows("slow-requests", slowRows, 5);
+}
+
 function renderStatus(status) {
   const time = new Date().toLocaleTimeString();
   getElement("identity").textContent =
@@ -152,13 +198,14 @@ function renderStatus(status) {
   renderGroups(status);
   renderProblemNodes(status);
   renderKeyspaces(status.availability.keyspaces);
+  renderActivity(status.activity);
   getElement("content").hidden = false;
 }
 
 async function refreshStatus() {
   try {
     // Resolving against the origin drops credentials in the address, with which fetch refuses a URL.
-    const url = new URL("status.json", location.origin + location.pathname);
+    const url = new URL(getElement("all-nodes").checked ? "status-all-nodes.json" : "status.json", location.origin + location.pathname);
     const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
     if (!response.ok) throw new Error(`HTTP status ${response.status}`);
     renderStatus(await response.json());

@@ -142,14 +142,15 @@ class HttpPortTest {
                 .allSatisfy(name -> assertThat(metrics).contains("# HELP " + name + " "));
     }
 
-    @Test
-    void exportsEveryMetricThatTheAlertRulesUse() throws Exception {
-        String rules =
-                Files.readString(Path.of(System.getProperty("causalkv.home"), "packaging/prometheus-alerts.yaml"));
+    @ParameterizedTest
+    @ValueSource(strings = {"prometheus-alerts.yaml", "grafana-dashboard.json"})
+    void exportsEveryMetricThatAPackagedFileUses(String fileName) throws Exception {
+        String rules = Files.readString(Path.of(System.getProperty("causalkv.home"), "packaging", fileName));
         List<String> names = Pattern.compile("causalkv_\\w+")
                 .matcher(rules)
                 .results()
                 .map(MatchResult::group)
+                .map(name -> name.replaceFirst("_seconds_(bucket|sum)$", "_seconds"))
                 .toList();
 
         String metrics = sendGet("/metrics", validAuthorization).body();

@@ -179,6 +179,7 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
     void exportMetrics(Map<String, Long> target) {
         metrics.exportValues(target);
         admission.exportGauges(target);
+        target.put("loop_stall_micros_total", loop.getStalls().getTotalNanos() / 1000);
         target.put("poll_interval_micros", batching.getPollIntervalNanos() / 1000);
         target.put("peer_unsent_bytes", peers.getUnsentBytes());
         target.put("imports_unfinished", protocol.getPurgeHolds().countActiveHolds());

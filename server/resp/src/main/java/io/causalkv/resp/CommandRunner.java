@@ -148,6 +148,7 @@ final class CommandRunner {
                 throw new InvalidInputException(ErrorCode.UNAUTHENTICATED, RespErrors.AUTHENTICATION_REQUIRED);
             }
             client.getPrincipal().checkNotRevoked();
+            client.getServer().getScheduler().countUser(client.getPrincipal());
         }
     }
 
@@ -166,6 +167,9 @@ final class CommandRunner {
     private void startInSession(Call call, Command.InSession command, ReplyQueue.Slot slot) {
         ReadGrouper.Group group = command instanceof Command.Read ? readGrouper.collectGroup(call, slot) : null;
         if (group != null) {
+            for (int index = 1; index < group.getCallCount(); index++) {
+                client.getServer().getScheduler().countUser(client.getPrincipal());
+            }
             runInSession(false, Access.READ, slot, group::startRead, group::splitIfFailed, group::repeatError);
         } else {
             boolean writes = command instanceof Command.Write;

@@ -70,6 +70,10 @@ final class ReadGrouper {
             this.slot = slot;
         }
 
+        int getCallCount() {
+            return members.size();
+        }
+
         void startRead(Execution execution) {
             execution.readKeys(keys, this::buildReplies);
         }

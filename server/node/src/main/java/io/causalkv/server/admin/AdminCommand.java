@@ -12,6 +12,11 @@ public interface AdminCommand {
      */
     CompletableFuture<byte[]> execute(byte[] payload);
 
+    /** Starts the command for a client. A command whose result depends on the rights of {@code principal} overrides this. */
+    default CompletableFuture<byte[]> executeFor(Principal principal, byte[] payload) {
+        return execute(payload);
+    }
+
     /** Throws unless {@code principal} may run the command, which by default needs the admin right on all keyspaces. */
     default void checkAccess(Principal principal, byte[] payload) {
         principal.checkClusterAdmin();

@@ -108,7 +108,7 @@ public final class AdminRegistry {
                         ErrorCode.OVERLOADED,
                         "running admin commands already hold " + runningPayloadBytes + " bytes of payload");
             }
-            return command.execute(request.payload());
+            return command.executeFor(principal, request.payload());
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }

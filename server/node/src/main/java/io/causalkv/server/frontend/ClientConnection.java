@@ -207,6 +207,9 @@ final class ClientConnection
 
     private void serveRequest() {
         long requestId = requests.peekRequestId();
+        if (requests.isDataRequest()) {
+            scheduler.countUser(principal);
+        }
         Request request;
         try {
             request = requests.readRequest();

@@ -14,6 +14,7 @@ public final class ServerMetrics {
         WRITE_REQUESTS,
         TRANSACTION_REQUESTS,
         OTHER_REQUESTS,
+        SLOW_REQUESTS,
         CLIENT_RECEIVED_BYTES,
         CLIENT_SENT_BYTES,
         PEER_RECEIVED_BYTES,

@@ -44,13 +44,14 @@ public final class Principal {
     }
 
     public void checkRight(Key key, Right required) {
-        Rights current = getRights();
-        if (!includes(current.onAllKeyspaces, required)) {
-            String keyspace = key.getKeyspace();
-            if (!includes(current.byKeyspace.get(keyspace), required)) {
-                throw createForbidden(required, "keyspace '" + keyspace + "'");
-            }
+        if (!includes(getRights().onAllKeyspaces, required) && !hasRight(key.getKeyspace(), required)) {
+            throw createForbidden(required, "keyspace '" + key.getKeyspace() + "'");
         }
+    }
+
+    public boolean hasRight(String keyspace, Right required) {
+        Rights current = getRights();
+        return includes(current.onAllKeyspaces, required) || includes(current.byKeyspace.get(keyspace), required);
     }
 
     public boolean isClusterAdmin() {
@@ -83,7 +84,7 @@ public final class Principal {
         getRights();
     }
 
-    String getName() {
+    public String getName() {
         return name;
     }
 
