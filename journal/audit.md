@@ -239,7 +239,7 @@ logged, and availability with failed links or wrong clocks.
 | 70105 | da40cd8 | 12 sites; links, clocks and outages | 19 | 1.3 million | 411,826 | 6.7 s | 81 to 143 |
 | 70106 | f0b5958 | 6 sites, 24 cohorts; disks and power losses | 29 | 4.4 million | 259,841 | 6.9 s | 20 to 59 |
 
-All passed. Seed 70103 was the run with the altered nodes, and [verification](../docs/verification.md#current-result) has the current ones.
+All passed. Seed 70103 was the run with the altered nodes, and [verification](earlier-verification.md#the-audits-result) has the current ones.
 Seeds 70201 to 70203 at 54ff4b9, and 70301 and 70302 at 3fa9016, also passed, with 16.4 million reads and writes.
 
 No rule judges how fast a request fails. In run 70101, 46 of 667 single-key writes that had to fail took more than 250 ms: 37 up to

@@ -98,7 +98,7 @@ disk, which all three nodes share, limits the throughput. Universal compaction f
 measured. It then repeated the failed compaction without end, and the cluster served about 1,000 operations a second.
 
 Ten-minute runs of c8acfe8 on three machines gave 53,000 to 94,000 operations per CPU second, 14 to 21 times Cassandra's.
-Those of da3a580 are in [the documentation](../docs/performance.md#data-larger-than-memory), and do not differ measurably.
+Those of da3a580 are in [the documentation](earlier-performance.md#data-larger-than-memory), and do not differ measurably.
 
 ## Outgrowing universal compaction
 

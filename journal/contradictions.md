@@ -27,4 +27,4 @@ weakened. **Open** means that the system still falls short of one, and that the 
 | 20 | 0.1.0 names three builds | The documents name earlier builds by commit. The Maven version is unchanged, so that applications' builds keep working. In source comments, 0.1.0 is the release of feature level 1. |
 
 The README's count of failed seeds omitted the scenarios that run only on request, and its refusal rate omitted two counters. Both figures are now only in
-[verification](../docs/verification.md#the-simulators-result), with their scope.
+[verification](earlier-verification.md#the-simulators-result), with their scope.

@@ -28,7 +28,7 @@ seconds from the node's `event=started`, so they leave out the JVM's start and t
 | first watermarks adopted | 15.3, 16.1, 16.6 | 1.8, 2.0, 2.2 |
 | last row received | 19.4, not seen before the run ended, 21.4 | 13.3, 13.7, 16.5 |
 
-With rows first, a second transfer brought the writes that had arrived meanwhile. [An outage of one hour](../docs/fault-performance.md#an-outage-of-one-hour)
+With rows first, a second transfer brought the writes that had arrived meanwhile. [An outage of one hour](earlier-fault-performance.md#an-outage-of-one-hour)
 was measured once, with keys first.
 
 ## What the simulator found

@@ -10,7 +10,7 @@ An independent reviewer (a model), who wrote none of them, judged each loosened 
 | 1ce6966b | Its users stop early in 70% of the seeds | Kept: fewer lost writes are overwritten before the probe. Without the stop, 300 seeds showed no product fault |
 | fc1be0e8 | Purged deletes were not probed, and were excused in any shard with a lost range | **Restored.** No replica may serve an older value before the acceptance. Afterwards only a key inside the lost range is excused, as the manual says. Nothing failed |
 | 10cb57c1 | No probe at a replica whose map lacks a forced removal | Kept. It covers [a known issue](bugs/w5_survivor_unaware_of_loss.md) that has its own test, and only sessions with no past. Without it, 300 seeds of `VOLUME_FAULTS` had no stale read |
-| 3493f09e | `peers_failed_before_catch_up` and `token_covers_stranded_write` are called unavoidable; a window of 1 s | **The label is unproved**, and P3 is not shown for these reads. They stay counted, and [verification](../docs/verification.md#the-simulators-result) includes them in its rate. With 0.7 s, 200 seeds of `OVERLAPPING_OUTAGE` pass, which is too few to lower it |
+| 3493f09e | `peers_failed_before_catch_up` and `token_covers_stranded_write` are called unavoidable; a window of 1 s | **The label is unproved**, and P3 is not shown for these reads. They stay counted, and [verification](earlier-verification.md#the-simulators-result) includes them in its rate. With 0.7 s, 200 seeds of `OVERLAPPING_OUTAGE` pass, which is too few to lower it |
 | 9368c917, 43d78415, 3493f09e | Four avoidable refusals and `snapshot_needs_stranded_write` fail no seed | **They hide misses of P3**, which are [documented](../docs/guarantees.md#known-avoidable-refusals). Not restored: they follow from the design, and would fail `SeedTest` |
 | 43e6e5c9 | An aborted attempt is no copy | Kept: no replica may show it. An acknowledged attempt still counts |
 | 821c2107 | Outside the outages, four users are judged, within `PromiseScope` | Kept: it added a check. Its exemptions are listed in verification |

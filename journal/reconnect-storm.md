@@ -23,6 +23,6 @@ sockets for each 8 handshakes, so the real queue was the kernel's, which is firs
 ## What is not known
 
 30,000 connections were not run, because the separate machines allow 20,000 descriptors too. With 10,000 real client engines
-and four cores for the node, [all were back](../docs/fault-performance.md#clients-after-a-restart) 3.9 to 4.7 s after the port
+and four cores for the node, [all were back](earlier-fault-performance.md#clients-after-a-restart) 3.9 to 4.7 s after the port
 had opened, at up to 4,000 a second. That extrapolates to about 12 s from the restart for 30,000, so **the target is not met**. The
 clients had four cores too, and which side was the limit is not known.

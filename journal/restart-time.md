@@ -35,7 +35,7 @@ With 24 simulated nodes, which spend no CPU time, reads resume 0.9 s after the s
 We expected the ahead-of-time cache to halve the time before that. Alone it gained nothing over 305a098: 5 s without service, and 5 s of
 refusals. `bin/causalkv node` took 2.2 to 2.7 s to reach the node's first log line. About 1.3 s of CPU time built the parsers of all
 24 subcommands, and 1.1 s ran the JVM that sizes the node. Giving that JVM the node's cache gained nothing, so it has a small one of its
-own, and only the named subcommand is built. The two changes were measured together, in one run: the first line came after 1.3 to 2.1 s, but [the refusals](../docs/fault-performance.md#power-loss-at-all-sites) ended no sooner.
+own, and only the named subcommand is built. The two changes were measured together, in one run: the first line came after 1.3 to 2.1 s, but [the refusals](earlier-fault-performance.md#power-loss-at-all-sites) ended no sooner.
 
 ## Profiles in the ahead-of-time cache
 

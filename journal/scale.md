@@ -148,7 +148,7 @@ in 32 GB with G1 and a heap of 16 GB.
 
 ### Three runs of da3a580
 
-The [published runs](../docs/performance.md#4-million-operations-a-second-through-an-outage) repeat that measurement, and
+The [published runs](earlier-performance.md#4-million-operations-a-second-through-an-outage) repeat that measurement, and
 are the only three of their commit. The median of the outage's mean rose by 5%, and that of its worst second by 44%. The
 operations per CPU second went from between 58,300 and 62,300 to between 67,700 and 73,100. **These gains cannot be assigned to the code.**
 The commits did not alternate, they ran on different machines three hours apart, and the later runs added the
@@ -232,7 +232,7 @@ Reporting less often would delay visibility, and a tree within the site would ne
 Eight or nine nodes share two cores. The tunnel takes 0.5 to 0.6 of them, and the hypervisor up to a fifth of a busy machine's
 time. On such machines the event loops together ran for 0.6 cores, and each waited for a core for 43 to 87% of the time. Round trips
 between machines stayed under 60 ms. These runs therefore test **nodes that are short of CPU time**, which the simulator does not model.
-[The published figures](../docs/fault-performance.md#1008-nodes) are the last row below.
+[The published figures](earlier-fault-performance.md#1008-nodes) are the last row below.
 
 ### The start
 
@@ -288,7 +288,7 @@ The main job at 48,000 ops/s, with ap2's node dead and 5,000 idle Java clients f
 | --- | --- | --- | --- |
 | as it was: probes a failed site every 100 ms, and pings as fast after a rebind | 12,419 against 13,954 | 371,159 against 10 | not read |
 | both intervals grow with its idle time | 12,656 against 13,271 | 144,063 against 2 | 5,100 to 10,001 |
-| probes twice a minute, and rebinds only at its next use | [published](../docs/fault-performance.md#a-dead-node-and-60000-idle-clients) | | |
+| probes twice a minute, and rebinds only at its next use | [published](earlier-fault-performance.md#a-dead-node-and-60000-idle-clients) | | |
 
 The first two rows are one pair each. The cost per operation hid the fault: the second row meets the target of 90%. The idle clients of six
 sites had filled the survivors' 10,000 connections, so busy clients that needed a new one were refused. An idle client has no use for another

@@ -45,6 +45,6 @@ Digests and lists of dots were not measured separately. The classification chang
 - A scan or multi-get can meet a result that depends on a stranded write of another of its keys. Its next round carries a token that covers
   that write, so the table leaves these 3.6 in 100,000 out. They were part of the 18.7. Avoiding them would
   mean keeping overwritten versions for the whole outage. A review then noted that the other results' limits come from the frontier, so only a
-  true dependency now counts as unavoidable. [Verification](../docs/verification.md#the-simulators-result) has the rate under that rule.
+  true dependency now counts as unavoidable. [Verification](earlier-verification.md#the-simulators-result) has the rate under that rule.
 
 What remains is mostly the rule that a replica never answers "not found" for a key that it knows to have been written.

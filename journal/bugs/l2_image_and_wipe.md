@@ -8,7 +8,7 @@
   - Frame numbers already existed, so there is no new log record, and the counter protects a cluster at any feature level.
   - An earlier release, an unwritable `started` and a torn write all leave the counter behind the log, which is a normal restart.
   - The old copy takes a new disk id. With the same id, its frame numbers would overlap those of the original, which may be mounted again later.
-- **Cost:** one more sequential synchronous write of 4 KiB for each log batch; together with other fixes, 18 and 29% of the main job's efficiency in two quiet pairs of runs at e852997e, and 11, 19 and 14% at b73def67 ([current figures](../../docs/performance.md#the-cost-of-the-fixes)). A stalled host disk stalls the node.
+- **Cost:** one more sequential synchronous write of 4 KiB for each log batch; together with other fixes, 18 and 29% of the main job's efficiency in two quiet pairs of runs at e852997e, and 11, 19 and 14% at b73def67 ([current figures](../earlier-performance.md#the-cost-of-the-fixes)). A stalled host disk stalls the node.
   An old volume is always compared with its peers, and two in one shard need `accept-loss`.
 - **Tests:** `OldVolumeTest`, `BatchCounterFileTest`, `MissingVolumesTest.refusesTheShardIfOneVolumeIsAnOldCopyAndAnotherIsMissing`.
 

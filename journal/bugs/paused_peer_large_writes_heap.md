@@ -22,4 +22,4 @@
 - **Remaining risk:** the one catch-up proceeds if only it and the unsettled table hold the memory, since nothing else can let writes settle.
 - **Test:** `DurableStateTest`, `CheckpointerTest`, `RangeSnapshotsTest`, `ReplicaTest.countsRetainedWrites...`, `StreamFollowerTest.countsBacklogs...` and
   `LargeTransferTest.boundsTheEntriesThatAllCatchUpsOfAReceiverHold`. On node processes, the variant passed 3 of 3 runs of 25 pauses.
-- **Cost on the main job:** measured only [together with all other fixes](../../docs/performance.md#the-cost-of-the-fixes). The median fell from 16,074 operations per CPU second at b73def67 to 15,190 at 86cc9f83, in separate series.
+- **Cost on the main job:** measured only [together with all other fixes](../earlier-performance.md#the-cost-of-the-fixes). The median fell from 16,074 operations per CPU second at b73def67 to 15,190 at 86cc9f83, in separate series.

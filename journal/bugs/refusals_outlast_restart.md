@@ -1,6 +1,6 @@
 # Refusals last for over 3 s after a restart
 
-- **Found by:** the benchmarks, with [11 s](../../docs/fault-performance.md#power-loss-at-all-sites) after a restart of all sites and 13 s after a heal.
+- **Found by:** the benchmarks, with [11 s](../earlier-fault-performance.md#power-loss-at-all-sites) after a restart of all sites and 13 s after a heal.
 - **Status:** open. [Faster starts](../restart-time.md#a-power-loss-at-all-sites) did not end the refusals sooner.
 - **Causes:** in those runs, probably the start of the JVMs and code that is not compiled yet. The simulator has no CPU time, so no test shows that cause.
   An independent tester (a model) found a second one there: an origin takes no write until a peer has received the writes that were in flight.

@@ -18,7 +18,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "status", description = "Show the sites by failure group, the share of keys that can be served, slow nodes and the busiest keys.")
+@Command(
+        name = "status",
+        description =
+                "Show the sites by failure group, the share of keys that can be served, slow nodes and the busiest keys.")
 final class StatusCommand implements Callable<Integer> {
     @Mixin
     private ConnectionOptions connection;
@@ -39,8 +42,9 @@ final class StatusCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (NodeConnection node = SeedSelector.connectToBestSeed(connection)) {
-            byte[] json =
-                    node.runAdminCommand(allNodes ? ClusterStatus.ALL_NODES_COMMAND : ClusterStatus.COMMAND, new byte[0]).join();
+            byte[] json = node.runAdminCommand(
+                            allNodes ? ClusterStatus.ALL_NODES_COMMAND : ClusterStatus.COMMAND, new byte[0])
+                    .join();
             ClusterStatus status = Json.decode(json, ClusterStatus.class);
             output.printResult(status, () -> formatStatus(status));
             return check && status.health() != ClusterStatus.Health.UP ? ExitStatus.FAILURE : ExitStatus.SUCCESS;
@@ -60,7 +64,9 @@ final class StatusCommand implements Callable<Integer> {
                         status.observer()),
                 formatSites(status),
                 formatAvailability(status.availability()),
-                (status.activity() == null ? "" : ActivityTables.formatActivity(status.activity()) + "\n") + formatProblemShards(status) + formatProblemNodes(status));
+                (status.activity() == null ? "" : ActivityTables.formatActivity(status.activity()) + "\n")
+                        + formatProblemShards(status)
+                        + formatProblemNodes(status));
     }
 
     private static String formatSites(ClusterStatus status) {

@@ -29,10 +29,14 @@ record ActivitySummarizer(RequestRecorder.Snapshot snapshot) {
                         Rate::name,
                         rate -> rate,
                         (first, second) -> new Rate(
-                                first.name(), first.keyspace(), first.requestsPerSecond() + second.requestsPerSecond())))
+                                first.name(),
+                                first.keyspace(),
+                                first.requestsPerSecond() + second.requestsPerSecond())))
                 .values()
                 .stream()
-                .sorted(Comparator.comparingDouble(Rate::requestsPerSecond).reversed().thenComparing(Rate::name));
+                .sorted(Comparator.comparingDouble(Rate::requestsPerSecond)
+                        .reversed()
+                        .thenComparing(Rate::name));
     }
 
     @Nullable
@@ -59,12 +63,17 @@ record ActivitySummarizer(RequestRecorder.Snapshot snapshot) {
                 .stream()
                 .filter(ofKey -> ofKey.size() > 1)
                 .flatMap(List::stream);
-        return listRates(samples, request -> formatKey(getPartition(request)), request -> request.key().getKeyspace());
+        return listRates(
+                samples,
+                request -> formatKey(getPartition(request)),
+                request -> request.key().getKeyspace());
     }
 
     List<Rate> listKeyspaceRates() {
         return listRates(
-                snapshot.requests().stream(), request -> request.key().getKeyspace(), request -> request.key().getKeyspace());
+                snapshot.requests().stream(),
+                request -> request.key().getKeyspace(),
+                request -> request.key().getKeyspace());
     }
 
     List<Rate> listUserRates() {

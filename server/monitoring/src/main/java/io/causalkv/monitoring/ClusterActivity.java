@@ -71,14 +71,19 @@ public record ClusterActivity(
     ClusterActivity selectFor(Principal principal, boolean includesAllNodes) {
         return new ClusterActivity(
                 nodeCount,
-                nodes.stream().limit(includesAllNodes ? nodeCount : MAX_NODE_COUNT).toList(),
+                nodes.stream()
+                        .limit(includesAllNodes ? nodeCount : MAX_NODE_COUNT)
+                        .toList(),
                 frontierWait,
                 selectHighest(keys.stream()
                         .filter(rate -> principal.hasRight(Objects.requireNonNull(rate.keyspace()), Right.READ))),
                 selectHighest(keyspaces.stream()),
                 selectHighest(users.stream()
-                        .filter(rate -> principal.isClusterAdmin() || rate.name().equals(principal.getName()))),
-                slowRequests.stream().map(row -> hideUnreadableKey(row, principal)).toList());
+                        .filter(rate ->
+                                principal.isClusterAdmin() || rate.name().equals(principal.getName()))),
+                slowRequests.stream()
+                        .map(row -> hideUnreadableKey(row, principal))
+                        .toList());
     }
 
     List<String> listSlowNodeNames() {
@@ -128,6 +133,10 @@ public record ClusterActivity(
                 : new SlowRequestRow(
                         row.node,
                         new SlowRequest(
-                                request.kind(), request.keyspace(), null, request.durationMillis(), request.ageSeconds()));
+                                request.kind(),
+                                request.keyspace(),
+                                null,
+                                request.durationMillis(),
+                                request.ageSeconds()));
     }
 }

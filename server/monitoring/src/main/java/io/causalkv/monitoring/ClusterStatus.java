@@ -1,9 +1,9 @@
 package io.causalkv.monitoring;
 
-import io.causalkv.server.security.Principal;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.causalkv.monitoring.NodeSummary.CatchUp;
 import io.causalkv.monitoring.NodeSummary.Load;
+import io.causalkv.server.security.Principal;
 import io.causalkv.topology.change.SilentNode;
 import io.causalkv.topology.placement.Availability;
 import java.util.List;
@@ -50,8 +50,24 @@ public record ClusterStatus(
 
     /** See {@link ClusterActivity#selectFor}. */
     ClusterStatus selectFor(Principal principal, boolean includesAllNodes) {
-        return new ClusterStatus(clusterId, epoch, observer, health, headline, explanation, nodeCount, servingNodeCount, availability, load,
-                failureGroups, sites, problemNodeCount, problemNodes, problemShardCount, problemShards, silentNodes,
+        return new ClusterStatus(
+                clusterId,
+                epoch,
+                observer,
+                health,
+                headline,
+                explanation,
+                nodeCount,
+                servingNodeCount,
+                availability,
+                load,
+                failureGroups,
+                sites,
+                problemNodeCount,
+                problemNodes,
+                problemShardCount,
+                problemShards,
+                silentNodes,
                 activity == null ? null : activity.selectFor(principal, includesAllNodes));
     }
 

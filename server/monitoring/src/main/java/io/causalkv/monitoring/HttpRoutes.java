@@ -1,7 +1,5 @@
 package io.causalkv.monitoring;
 
-import io.causalkv.server.security.Principal;
-import org.jspecify.annotations.Nullable;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.METHOD_NOT_ALLOWED;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
@@ -15,6 +13,7 @@ import io.causalkv.protocol.NodeDiagnostics;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.site.SiteSession;
 import io.causalkv.server.NodeContext;
+import io.causalkv.server.security.Principal;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -33,6 +32,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -91,12 +91,16 @@ final class HttpRoutes {
             case "/status.css" -> completedFuture(readAsset("status.css", "text/css"));
             case "/status.js" -> completedFuture(readAsset("status.js", "text/javascript"));
             case "/status.json", "/status-all-nodes.json" ->
-                collector.fetchClusterStatusJson(principal, !path.equals("/status.json")).thenApply(json -> createResponse(OK, "application/json", json));
+                collector
+                        .fetchClusterStatusJson(principal, !path.equals("/status.json"))
+                        .thenApply(json -> createResponse(OK, "application/json", json));
             case "/metrics" ->
                 fetchMetrics().thenApply(text -> createResponse(OK, "text/plain; version=0.0.4", text.getBytes(UTF_8)));
             default ->
-                completedFuture(createText(
-                        NOT_FOUND, "the paths are /, /status.json, /status-all-nodes.json, /metrics, /health, /ready and /ready/redis"));
+                completedFuture(
+                        createText(
+                                NOT_FOUND,
+                                "the paths are /, /status.json, /status-all-nodes.json, /metrics, /health, /ready and /ready/redis"));
         };
     }
 

@@ -1,23 +1,23 @@
 package io.causalkv.monitoring;
 
-import io.causalkv.protocol.model.Watermarks;
-import io.causalkv.server.metrics.RequestKind;
-import io.causalkv.server.metrics.RequestRecorder;
-import java.util.Set;
-import java.util.function.ToLongFunction;
 import io.causalkv.monitoring.NodeSummary.Control;
 import io.causalkv.monitoring.NodeSummary.Load;
 import io.causalkv.protocol.NodeDiagnostics;
 import io.causalkv.protocol.ShardCondition;
+import io.causalkv.protocol.model.Watermarks;
 import io.causalkv.server.NodeContext;
 import io.causalkv.server.admin.Json;
 import io.causalkv.server.admin.NodeStatus;
+import io.causalkv.server.metrics.RequestKind;
+import io.causalkv.server.metrics.RequestRecorder;
 import io.causalkv.topology.change.SilentNode;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Summarizes the local node. Rates are differences between samples, which are taken only on demand. */
@@ -34,8 +34,8 @@ final class NodeSampler {
             long requestCount,
             long refusalCount,
             NodeStatus status,
- RequestRecorder.Snapshot requests,
- double stalledShare,
+            RequestRecorder.Snapshot requests,
+            double stalledShare,
             NodeDiagnostics diagnostics,
             List<ShardCondition> shards,
             @Nullable Control control) {}
@@ -84,10 +84,10 @@ final class NodeSampler {
                 status.uptimeMillis(),
                 requestCount,
                 refusalCount,
-status,
- node.getAdmission().scheduler().takeRequestSnapshot(),
- node.getAdmission().scheduler().computeStalledShare(),
- protocol.getDiagnostics(),
+                status,
+                node.getAdmission().scheduler().takeRequestSnapshot(),
+                node.getAdmission().scheduler().computeStalledShare(),
+                protocol.getDiagnostics(),
                 protocol.listShardConditions(),
                 control));
     }

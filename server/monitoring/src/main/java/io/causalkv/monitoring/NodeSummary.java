@@ -19,7 +19,7 @@ public record NodeSummary(
         List<ShardCondition> shards,
         @Nullable Control control,
         @Nullable NodeActivity activity,
- @Nullable SiteSessionState siteSession) {
+        @Nullable SiteSessionState siteSession) {
     NodeSummary(
             int nodeId,
             NodeState state,

@@ -89,7 +89,7 @@ final class StatusBuilder {
                 problemShards.size(),
                 problemShards.stream().limit(MAX_PROBLEM_SHARDS).toList(),
                 listSilentNodes(),
- activity);
+                activity);
     }
 
     /** Omits the nodes that have returned or left the map since a voter's last poll. */
@@ -151,7 +151,10 @@ final class StatusBuilder {
         }
         SilentNode.describeNodes(listSilentNodes())
                 .forEach(sentence -> text.append(' ').append(sentence));
-        text.append(describeSlowNodes()).append(describeSessionProblems()).append(describeControlProblem()).append(describeUnconfirmedNodes());
+        text.append(describeSlowNodes())
+                .append(describeSessionProblems())
+                .append(describeControlProblem())
+                .append(describeUnconfirmedNodes());
         if (!observer.available()) {
             text.append(" This node is not serving, so it may see less than others do.");
         }
@@ -161,7 +164,8 @@ final class StatusBuilder {
     /** Returns the empty string if no node is slow. */
     private String describeSlowNodes() {
         List<String> names = activity.listSlowNodeNames();
-        String suffix = names.size() > MAX_SLOW_NODE_NAMES ? " and " + (names.size() - MAX_SLOW_NODE_NAMES) + " more." : ".";
+        String suffix =
+                names.size() > MAX_SLOW_NODE_NAMES ? " and " + (names.size() - MAX_SLOW_NODE_NAMES) + " more." : ".";
         return names.isEmpty()
                 ? ""
                 : names.stream().limit(MAX_SLOW_NODE_NAMES).collect(Collectors.joining(", ", " Slow nodes: ", suffix));
@@ -314,8 +318,8 @@ final class StatusBuilder {
         }
         return availability.writable() == 1
                         && describeSessionProblems().isEmpty()
-&& describeSlowNodes().isEmpty()
- && describeControlProblem().isEmpty()
+                        && describeSlowNodes().isEmpty()
+                        && describeControlProblem().isEmpty()
                         && describeUnconfirmedNodes().isEmpty()
                         && computeHealth(map.getNodes()) == Health.UP
                 ? Health.UP

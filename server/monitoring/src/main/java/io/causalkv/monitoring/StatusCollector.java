@@ -53,15 +53,28 @@ final class StatusCollector {
 
     /** Summaries name keys, so only nodes and administrators get them. Any user gets the part of the status that it may see. */
     void registerCommands() {
-        registerCommand(NODE_COMMAND, Principal::checkClusterAdmin, _ -> fetchLocalNode().thenApplyAsync(Json::encode, executor));
-        registerCommand(SITE_COMMAND, Principal::checkClusterAdmin, _ -> fetchLocalSite().thenApplyAsync(Json::encode, executor));
-        registerCommand(ClusterStatus.COMMAND, Principal::checkNotRevoked, principal -> fetchClusterStatusJson(principal, false));
-        registerCommand(ClusterStatus.ALL_NODES_COMMAND, Principal::checkNotRevoked, principal -> fetchClusterStatusJson(principal, true));
+        registerCommand(
+                NODE_COMMAND,
+                Principal::checkClusterAdmin,
+                _ -> fetchLocalNode().thenApplyAsync(Json::encode, executor));
+        registerCommand(
+                SITE_COMMAND,
+                Principal::checkClusterAdmin,
+                _ -> fetchLocalSite().thenApplyAsync(Json::encode, executor));
+        registerCommand(
+                ClusterStatus.COMMAND,
+                Principal::checkNotRevoked,
+                principal -> fetchClusterStatusJson(principal, false));
+        registerCommand(
+                ClusterStatus.ALL_NODES_COMMAND,
+                Principal::checkNotRevoked,
+                principal -> fetchClusterStatusJson(principal, true));
     }
 
     CompletableFuture<byte[]> fetchClusterStatusJson(Principal principal, boolean includesAllNodes) {
-        return clusterFetch.fetchValue(() -> node.queryProtocol(ProtocolNode::getDiagnostics)
-                .thenComposeAsync(this::collectStatus, executor))
+        return clusterFetch
+                .fetchValue(() -> node.queryProtocol(ProtocolNode::getDiagnostics)
+                        .thenComposeAsync(this::collectStatus, executor))
                 .thenApply(status -> Json.encode(status.selectFor(principal, includesAllNodes)));
     }
 
@@ -69,7 +82,8 @@ final class StatusCollector {
         connections.values().forEach(NodeConnection::close);
     }
 
-    private void registerCommand(String name, Consumer<Principal> accessCheck, Function<Principal, CompletableFuture<byte[]>> action) {
+    private void registerCommand(
+            String name, Consumer<Principal> accessCheck, Function<Principal, CompletableFuture<byte[]>> action) {
         node.registerAdminCommand(name, new AdminCommand() {
             @Override
             public CompletableFuture<byte[]> execute(byte[] payload) {

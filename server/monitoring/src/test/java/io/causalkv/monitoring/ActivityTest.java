@@ -9,6 +9,7 @@ import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.core.Key;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.monitoring.ClusterActivity.FrontierWait;
 import io.causalkv.monitoring.ClusterActivity.NodeRow;
@@ -22,7 +23,6 @@ import io.causalkv.server.security.ClientCredentials;
 import io.causalkv.server.security.Principal;
 import io.causalkv.server.security.Right;
 import io.causalkv.server.security.SecurityStore;
-import io.causalkv.core.wire.Reply;
 import io.causalkv.topology.AddressAllocator;
 import io.causalkv.topology.TopologyReader;
 import io.causalkv.topology.placement.Placement;
@@ -39,7 +39,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ActivityTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
-    private static final ClusterMap LARGE_MAP = Placement.createMap(TopologyReader.readDefault(), 84, 1, AddressAllocator.NONE);
+    private static final ClusterMap LARGE_MAP =
+            Placement.createMap(TopologyReader.readDefault(), 84, 1, AddressAllocator.NONE);
     private static final Key HOT_KEY = Key.of("orders", "secret-name");
 
     @Test
@@ -47,26 +48,46 @@ class ActivityTest {
         SecurityStore secrets = SecurityStore.create(directory.resolve("security"), List.of(), Duration.ofDays(1));
         secrets.setUser("shop", Map.of("orders", Right.READ));
         secrets.setUser("viewer", Map.of("carts", Right.READ));
-        try (var cluster = new InProcessCluster(directory, 2, new SecurityConfig(secrets.getNodeFiles().directory(), false));
+        try (var cluster = new InProcessCluster(
+                        directory, 2, new SecurityConfig(secrets.getNodeFiles().directory(), false));
                 NodeConnection shop = openConnection(secrets, "shop", cluster);
                 NodeConnection viewer = openConnection(secrets, "viewer", cluster)) {
             waitUntil("the key and its user are reported", () -> {
                 // A refusal counts as a request too.
- shop.sendRequest(id -> new Request.Get(id, HOT_KEY.withSortKey(new byte[] {1}), Context.EMPTY, Request.ReadMode.LATEST, false), Reply.Value.class).exceptionally(_ -> null).join();
+                shop.sendRequest(
+                                id -> new Request.Get(
+                                        id,
+                                        HOT_KEY.withSortKey(new byte[] {1}),
+                                        Context.EMPTY,
+                                        Request.ReadMode.LATEST,
+                                        false),
+                                Reply.Value.class)
+                        .exceptionally(_ -> null)
+                        .join();
                 ClusterActivity activity = fetchStatus(shop).activity();
                 return activity.keys().stream().map(Rate::name).toList().equals(List.of("orders/secret-name"))
                         && activity.users().stream().map(Rate::name).toList().equals(List.of("shop"));
             });
 
-            assertThat(new String(viewer.runAdminCommand(ClusterStatus.ALL_NODES_COMMAND, new byte[0]).join(), StandardCharsets.UTF_8))
+            assertThat(new String(
+                            viewer.runAdminCommand(ClusterStatus.ALL_NODES_COMMAND, new byte[0])
+                                    .join(),
+                            StandardCharsets.UTF_8))
                     .doesNotContain("secret-name", "shop");
             for (String command : List.of("node-summary", "site-summary")) {
-                assertThatThrownBy(viewer.runAdminCommand(command, new byte[0])::join).hasMessageContaining("lacks the admin right");
+                assertThatThrownBy(viewer.runAdminCommand(command, new byte[0])::join)
+                        .hasMessageContaining("lacks the admin right");
             }
             ClusterActivity activity = ClusterActivity.combineSummaries(LARGE_MAP, List.of(createSummary(0, 0, 100)));
             for (String user : List.of("shop", "viewer")) {
-                Principal principal = cluster.getObserverServer().getSecurity().authenticate(user, secrets.readCredentials(user).password());
-                assertThat(activity.selectFor(principal, false).slowRequests().getFirst().request().key())
+                Principal principal = cluster.getObserverServer()
+                        .getSecurity()
+                        .authenticate(user, secrets.readCredentials(user).password());
+                assertThat(activity.selectFor(principal, false)
+                                .slowRequests()
+                                .getFirst()
+                                .request()
+                                .key())
                         .isEqualTo(user.equals("shop") ? "orders/slow" : null);
             }
         }
@@ -75,16 +96,25 @@ class ActivityTest {
     @Test
     void reportsANodeThatIsStalledTwoThirdsOfTheTime(@TempDir Path directory) throws Exception {
         try (var cluster = new InProcessCluster(directory, 1, SecurityConfig.DEFAULT);
-                NodeConnection connection = ClientCredentials.NONE.openConnection(Address.of(cluster.getObserver()), TIMEOUT)) {
-            var stalls = cluster.getObserverServer().getEventLoop().scheduleWithFixedDelay(
-                    () -> LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(200)), 0, 100, TimeUnit.MILLISECONDS);
+                NodeConnection connection =
+                        ClientCredentials.NONE.openConnection(Address.of(cluster.getObserver()), TIMEOUT)) {
+            var stalls = cluster.getObserverServer()
+                    .getEventLoop()
+                    .scheduleWithFixedDelay(
+                            () -> LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(200)),
+                            0,
+                            100,
+                            TimeUnit.MILLISECONDS);
 
             waitUntil("the node is the first of the slow ones", () -> {
                 ClusterStatus status = fetchStatus(connection);
-                return status.health() == ClusterStatus.Health.DEGRADED && status.explanation().contains("Slow nodes: d/0");
+                return status.health() == ClusterStatus.Health.DEGRADED
+                        && status.explanation().contains("Slow nodes: d/0");
             });
             stalls.cancel(false);
-            waitUntil("no node is slow", () -> fetchStatus(connection).activity().nodes().stream().noneMatch(NodeRow::slow));
+            waitUntil(
+                    "no node is slow",
+                    () -> fetchStatus(connection).activity().nodes().stream().noneMatch(NodeRow::slow));
         }
     }
 
@@ -120,11 +150,13 @@ class ActivityTest {
         return PlacementReport.formatNode(LARGE_MAP, nodeId);
     }
 
-    private static NodeConnection openConnection(SecurityStore secrets, String user, InProcessCluster cluster) throws Exception {
+    private static NodeConnection openConnection(SecurityStore secrets, String user, InProcessCluster cluster)
+            throws Exception {
         return secrets.readCredentials(user).openConnection(Address.of(cluster.getObserver()), TIMEOUT);
     }
 
     private static ClusterStatus fetchStatus(NodeConnection connection) {
-        return Json.decode(connection.runAdminCommand(ClusterStatus.COMMAND, new byte[0]).join(), ClusterStatus.class);
+        return Json.decode(
+                connection.runAdminCommand(ClusterStatus.COMMAND, new byte[0]).join(), ClusterStatus.class);
     }
 }

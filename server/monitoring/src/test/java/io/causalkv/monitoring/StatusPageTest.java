@@ -27,7 +27,12 @@ class StatusPageTest {
             browser.get("http://127.0.0.1:" + cluster.getObserver().httpPort() + "/");
             waitUntil("all sites are up", () -> readTexts(browser, ".site.up").size() == 4);
             assertThat(readTexts(browser, "#writable strong")).containsExactly("100%");
-            waitUntil("each node has a row", () -> readTexts(browser, "#node-speeds td:first-child").stream().sorted().toList().equals(List.of("a/0", "b/0", "c/0", "d/0")));
+            waitUntil(
+                    "each node has a row",
+                    () -> readTexts(browser, "#node-speeds td:first-child").stream()
+                            .sorted()
+                            .toList()
+                            .equals(List.of("a/0", "b/0", "c/0", "d/0")));
 
             cluster.stopNode("a", 0);
             cluster.stopNode("b", 0);

@@ -23,7 +23,8 @@ public final class RecentSamples<T> {
 
     private final long[] slotNumbers = new long[SLOT_COUNT];
     private final int[] eventCounts = new int[SLOT_COUNT];
-    private final List<@Nullable T> values = new ArrayList<>(Collections.nCopies(SLOT_COUNT, null));
+    private final List<@Nullable T> values =
+            new ArrayList<@Nullable T>(Collections.<@Nullable T>nCopies(SLOT_COUNT, null));
     private int currentIndex;
 
     RecentSamples() {

@@ -30,21 +30,26 @@ class RequestRecorderTest {
 
         assertThat(samples.stream().mapToInt(Sample::eventCount).sum()).isEqualTo(100_000);
         // The bounds are six standard deviations from the mean.
-        assertThat(samples.stream().filter(sample -> sample.value().key().equals(HOT_KEY))).hasSizeBetween(400, 600);
+        assertThat(samples.stream().filter(sample -> sample.value().key().equals(HOT_KEY)))
+                .hasSizeBetween(400, 600);
         assertThat(recorder.takeSnapshot(10_000 * MILLISECOND).requests()).isEmpty();
     }
 
     @Test
     void countsEverySlowRequestAndKeepsOneASecondForFiveMinutes() {
         for (long endMillis = 1000; endMillis < 4000; endMillis += 100) {
-            recorder.recordReply(RequestKind.GET, HOT_KEY, REPLY, (endMillis - 300) * MILLISECOND, endMillis * MILLISECOND);
-            recorder.recordReply(RequestKind.WRITE, OTHER_KEY, REPLY, (endMillis - 300) * MILLISECOND, endMillis * MILLISECOND);
+            recorder.recordReply(
+                    RequestKind.GET, HOT_KEY, REPLY, (endMillis - 300) * MILLISECOND, endMillis * MILLISECOND);
+            recorder.recordReply(
+                    RequestKind.WRITE, OTHER_KEY, REPLY, (endMillis - 300) * MILLISECOND, endMillis * MILLISECOND);
         }
 
         var values = new HashMap<String, Long>();
         metrics.exportValues(values);
         assertThat(values).containsEntry("slow_requests_total", 30L);
-        assertThat(recorder.takeSnapshot(4000 * MILLISECOND).slowRequests()).hasSize(3).allMatch(request -> request.key().equals(HOT_KEY));
+        assertThat(recorder.takeSnapshot(4000 * MILLISECOND).slowRequests())
+                .hasSize(3)
+                .allMatch(request -> request.key().equals(HOT_KEY));
         assertThat(recorder.takeSnapshot(305_000 * MILLISECOND).slowRequests()).isEmpty();
     }
 }

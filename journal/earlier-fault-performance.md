@@ -1,10 +1,10 @@
-# Performance under faults
+# Performance of earlier commits under faults
 
-[The main job](performance.md#the-main-job) and the sections from [failed links](#failed-links) on are of commits between 305a098 and c407f588. The other runs are of
+[The main job](earlier-performance.md#the-main-job) and the sections from [failed links](#failed-links) on are of commits between 305a098 and c407f588. The other runs are of
 commit `da3a580`, on 8-core AMD EPYC virtual machines with emulated WAN delay, and passed the checker
 with no violation. The nodes had the ahead-of-time cache (`bin/causalkv create-aot-cache`), and the runs had new seeds
 (`--workload-seed 201` and up). A cell lists each run, or their range. Misses are in bold.
-[Benchmarking](benchmarking.md) defines each figure. The targets are under 1 avoidable refusal in 100,000 operations, a
+[Benchmarking](../docs/benchmarking.md) defines each figure. The targets are under 1 avoidable refusal in 100,000 operations, a
 rebind p99 of 1.5 s, visibility within 3 s, a token p99 of 512 B, and convergence within 30 s.
 
 ## Outages
@@ -127,7 +127,7 @@ taskset -c 6-7 bin/causalkv bench --directory /tmp/c --workload workloads/node-f
 node is down the next origin is farther still, which doubles it. In the seconds with refusals, the generator was
 mostly behind its schedule, by up to 0.5 s, while the nodes had CPU time to spare. In run 2 that began before the failure.
 In run 1 all refusals came when the paused node resumed, which is also when `bench` starts to compare the replicas.
-[The journal](../journal/fault-targets.md) separates those two causes.
+[The journal](fault-targets.md) separates those two causes.
 
 ## Failed links
 
@@ -188,7 +188,7 @@ bin/causalkv bench --workload workloads/one-hour-outage.yaml --seed HOST:7400 --
 
 These runs used virtual machines with 2 cores and 8 GiB, default protocol settings and emulated WAN delay. Packets pass through a tunnel
 on the same cores, whose time is not counted, and the machines' speeds differ by up to a factor of 2. Every `bench` run passed its check, but for one noted below.
-[The journal](../journal/scale.md#1008-nodes-on-120-machines) has the earlier runs and the causes.
+[The journal](scale.md#1008-nodes-on-120-machines) has the earlier runs and the causes.
 
 ### 1,008 nodes
 
@@ -216,7 +216,7 @@ bin/causalkv bench --workload workloads/large-cluster.yaml --seed HOST:7400 --ge
 
 ### A dead node and 60,000 idle clients
 
-The [main job](performance.md#the-main-job) runs at 48,000 ops/s on 12 machines with one node each, with `--warm-up 40` and a new cluster for each
+The [main job](earlier-performance.md#the-main-job) runs at 48,000 ops/s on 12 machines with one node each, with `--warm-up 40` and a new cluster for each
 run. In every other run, ap2's node is dead throughout, and each of the 12 generators has `--idle-clients 5000`, which is 5,000 for each node.
 
 | | without | with both |
@@ -238,7 +238,7 @@ The target is 30,000 TLS connections, back within 5 s of a restart. **Only 10,00
 file descriptors, of which a node gives half to clients. For 30,000, allow it 60,000.
 
 The node had four cores of an 8-core machine, and was killed three times. Its two peers and 10,000 Java client engines, which did not
-rebind, had the other four. They reconnected as clients in use do; an [idle client](client.md#behavior-under-failure) takes up to 30 s.
+rebind, had the other four. They reconnected as clients in use do; an [idle client](../docs/client.md#behavior-under-failure) takes up to 30 s.
 
 | from the restart until | seconds |
 | --- | --- |
@@ -247,7 +247,7 @@ rebind, had the other four. They reconnected as clients in use do; an [idle clie
 
 ### A home ten times as busy
 
-120 nodes, one on each machine, are divided among the sites as [`placement --nodes 120`](topology.md#unequal-homes) advises for eu1 at weight 10. One
+120 nodes, one on each machine, are divided among the sites as [`placement --nodes 120`](../docs/topology.md#unequal-homes) advises for eu1 at weight 10. One
 run of 30 s had 36,000 ops/s, 85% of them reads, on uniform keys of each session's own home with values of 4,000 B. The target is 1.25 times
 the mean load, which `placement` defines as stored data and writes.
 
