@@ -57,7 +57,8 @@ public record SourceDescriber(
         var current = new DeleteProof(
                 LocatorRanges.FULL.subtractRanges(replica.getMissingRows().ranges()),
                 replica.getPurgeHorizon(),
-                replica.getStreamsSettledThrough());
+                replica.getStreamsSettledThrough(),
+replica.getPurgeHorizon() + node.config().maxVersionAgeMicros());
         return replica.isInitialized() ? List.of(beforeRollback, current) : List.of(beforeRollback);
     }
 

@@ -59,6 +59,16 @@ class KeyMergeTest {
         assertThat(fillCopies(copies)).extracting(Copy::row).containsOnly(imported);
     }
 
+    @Test
+    void keepsAResultThatTheStreamsOfALostShardHavePassed() {
+        var result = new Row(KEY, new Version(5, 0, 25), new byte[1], 26, List.of());
+        List<Copy> copies = List.of(
+                new Copy(null, List.of(new DeleteProof(LocatorRanges.FULL, 10, 30, 20)), null),
+                new Copy(result, List.of(), result));
+
+        assertThat(fillCopies(copies)).extracting(Copy::row).containsOnly(result);
+    }
+
     private static void checkCopies(List<Copy> copies) {
         Version expected = findValueVersion(copies.stream()
                 .map(Copy::evidence)
@@ -141,7 +151,7 @@ class KeyMergeTest {
                     .min()
                     .orElse(MAX_WRITE_COUNT + 1);
             for (long horizon = 1; horizon < horizonLimit; horizon++) {
-                var proofs = List.of(new DeleteProof(LocatorRanges.FULL, horizon, MAX_WRITE_COUNT + length));
+                var proofs = List.of(new DeleteProof(LocatorRanges.FULL, horizon, MAX_WRITE_COUNT + length, 10L * (MAX_WRITE_COUNT + length)));
                 copies.add(new Copy(newest, proofs, newest));
                 if (newest.isTombstone() && newest.version().timestamp() <= horizon) {
                     copies.add(new Copy(null, proofs, newest));
