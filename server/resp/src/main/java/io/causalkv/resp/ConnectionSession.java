@@ -160,8 +160,22 @@ final class ConnectionSession {
             unsharedPast = state.getContext();
             unsharedCount++;
             onExecuted.run();
-            shareResult(commandState.getInherited(), raisedFloor, writes, reply, onReply);
+            shareResult(
+                    commandState.getInherited(),
+                    raisedFloor,
+                    writes,
+                    retainedPast == null ? reply : replaceLossError(reply),
+                    onReply);
         });
+    }
+
+    /** A bound has positions that no session has had, which a replica cannot tell from the evidence of a lost write. */
+    private static RespValue replaceLossError(RespValue reply) {
+        return reply instanceof RespValue.ErrorReply error && error.code() == ErrorCode.DATA_LOST
+                ? RespErrors.createError(
+                        ErrorCode.RECOVERING,
+                        "the site's session has not recovered its past, so this may not apply to it: " + error.text())
+                : reply;
     }
 
     private void shareResult(

@@ -58,7 +58,7 @@ public record SourceDescriber(
                 LocatorRanges.FULL.subtractRanges(replica.getMissingRows().ranges()),
                 replica.getPurgeHorizon(),
                 replica.getStreamsSettledThrough(),
-replica.getPurgeHorizon() + node.config().maxVersionAgeMicros());
+                replica.getPurgeHorizon() + node.config().maxVersionAgeMicros());
         return replica.isInitialized() ? List.of(beforeRollback, current) : List.of(beforeRollback);
     }
 

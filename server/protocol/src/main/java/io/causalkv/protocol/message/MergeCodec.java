@@ -133,7 +133,9 @@ public final class MergeCodec {
         output.writeInt(state.nodeId()).writeLong(state.incarnation()).writeInt(state.epoch());
         writeList(output, state.proofs(), (buffer, proof) -> {
             LocatorRanges.writeRanges(buffer, proof.ranges());
-            buffer.writeLong(proof.purgeHorizon()).writeLong(proof.settledThrough()).writeLong(proof.maxRevision());
+            buffer.writeLong(proof.purgeHorizon())
+                    .writeLong(proof.settledThrough())
+                    .writeLong(proof.maxRevision());
         });
         ReplicaFields.writeNullable(
                 output.writeBoolean(state.hasAllAcknowledgedWrites()), state.member(), MergeCodec::writeMember);
@@ -147,7 +149,10 @@ public final class MergeCodec {
                 readList(
                         input,
                         buffer -> new DeleteProof(
-                                LocatorRanges.readRanges(buffer), buffer.readLong(), buffer.readLong(), buffer.readLong())),
+                                LocatorRanges.readRanges(buffer),
+                                buffer.readLong(),
+                                buffer.readLong(),
+                                buffer.readLong())),
                 input.readBoolean(),
                 ReplicaFields.readNullable(input, MergeCodec::readMember));
     }

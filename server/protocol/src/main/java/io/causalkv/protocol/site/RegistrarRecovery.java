@@ -114,14 +114,15 @@ final class RegistrarRecovery {
             return null;
         }
         long maxLostPosition = getMaxLostPosition();
+        long position = environment.frontier().getGaps().roundUpPastSkippedRanges(maxLostPosition);
         Stream<Dot> cappedDots = node.getMap().getShards().stream()
                 .flatMap(shard -> shard.members().stream()
                         .filter(member -> member.hasStream() && capped.contains(member.nodeId()))
-                        .map(member -> Dot.forShard(member.nodeId(), maxLostPosition, shard.id())));
+                        .map(member -> Dot.forShard(member.nodeId(), position, shard.id())));
         Dot[] dots = Stream.concat(cappedDots, streamGapDots(maxLostPosition)).toArray(Dot[]::new);
         return dots.length > MAX_BOUND_DOTS
                 ? null
-                : Context.of(node.getMap().getEpoch(), maxLostPosition).addDots(dots);
+                : Context.of(node.getMap().getEpoch(), position).addDots(dots);
     }
 
     /** Returns whether the waits that a recovery has even in a healthy cluster are still running. */

@@ -151,7 +151,8 @@ class KeyMergeTest {
                     .min()
                     .orElse(MAX_WRITE_COUNT + 1);
             for (long horizon = 1; horizon < horizonLimit; horizon++) {
-                var proofs = List.of(new DeleteProof(LocatorRanges.FULL, horizon, MAX_WRITE_COUNT + length, 10L * (MAX_WRITE_COUNT + length)));
+                var proofs = List.of(new DeleteProof(
+                        LocatorRanges.FULL, horizon, MAX_WRITE_COUNT + length, 10L * (MAX_WRITE_COUNT + length)));
                 copies.add(new Copy(newest, proofs, newest));
                 if (newest.isTombstone() && newest.version().timestamp() <= horizon) {
                     copies.add(new Copy(null, proofs, newest));
