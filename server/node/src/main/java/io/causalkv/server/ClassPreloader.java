@@ -29,13 +29,21 @@ public final class ClassPreloader {
         for (Class<?> moduleClass : moduleClasses) {
             try {
                 for (String className : listClassNames(moduleClass)) {
-                    Class.forName(className, true, moduleClass.getClassLoader());
+                    initializeClass(className, moduleClass.getClassLoader());
                 }
             } catch (IOException e) {
                 throw new UncheckedIOException("cannot list the classes of the module of " + moduleClass, e);
             } catch (URISyntaxException | ClassNotFoundException e) {
                 throw new IllegalStateException("cannot load the classes of the module of " + moduleClass, e);
             }
+        }
+    }
+
+    private static void initializeClass(String className, ClassLoader loader) throws ClassNotFoundException {
+        try {
+            Class.forName(className, true, loader);
+        } catch (NoClassDefFoundError optionalDependencyIsAbsent) {
+            // No code can use the class either. The client's servlet filter is an example.
         }
     }
 
