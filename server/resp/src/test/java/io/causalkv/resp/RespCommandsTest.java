@@ -303,7 +303,10 @@ class RespCommandsTest {
     @Test
     void sendsAHalfClosedClientMoreRepliesThanTheSocketHolds() throws IOException {
         String value = "x".repeat(1 << 20);
-        assertThat(client.runCommand("SET", "half-closed", value)).isEqualTo("+OK");
+        // After a large request, a connection that half-closes at once may have no proof of contact for its next write.
+        try (var other = new RawClient(port)) {
+            assertThat(other.runCommand("SET", "half-closed", value)).isEqualTo("+OK");
+        }
 
         client.sendText("SET half-closed-first 1\r\n" + "GET half-closed\r\n".repeat(40));
         client.shutdownOutput();
