@@ -60,14 +60,18 @@ final class CassandraCluster implements PeerCluster {
         for (InetSocketAddress address : clientAddresses) {
             servers.waitUntilListening(address);
         }
-        try (CqlSession session = CassandraClient.connectSession(clientAddresses)) {
+        try (CqlSession session = connectSession()) {
             CassandraClient.createSchema(session);
         }
     }
 
     @Override
     public Client connectClient() {
-        return new CassandraClient(CassandraClient.connectSession(clientAddresses));
+        return new CassandraClient(connectSession());
+    }
+
+    CqlSession connectSession() {
+        return CassandraClient.connectSession(clientAddresses);
     }
 
     @Override

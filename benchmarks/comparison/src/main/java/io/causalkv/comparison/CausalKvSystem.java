@@ -47,10 +47,8 @@ final class CausalKvSystem implements MeasuredSystem {
     /** Measures an open loop of {@code rate} operations per second, or a closed loop if it is 0. */
     Measurement measureAtRate(long rate) throws IOException, InterruptedException {
         settings.progress().accept("causalkv: starting, loading and warming");
-        runCount.incrementAndGet();
         try {
-            LocalCluster started = LocalCluster.start(directory, createClusterOptions());
-            cluster = started;
+            LocalCluster started = startCluster();
             memoryLimit.limitProcesses(started.listNodes().stream()
                     .map(node -> (long) Objects.requireNonNull(node.pid()))
                     .toList());
@@ -60,6 +58,14 @@ final class CausalKvSystem implements MeasuredSystem {
         } finally {
             close();
         }
+    }
+
+    /** Starts a cluster that runs until {@link #close}. */
+    LocalCluster startCluster() throws IOException {
+        runCount.incrementAndGet();
+        LocalCluster started = LocalCluster.start(directory, createClusterOptions());
+        cluster = started;
+        return started;
     }
 
     @Override

@@ -57,6 +57,11 @@ public final class CompareCommand implements Callable<Integer> {
             description = "Limit the memory, page cache included, and load four times as much data.")
     private boolean largeData;
 
+    @Option(
+            names = "--conditional-writes",
+            description = "Compare transactions with Cassandra's lightweight ones, on a hot key and on spread keys.")
+    private boolean conditionalWrites;
+
     @Option(names = "--rounds", paramLabel = "N", description = "Default: 3, or 1 with --large-data.")
     private @Nullable Integer roundCount;
 
@@ -139,6 +144,9 @@ public final class CompareCommand implements Callable<Integer> {
         checkMinimum("--causalkv-sessions", Objects.requireNonNullElse(causalKvSessionCount, 1), 1);
         checkMinimum("--nodes-per-site", nodesPerSite, 1);
         checkMinimum("--max-warm-up", maxWarmUpSeconds, 0);
+        if (conditionalWrites && largeData) {
+            throw new IllegalArgumentException("--conditional-writes cannot be combined with --large-data");
+        }
         CpuAssignment cpus = CpuAssignment.divideAllowedCpus();
         Settings settings = createSettings(cpus);
         Map<SystemName, MeasuredSystem> systems = new EnumMap<>(SystemName.class);
@@ -147,7 +155,9 @@ public final class CompareCommand implements Callable<Integer> {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(systems.values(), settings.dataDirectory())));
         cpus.pinClient();
         var comparison = new Comparison(settings, systems);
-        ComparisonReport report = largeData ? comparison.runSequentially(rounds) : comparison.runAlternately(rounds);
+        ComparisonReport report = conditionalWrites
+                ? comparison.runConditionalWrites(rounds)
+                : largeData ? comparison.runSequentially(rounds) : comparison.runAlternately(rounds);
         output.printResult(report.createDocument(), report::formatText);
         return report.hasViolation() ? ExitStatus.FAILURE : ExitStatus.SUCCESS;
     }

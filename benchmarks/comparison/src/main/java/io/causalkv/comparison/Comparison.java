@@ -44,6 +44,22 @@ final class Comparison {
         return report;
     }
 
+    /** Measures the conditional writes of Cassandra and then those of causalkv. */
+    ComparisonReport runConditionalWrites(int roundCount) throws IOException, InterruptedException {
+        var comparison = new ConditionalComparison(settings, report);
+        if (systems.containsKey(SystemName.CASSANDRA)) {
+            try (var store = new CassandraConditionalStore(settings)) {
+                comparison.measureSystem(SystemName.CASSANDRA, store, roundCount);
+            }
+        }
+        if (systems.get(SystemName.CAUSALKV) instanceof CausalKvSystem causalKv) {
+            try (var store = new CausalKvConditionalStore(causalKv)) {
+                comparison.measureSystem(SystemName.CAUSALKV, store, roundCount);
+            }
+        }
+        return report;
+    }
+
     private void addMeasurement(String name, int round, Measurement measurement) {
         report.addMeasurement(name, measurement);
         settings.progress()

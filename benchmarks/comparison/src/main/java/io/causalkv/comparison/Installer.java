@@ -30,7 +30,7 @@ final class Installer {
                         settings.home().resolve("bin/mvn").toString(),
                         "--batch-mode",
                         "--quiet",
-                        "--file=comparison/cassandra/pom.xml",
+                        "--file=" + settings.home().resolve("benchmarks/comparison/cassandra/pom.xml"),
                         "org.apache.maven.plugins:maven-dependency-plugin:3.11.0:copy-dependencies",
                         "-DincludeScope=runtime",
                         "-Dmdep.stripVersion=true",

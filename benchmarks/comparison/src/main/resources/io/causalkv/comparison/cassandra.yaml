@@ -25,6 +25,10 @@ counter_cache_size: 0MiB
 trickle_fsync: true
 auto_snapshot: false
 
+# The fastest variant of lightweight transactions.
+paxos_variant: v2
+paxos_state_purging: repaired
+
 # Sized for two cores.
 concurrent_writes: 64
 concurrent_compactors: 1
