@@ -1,5 +1,6 @@
 package io.causalkv.simulator.oracle;
 
+import io.causalkv.core.wire.Request;
 import io.causalkv.client.model.Failure;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
@@ -25,6 +26,7 @@ public final class TransactionRefusals implements ClusterObserver, OperationList
     private final long transitionMicros;
 
     private final Map<Integer, Long> changedAtMicrosByShardId = new HashMap<>();
+    private final Map<Key, Long> brokenSendMicrosByKey = new HashMap<>();
     private final Set<SimulatedNode> nodesWithReplacedDisk = new HashSet<>();
 
     public TransactionRefusals(SimulatedCluster cluster, WriteLedger ledger, FaultHistory faults) {
@@ -45,6 +47,13 @@ public final class TransactionRefusals implements ClusterObserver, OperationList
     @Override
     public void handleDiskReplaced(SimulatedNode node) {
         nodesWithReplacedDisk.add(node);
+    }
+
+    @Override
+    public void handleTransactionOnBrokenConnection(Request.Transact request) {
+        if (request.transaction().receipt() == null && !request.transaction().isReadOnly()) {
+            brokenSendMicrosByKey.put(request.key(), cluster.getEnvironment().getNowMicros());
+        }
     }
 
     @Override
@@ -76,6 +85,10 @@ public final class TransactionRefusals implements ClusterObserver, OperationList
         Long changedAtMicros = changedAtMicrosByShardId.get(shard.id());
         if (changedAtMicros != null && startMicros - changedAtMicros < transitionMicros) {
             return "shard_changed";
+        }
+        // Without a receipt, the client must not send it again (C9).
+        if (failure.code() == ErrorCode.UNREACHABLE && brokenSendMicrosByKey.getOrDefault(key, -1L) >= startMicros) {
+            return "half_open_connection";
         }
         if (failure.message().contains("could overwrite the transaction")) {
             return "unfinished_import";
