@@ -65,8 +65,9 @@ final class CassandraConditionalStore implements ConditionalStore {
     }
 
     private PreparedStatement prepareUpdate(String condition) {
-        return cql.prepare(SimpleStatement.newInstance("UPDATE comparison.counters SET v = ? WHERE k = ? IF " + condition)
-                .setSerialConsistencyLevel(ConsistencyLevel.SERIAL)
-                .setConsistencyLevel(ConsistencyLevel.ANY));
+        return cql.prepare(
+                SimpleStatement.newInstance("UPDATE comparison.counters SET v = ? WHERE k = ? IF " + condition)
+                        .setSerialConsistencyLevel(ConsistencyLevel.SERIAL)
+                        .setConsistencyLevel(ConsistencyLevel.ANY));
     }
 }

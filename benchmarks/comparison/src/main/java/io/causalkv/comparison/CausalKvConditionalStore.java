@@ -50,7 +50,9 @@ final class CausalKvConditionalStore implements ConditionalStore {
         Key key = Key.of(KEYSPACE, keyText);
         Session session = client.openSession();
         return session.compareAndSet(
-                        key, expected == 0 ? null : Counters.encodeCounter(expected), Counters.encodeCounter(expected + 1))
+                        key,
+                        expected == 0 ? null : Counters.encodeCounter(expected),
+                        Counters.encodeCounter(expected + 1))
                 ? APPLIED
                 : session.getText(key).map(Long::parseLong).orElse(0L);
     }

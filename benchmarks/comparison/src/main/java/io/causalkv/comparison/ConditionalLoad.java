@@ -62,7 +62,8 @@ final class ConditionalLoad {
         double countTimesNanos = appliedMicros.getTotalCount() * 1e9;
         return new Measurement(
                 countTimesNanos / duration.toNanos(),
-                countTimesNanos / Math.max(1, store.readCpuTime().minus(startCpuTime).toNanos()),
+                countTimesNanos
+                        / Math.max(1, store.readCpuTime().minus(startCpuTime).toNanos()),
                 0,
                 appliedMicros.getValueAtPercentile(99) / 1e3,
                 failures.sum(),

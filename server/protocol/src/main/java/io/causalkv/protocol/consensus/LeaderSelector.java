@@ -6,7 +6,6 @@ import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Ring;
 import io.causalkv.protocol.frontier.FrontierTracker;
 import io.causalkv.protocol.model.ReplicaStatus;
-import io.causalkv.protocol.state.Replica;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -14,6 +13,8 @@ import java.util.stream.Collectors;
 
 /** Names the member that should lead a shard. Nodes may disagree, which costs elections and never safety. */
 final class LeaderSelector {
+    private static final int INELIGIBLE = -1;
+
     private final ConsensusGroup group;
     private final FrontierTracker frontier;
 
@@ -37,28 +38,32 @@ final class LeaderSelector {
                 .toList();
     }
 
-    /** Returns the first live candidate with an open stream, preferring one that has all rows, or {@link ConsensusService#NO_LEADER}. */
+    /**
+     * Returns the first of the best candidates with an open stream, or {@link ConsensusService#NO_LEADER}. This node is ranked as its
+     * peers rank it, so that two members do not each prefer themselves.
+     */
     int findLeaderId(boolean canLeadLocally) {
-        Replica replica = group.replica();
         int leaderId = ConsensusService.NO_LEADER;
+        int leaderRank = INELIGIBLE;
         for (int nodeId : candidateIds) {
-            boolean isEligible = canLeadLocally;
-            boolean hasAllRows = replica.hasAllRows();
-            if (nodeId != group.node().id()) {
-                ReplicaStatus status = group.peers().findLatestStatus(nodeId, replica);
-                isEligible = status != null
-                        && !status.collecting()
-                        && group.peers().isResponsive(nodeId)
-                        && frontier.getLiveNodes().contains(nodeId);
-                hasAllRows = status != null && status.hasAllRows();
-            }
-            if (isEligible && hasAllRows) {
-                return nodeId;
-            }
-            if (isEligible && leaderId == ConsensusService.NO_LEADER) {
+            int rank = rankCandidate(nodeId, canLeadLocally);
+            if (rank > leaderRank) {
                 leaderId = nodeId;
+                leaderRank = rank;
             }
         }
         return leaderId;
+    }
+
+    /** Being live counts most, and then having all rows. */
+    private int rankCandidate(int nodeId, boolean canLeadLocally) {
+        boolean isEligible = canLeadLocally;
+        boolean hasAllRows = group.replica().hasAllRows();
+        if (nodeId != group.node().id()) {
+            ReplicaStatus status = group.peers().findLatestStatus(nodeId, group.replica());
+            isEligible = status != null && !status.collecting() && group.peers().isResponsive(nodeId);
+            hasAllRows = status != null && status.hasAllRows();
+        }
+        return isEligible ? (frontier.getLiveNodes().contains(nodeId) ? 2 : 0) + (hasAllRows ? 1 : 0) : INELIGIBLE;
     }
 }

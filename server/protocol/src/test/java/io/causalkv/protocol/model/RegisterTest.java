@@ -2,11 +2,11 @@ package io.causalkv.protocol.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causalkv.core.context.Context;
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
 import io.causalkv.core.WriteItem;
+import io.causalkv.core.context.Context;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -25,7 +25,8 @@ class RegisterTest {
         assertThat(REGISTER.applyChange(REPLACEMENT).decisions()).containsExactly(SECOND);
         assertThat(Register.UNUSED.applyChange(REPLACEMENT))
                 .isEqualTo(new Register(BALLOT, RegisterVersion.NONE, List.of()));
-        assertThat(REGISTER.applyChange(new RegisterChange(new RegisterVersion(BALLOT, 4), 3, List.of(SECOND), List.of())))
+        assertThat(REGISTER.applyChange(
+                        new RegisterChange(new RegisterVersion(BALLOT, 4), 3, List.of(SECOND), List.of())))
                 .isEqualTo(REGISTER);
     }
 

@@ -1,11 +1,11 @@
 package io.causalkv.simulator.oracle;
 
-import io.causalkv.core.wire.Request;
 import io.causalkv.client.model.Failure;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Shard;
+import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.protocol.node.GroupQuorum;
 import io.causalkv.simulator.host.ClusterObserver;
