@@ -2,6 +2,7 @@ package io.causalkv.comparison;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
@@ -43,7 +44,8 @@ final class CassandraConditionalStore implements ConditionalStore {
 
     @Override
     public long incrementIfEqual(String key, long expected) {
-        ResultSet result = cql.execute(compareAndSet.bind(expected + 1, key, expected == 0 ? null : expected));
+        BoundStatement statement = compareAndSet.bind(expected + 1, key, expected);
+        ResultSet result = cql.execute(expected == 0 ? statement.setToNull(2) : statement);
         if (result.wasApplied()) {
             return APPLIED;
         }

@@ -10,7 +10,8 @@ import java.util.Map;
 /** Measures a system's conditional writes. Contention can lower a rate, so each load runs with the session count that is best for the system. */
 record ConditionalComparison(Settings settings, ComparisonReport report) {
     private static final List<Integer> SESSION_COUNTS = List.of(1, 4, 32, 256, 2048);
-    private static final int MAX_WARM_UP_SECONDS = 60;
+    private static final int MAX_WARM_UP_SECONDS = 120;
+    private static final double MAX_FAILURE_RATIO = 0.1;
     private static final Duration TRIAL_TIME = Duration.ofSeconds(3);
 
     void measureSystem(SystemName name, ConditionalStore store, int roundCount) throws IOException {
@@ -35,18 +36,20 @@ record ConditionalComparison(Settings settings, ComparisonReport report) {
         return name + "_" + kind.name().toLowerCase(Locale.ROOT);
     }
 
-    /** Stops at a count that halves the rate, since its backlog would slow the later loads. */
+    /** Stops at a count at which requests fail or the rate halves, since its backlog would slow the later loads. */
     private int findBestSessionCount(SystemName name, ConditionalStore store, ConditionalLoad.Kind kind)
             throws IOException {
         int bestCount = 0;
         double bestRate = -1;
         for (int sessionCount : SESSION_COUNTS) {
-            double rate = runLoad(name, store, kind, sessionCount, TRIAL_TIME).opsPerSecond();
+            Measurement trial = runLoad(name, store, kind, sessionCount, TRIAL_TIME);
+            double rate = trial.opsPerSecond();
+            if (bestCount > 0 && (rate < bestRate / 2 || trial.failedCount() > rate * MAX_FAILURE_RATIO)) {
+                break;
+            }
             if (rate > bestRate) {
                 bestCount = sessionCount;
                 bestRate = rate;
-            } else if (rate < bestRate / 2) {
-                break;
             }
         }
         return bestCount;
