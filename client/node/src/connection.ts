@@ -1,0 +1,60 @@
+import { createClient, type RedisArgument, type RedisClientOptions, type TypeMapping } from "redis";
+import { CausalKvError, convertError } from "./errors.js";
+
+const HANDSHAKE_TIMEOUT_MILLISECONDS = 3000;
+
+/** Options of node-redis, such as the certificate authority in `socket`. */
+export type ConnectionOptions = Pick<RedisClientOptions, "socket" | "username" | "password" | "name">;
+
+/** One connection, which never reconnects, so node-redis never repeats a command. Its methods reject with a CausalKvError. */
+export class Connection {
+  pendingCount = 0;
+  readonly ready: Promise<void>;
+  readonly #client;
+
+  constructor(url: string, options: ConnectionOptions) {
+    const socket = { ...options.socket, reconnectStrategy: false as const };
+    this.#client = createClient({ ...options, url, socket, RESP: 2, disableClientInfo: true, disableOfflineQueue: true });
+    // Pending commands report the error.
+    this.#client.on("error", () => this.close());
+    this.ready = this.#connect();
+  }
+
+  get isOpen(): boolean {
+    return this.#client.isOpen;
+  }
+
+  async sendCommand(command: RedisArgument[], typeMapping?: TypeMapping): Promise<unknown> {
+    this.pendingCount++;
+    try {
+      await this.ready;
+      const wasSent = this.#client.isReady;
+      return await this.#client.sendCommand(command, { typeMapping }).catch((error: unknown) => {
+        throw convertError(error, wasSent);
+      });
+    } finally {
+      this.pendingCount--;
+    }
+  }
+
+  close(): void {
+    if (this.#client.isOpen) {
+      this.#client.destroy();
+    }
+  }
+
+  async #connect(): Promise<void> {
+    let timer: NodeJS.Timeout | undefined;
+    const timeout = new Promise<never>((_, reject) => {
+      timer = setTimeout(reject, HANDSHAKE_TIMEOUT_MILLISECONDS, new CausalKvError("UNREACHABLE", "the handshake timed out", true));
+    });
+    try {
+      await Promise.race([this.#client.connect(), timeout]);
+    } catch (error) {
+      this.close();
+      throw convertError(error);
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+}

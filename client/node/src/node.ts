@@ -1,0 +1,91 @@
+import { Connection, type ConnectionOptions } from "./connection.js";
+import { CausalKvError } from "./errors.js";
+
+/** The longest round trip of a usable node, and therefore the largest error of its time. */
+export const PROBE_MILLISECONDS = 500;
+
+const PROBE_TIMEOUT_MILLISECONDS = 2000;
+const MIN_MICROS_PER_MILLISECOND = 999;
+
+/** Replies keep their order, so a slow command delays the others on its connection. Above this count, commands share one. */
+const MAX_CONNECTION_COUNT = 32;
+
+export interface Probe {
+  readonly startTime: number;
+  readonly result: Promise<Node>;
+}
+
+/** The connections to one node, and its cluster time. */
+export class Node {
+  readonly #createConnection: () => Connection;
+  #connections: Connection[] = [];
+  #probeConnection: Connection | undefined;
+  #probe: Probe | undefined;
+  #sampleTime = Number.NEGATIVE_INFINITY;
+  #sampleMicros = 0;
+
+  constructor(url: string, options: ConnectionOptions) {
+    if (!URL.canParse(url) || !/^rediss?:$/.test(new URL(url).protocol)) {
+      throw new TypeError("each URL must have the form redis[s]://[user:password@]host:port");
+    }
+    this.#createConnection = () => new Connection(url, options);
+  }
+
+  /** Returns the milliseconds since the last successful probe. */
+  getSampleAge(): number {
+    return performance.now() - this.#sampleTime;
+  }
+
+  /** Returns a lower bound of the cluster time. A probe must have succeeded. */
+  estimateTimeMicros(): number {
+    return this.#sampleMicros + Math.floor(this.getSampleAge() * MIN_MICROS_PER_MILLISECOND);
+  }
+
+  /** Asks the node for the time, unless a probe is in progress. Only a node that can serve requests answers. */
+  startProbe(): Probe {
+    this.#probe ??= {
+      startTime: performance.now(),
+      result: this.#runProbe().finally(() => {
+        this.#probe = undefined;
+      }),
+    };
+    return this.#probe;
+  }
+
+  selectConnection(): Connection {
+    const idle = this.#connections.find((connection) => connection.pendingCount === 0 && connection.isOpen);
+    if (idle) {
+      return idle;
+    }
+    this.#connections = this.#connections.filter((connection) => connection.isOpen);
+    if (this.#connections.length >= MAX_CONNECTION_COUNT) {
+      return this.#connections.reduce((best, other) => (other.pendingCount < best.pendingCount ? other : best));
+    }
+    const created = this.#createConnection();
+    this.#connections.push(created);
+    return created;
+  }
+
+  /** Fails the pending commands and the probe. Later ones open new connections. */
+  closeConnections(): void {
+    for (const connection of [...this.#connections, this.#probeConnection]) {
+      connection?.close();
+    }
+  }
+
+  async #runProbe(): Promise<Node> {
+    const connection = this.#probeConnection?.isOpen ? this.#probeConnection : this.#createConnection();
+    this.#probeConnection = connection;
+    await connection.ready;
+    const timer = setTimeout(() => connection.close(), PROBE_TIMEOUT_MILLISECONDS);
+    const sendTime = performance.now();
+    const timeMicros = await connection.sendCommand(["SESSION", "TIME"]).finally(() => clearTimeout(timer));
+    const replyTime = performance.now();
+    if (replyTime - sendTime > PROBE_MILLISECONDS) {
+      throw new CausalKvError("UNREACHABLE", `the node took ${Math.round(replyTime - sendTime)} ms to answer SESSION TIME`, true);
+    }
+    this.#sampleTime = replyTime;
+    this.#sampleMicros = Number(timeMicros);
+    return this;
+  }
+}

@@ -1,0 +1,173 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { ErrorReply, type RedisArgument, type TypeMapping } from "redis";
+import { CausalKvError, convertError } from "./errors.js";
+import { type Node, PROBE_MILLISECONDS } from "./node.js";
+
+/** A node whose reply takes this long is probed. */
+const LATE_REPLY_MILLISECONDS = 250;
+
+/** A command can overwrite writes from up to 500 ms after its time, and the time of a later one may be PROBE_MILLISECONDS too low. */
+const INDETERMINATE_MILLISECONDS = 1000;
+
+const MAX_SAMPLE_MILLISECONDS = 5000;
+const MAX_BACKOFF_MILLISECONDS = 200;
+
+export type Command = readonly RedisArgument[];
+
+export interface Outcome {
+  /** They replace the tokens that were sent. */
+  readonly tokens: string[];
+  /** The last reply, or a CausalKvError. */
+  readonly reply: unknown;
+}
+
+/** Chooses the node for each command, and repeats a command at another node if its node fails. */
+export class Router {
+  readonly #localNodes: Node[];
+  readonly #nodes: Node[];
+  readonly #timeout: number;
+  #boundNode: Node | undefined;
+  #isClosed = false;
+
+  constructor(localNodes: Node[], fallbackNodes: Node[], timeoutMilliseconds: number) {
+    this.#localNodes = localNodes;
+    this.#nodes = [...localNodes, ...fallbackNodes];
+    this.#timeout = timeoutMilliseconds;
+  }
+
+  /** Runs one command or one MULTI block. An indeterminate error is returned only when no later write can lose to the command. */
+  async runCommands(tokens: string[], commands: Command[], typeMapping?: TypeMapping): Promise<Outcome> {
+    const callArguments = [tokens.join("."), ...commands.flatMap((command) => [String(command.length), ...command])];
+    const deadline = performance.now() + this.#timeout;
+    let mayHaveRun = false;
+    let failedNode: Node | undefined;
+    let timeMicros = 0;
+    let attemptTime = 0;
+    for (let backoff = 5; ; backoff = Math.min(2 * backoff, MAX_BACKOFF_MILLISECONDS)) {
+      let newTokens = tokens;
+      let node: Node | undefined;
+      let failure: CausalKvError;
+      try {
+        node = await this.#getNode(deadline);
+        if (!mayHaveRun) {
+          timeMicros = node.estimateTimeMicros();
+          attemptTime = performance.now();
+        }
+        const call = ["SESSION", "RUN", "AT", String(timeMicros), ...(mayHaveRun ? ["REPEATED"] : []), ...callArguments];
+        const [token, replies] = (await this.#sendCall(node, call, deadline, typeMapping)) as [RedisArgument, unknown[]];
+        newTokens = [String(token)];
+        const reply = replies.at(-1);
+        if (!(reply instanceof ErrorReply)) {
+          return { tokens: newTokens, reply };
+        }
+        failure = convertError(reply);
+      } catch (error) {
+        failure = convertError(error);
+      }
+      mayHaveRun ||= failure.isIndeterminate;
+      let isFinal = !failure.isRetryable || performance.now() + backoff >= deadline;
+      if (!isFinal && node && (await this.#isStillBound(node, deadline))) {
+        const needsNewTime = failure.code === "VERSION_EXPIRED" && !mayHaveRun;
+        // One repetition at a healthy node covers a broken connection.
+        isFinal = !needsNewTime && (failure.code !== "UNREACHABLE" || node === failedNode);
+        failedNode = node;
+      }
+      if (isFinal) {
+        await sleep(mayHaveRun ? Math.max(0, attemptTime + INDETERMINATE_MILLISECONDS - performance.now()) : 0);
+        return { tokens: newTokens, reply: new CausalKvError(failure.code, failure.detail, failure.isRetryable, mayHaveRun) };
+      }
+      await sleep(((1 + Math.random()) / 2) * backoff);
+    }
+  }
+
+  close(): void {
+    this.#isClosed = true;
+    for (const node of this.#nodes) {
+      node.closeConnections();
+    }
+  }
+
+  async #sendCall(node: Node, call: RedisArgument[], deadline: number, typeMapping?: TypeMapping): Promise<unknown> {
+    this.#checkOpen();
+    const connection = node.selectConnection();
+    let hasTimedOut = false;
+    const timer = setInterval(async () => {
+      hasTimedOut = performance.now() >= deadline;
+      if (hasTimedOut || (node.getSampleAge() > LATE_REPLY_MILLISECONDS && !(await this.#isStillBound(node, deadline)))) {
+        connection.close();
+      }
+    }, LATE_REPLY_MILLISECONDS);
+    try {
+      return await connection.sendCommand(call, typeMapping);
+    } catch (error) {
+      throw hasTimedOut ? new CausalKvError("TIMEOUT", `no reply within timeoutMilliseconds=${this.#timeout}`, true, true) : error;
+    } finally {
+      clearInterval(timer);
+    }
+  }
+
+  async #getNode(deadline: number): Promise<Node> {
+    const node = this.#boundNode;
+    if (node && node.getSampleAge() < MAX_SAMPLE_MILLISECONDS) {
+      return node;
+    }
+    const selected = await this.#selectNode(node ? [node] : this.#localNodes, deadline);
+    this.#boundNode ??= selected;
+    if (!this.#localNodes.includes(selected)) {
+      this.#checkOpen();
+      Promise.any(this.#localNodes.map((local) => local.startProbe().result)).then(
+        (local) => {
+          this.#boundNode = local;
+        },
+        // The next sample of the time tries again.
+        () => {},
+      );
+    }
+    return selected;
+  }
+
+  /** Returns false if `node` fails a probe and another node passes one. */
+  #isStillBound(node: Node, deadline: number): Promise<boolean> {
+    return this.#selectNode([node], deadline).then(
+      (selected) => selected === node,
+      () => true,
+    );
+  }
+
+  /** Returns the first of `preferredNodes` to answer within PROBE_MILLISECONDS, or else binds to the first of all nodes to answer. */
+  async #selectNode(preferredNodes: Node[], deadline: number): Promise<Node> {
+    this.#checkOpen();
+    const startTime = Math.max(...preferredNodes.map((node) => node.startProbe().startTime));
+    try {
+      return await awaitFirstAnswer(preferredNodes, Math.min(deadline, startTime + PROBE_MILLISECONDS));
+    } catch {
+      this.#checkOpen();
+      this.#boundNode = await awaitFirstAnswer(this.#nodes, deadline);
+      return this.#boundNode;
+    }
+  }
+
+  #checkOpen(): void {
+    if (this.#isClosed) {
+      throw new CausalKvError("ERR", "the client is closed", false);
+    }
+  }
+}
+
+function awaitFirstAnswer(nodes: Node[], deadline: number): Promise<Node> {
+  return new Promise((resolve, reject) => {
+    const timeoutError = new CausalKvError("UNREACHABLE", "no node is available: timed out", true);
+    const timer = setTimeout(reject, Math.max(0, deadline - performance.now()), timeoutError);
+    Promise.any(nodes.map((node) => node.startProbe().result))
+      .then(resolve, (aggregate: AggregateError) => {
+        const errors = aggregate.errors.map((error) => convertError(error));
+        const details = errors.map((error) => error.detail).join("; ");
+        reject(
+          errors.some((error) => error.isRetryable)
+            ? new CausalKvError("UNREACHABLE", `no node is available: ${details}`, true)
+            : errors[0],
+        );
+      })
+      .finally(() => clearTimeout(timer));
+  });
+}

@@ -1,0 +1,126 @@
+"""Chooses the node for each command, and repeats a command at another node if its node fails."""
+
+import concurrent.futures
+import contextlib
+import functools
+import random
+import time
+from collections.abc import Sequence
+from typing import Any
+
+import redis
+
+from .errors import CausalKvError, convert_error
+from .node import LATE_REPLY_SECONDS, PROBE_SECONDS, Node
+
+_MAX_SAMPLE_SECONDS = 5.0
+_MAX_BACKOFF_SECONDS = 0.2
+
+_INDETERMINATE_SECONDS = 1.0
+"""A command can overwrite writes from up to 0.5 s after its time, and the time of a later one may be PROBE_SECONDS too low."""
+
+Command = Sequence[Any]
+
+
+class Router:
+    """Thread-safe."""
+
+    def __init__(self, local_nodes: list[Node], fallback_nodes: list[Node], timeout: float) -> None:
+        self.nodes = local_nodes + fallback_nodes
+        self._local_nodes = local_nodes
+        self._timeout = timeout
+        self._bound_node: Node | None = None
+
+    def run_commands(self, tokens: Sequence[str], commands: Sequence[Command]) -> tuple[list[str], Any]:
+        """Runs one command or one MULTI block.
+
+        Returns the tokens that replace tokens, and the last reply or a CausalKvError. An indeterminate error is returned only
+        when no later write can lose to the command.
+        """
+        arguments = [".".join(tokens), *(argument for command in commands for argument in (len(command), *command))]
+        deadline = time.monotonic() + self._timeout
+        backoff_seconds = 0.005
+        may_have_run = False
+        failed_node = None
+        time_micros, attempt_time = 0, 0.0
+        while True:
+            new_tokens, node = list(tokens), None
+            try:
+                node = self._get_node(deadline)
+                if not may_have_run:
+                    time_micros, attempt_time = node.estimate_time_micros(), time.monotonic()
+                token, replies = node.send_command(
+                    ["SESSION", "RUN", "AT", time_micros, *(["REPEATED"] if may_have_run else []), *arguments],
+                    functools.partial(self._check_late_reply, node, deadline),
+                )
+                new_tokens = [token.decode() if isinstance(token, bytes) else token]
+                if not isinstance(replies[-1], redis.RedisError):
+                    return new_tokens, replies[-1]
+                failure = convert_error(replies[-1])
+            except CausalKvError as error:
+                failure = error
+            may_have_run |= failure.is_indeterminate
+            if not failure.is_retryable or time.monotonic() + backoff_seconds >= deadline:
+                break
+            if node is not None and self._is_still_bound(node, deadline):
+                needs_new_time = failure.code == "VERSION_EXPIRED" and not may_have_run
+                # One repetition at a healthy node covers a broken connection.
+                if not needs_new_time and (failure.code != "UNREACHABLE" or node is failed_node):
+                    break
+                failed_node = node
+            time.sleep(random.uniform(0.5, 1) * backoff_seconds)
+            backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
+        if may_have_run:
+            time.sleep(max(0.0, attempt_time + _INDETERMINATE_SECONDS - time.monotonic()))
+        return new_tokens, CausalKvError(failure.code, failure.detail, failure.is_retryable, may_have_run)
+
+    def _get_node(self, deadline: float) -> Node:
+        node = self._bound_node
+        if node is not None and node.get_sample_age() < _MAX_SAMPLE_SECONDS:
+            return node
+        selected = self._select_node(self._local_nodes if node is None else [node], deadline)
+        if node is None:
+            self._bound_node = selected
+        if selected not in self._local_nodes:
+            for local_node in self._local_nodes:
+                local_node.start_probe().result.add_done_callback(self._return_to_local_node)
+        return selected
+
+    def _return_to_local_node(self, result: "concurrent.futures.Future[Node]") -> None:
+        if result.exception() is None and self._bound_node not in self._local_nodes:
+            self._bound_node = result.result()
+
+    def _check_late_reply(self, node: Node, deadline: float) -> None:
+        if time.monotonic() >= deadline:
+            raise CausalKvError("TIMEOUT", f"no reply within timeout={self._timeout} s", True, is_indeterminate=True)
+        if node.get_sample_age() > LATE_REPLY_SECONDS and not self._is_still_bound(node, deadline):
+            raise CausalKvError("UNREACHABLE", "the node has stopped answering", True, is_indeterminate=True)
+
+    def _is_still_bound(self, node: Node, deadline: float) -> bool:
+        """Returns False if node fails a probe and another node passes one."""
+        try:
+            return self._select_node([node], deadline) is node
+        except CausalKvError:
+            return True
+
+    def _select_node(self, preferred_nodes: list[Node], deadline: float) -> Node:
+        """Returns the first of preferred_nodes to answer within PROBE_SECONDS, or else binds to the first of all nodes to answer."""
+        start_time = max(node.start_probe().start_time for node in preferred_nodes)
+        try:
+            return _await_first_answer(preferred_nodes, min(deadline, start_time + PROBE_SECONDS))
+        except CausalKvError:
+            node = self._bound_node = _await_first_answer(self.nodes, deadline)
+            return node
+
+
+def _await_first_answer(nodes: list[Node], deadline: float) -> Node:
+    permanent_errors = []
+    with contextlib.suppress(concurrent.futures.TimeoutError):
+        for result in concurrent.futures.as_completed([node.start_probe().result for node in nodes], deadline - time.monotonic()):
+            try:
+                return result.result()
+            except CausalKvError as error:
+                permanent_errors += [] if error.is_retryable else [error]
+    if len(permanent_errors) == len(nodes):
+        raise permanent_errors[0]
+    raise CausalKvError("UNREACHABLE", "no node is available: " + "; ".join(node.last_probe_error for node in nodes), True)
