@@ -36,10 +36,14 @@ public record ReplicaExplanation(
     /**
      * Adds the refusal of an open or an accepted loss.
      *
-     * @param newestTimestamp that of the key's newest version, or 0 if it has none
+     * @param committedTimestamp that of the key's newest committed version, or 0 if it has none
      * @param sessionStartMicros {@link Long#MAX_VALUE} for a new session
      */
-    public ReplicaExplanation applyLoss(long newestTimestamp, long sessionStartMicros) {
+    public ReplicaExplanation applyLoss(long committedTimestamp, long sessionStartMicros) {
+        long newestTimestamp = unsettledVersions.stream()
+                .filter(unsettled -> Boolean.TRUE.equals(unsettled.listedInToken()))
+                .mapToLong(unsettled -> unsettled.version().timestamp())
+                .reduce(committedTimestamp, Math::max);
         if (loss != null && newestTimestamp <= loss.endPosition()) {
             return addRefusal(loss.refusal());
         }
@@ -66,8 +70,17 @@ public record ReplicaExplanation(
      */
     public record StreamProgress(int originId, long completePosition, long requiredPosition, boolean capped) {}
 
-    /** A version that the frontier does not cover yet. It is hidden unless it is committed. */
-    public record UnsettledVersion(Version version, int originId, boolean committed, boolean tombstone) {}
+    /**
+     * A version that the frontier does not cover yet. It is hidden unless it is committed or the token lists it.
+     *
+     * @param listedInToken null from a release without it
+     */
+    public record UnsettledVersion(
+            Version version,
+            int originId,
+            boolean committed,
+            boolean tombstone,
+            @Nullable Boolean listedInToken) {}
 
     /** The payload of the command. */
     public record Query(Key key, Context context) {
