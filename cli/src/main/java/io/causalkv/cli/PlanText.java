@@ -28,10 +28,14 @@ final class PlanText {
     }
 
     static String formatReplacementChange(ClusterMap map, ClusterMap placement) {
-        int timeoutSeconds = placement.getProperties().replacementPolicy().timeoutSeconds();
-        return timeoutSeconds == map.getProperties().replacementPolicy().timeoutSeconds()
-                ? ""
-                : "Automatic replacement: " + formatReplacementTimeout(timeoutSeconds) + "\n";
+        ReplacementPolicy current = map.getProperties().replacementPolicy();
+        ReplacementPolicy next = placement.getProperties().replacementPolicy();
+        return (next.timeoutSeconds() == current.timeoutSeconds()
+                        ? ""
+                        : "Automatic replacement: " + formatReplacementTimeout(next.timeoutSeconds()) + "\n")
+                + (next.copyMegabytesPerSecond() == current.copyMegabytesPerSecond()
+                        ? ""
+                        : "Copy rate: " + next.copyMegabytesPerSecond() + " MB/s\n");
     }
 
     static String formatSummary(ChangeSummary plan) {

@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
             TopologyEditCommands.SetGroup.class,
             TopologyEditCommands.SetKeyspace.class,
             TopologyEditCommands.SetAutoReplace.class,
+            TopologyEditCommands.SetCopyRate.class,
             TopologyEditCommands.Apply.class,
             TopologyEditCommands.Rebalance.class,
             TopologyWaitCommand.class,

@@ -104,6 +104,19 @@ final class TopologyEditCommands {
         }
     }
 
+    @Command(name = "set-copy-rate", description = "Limit what each node receives for rebuilds, moves and repairs.")
+    static final class SetCopyRate extends TopologyChangeCommand {
+        @Parameters(
+                paramLabel = "MB_PER_SECOND",
+                description = "Of compressed bytes, from 1 to 100000. A new cluster has 250.")
+        private int megabytesPerSecond;
+
+        @Override
+        void addEdits(ChangePlanner planner, ClusterMap map) {
+            planner.setCopyRate(megabytesPerSecond);
+        }
+    }
+
     @Command(name = "grow", description = "Add nodes to every site that is not drained.")
     static final class Grow extends AddingCommand {
         @Option(names = "--nodes-per-site", required = true, paramLabel = "N", description = "The resulting number.")

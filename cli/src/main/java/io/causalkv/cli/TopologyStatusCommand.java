@@ -40,6 +40,7 @@ final class TopologyStatusCommand implements Callable<Integer> {
             List<String> waitingFor,
             List<Integer> unconfirmedNodeIds,
             int replacementTimeoutSeconds,
+            int copyMegabytesPerSecond,
             List<SilentNode> silentNodes) {}
 
     @Override
@@ -79,6 +80,7 @@ final class TopologyStatusCommand implements Callable<Integer> {
                         .toList(),
                 RegistrarTerm.listUnconfirmedNodeIds(map),
                 FeatureLevels.hasLevel5(map) ? policy.timeoutSeconds() : ReplacementPolicy.DISABLED,
+                policy.copyMegabytesPerSecond(),
                 silentNodes.stream()
                         .filter(silent -> map.findNode(silent.nodeId()) != null)
                         .toList());
@@ -103,11 +105,12 @@ final class TopologyStatusCommand implements Callable<Integer> {
                         String.join("\n", report.waitingFor()));
         return String.format(
                 Locale.ROOT,
-                "%s\nEpoch: %d\nFeature level: %d\nVoters: %s\nAutomatic replacement: %s\n%s%s",
+                "%s\nEpoch: %d\nFeature level: %d\nVoters: %s\nCopy rate: %d MB/s\nAutomatic replacement: %s\n%s%s",
                 table,
                 report.epoch(),
                 report.featureLevel(),
                 voters,
+                report.copyMegabytesPerSecond(),
                 PlanText.formatReplacementTimeout(report.replacementTimeoutSeconds()),
                 PlanText.joinLines(SilentNode.describeNodes(report.silentNodes()).stream()),
                 change + TopologyConfirmStoppedCommand.describeUnconfirmedNodes(report.unconfirmedNodeIds()));

@@ -94,7 +94,17 @@ public final class LocatorRanges implements LocatorSet {
 
     /** Returns the partitions of {@code locators} that are in these ranges. */
     public LocatorSet restrictLocators(LocatorSet locators) {
-        return locator -> Math.max(findCeiling(locator), locators.findCeiling(locator));
+        return new LocatorSet() {
+            @Override
+            public long findCeiling(long locator) {
+                return Math.max(LocatorRanges.this.findCeiling(locator), locators.findCeiling(locator));
+            }
+
+            @Override
+            public long findRunEnd(long locator) {
+                return Math.min(LocatorRanges.this.findRunEnd(locator), locators.findRunEnd(locator));
+            }
+        };
     }
 
     /**
@@ -119,6 +129,12 @@ public final class LocatorRanges implements LocatorSet {
             return locator;
         }
         return nextIndex == boundaries.length ? NONE : boundaries[nextIndex];
+    }
+
+    @Override
+    public long findRunEnd(long locator) {
+        int found = Arrays.binarySearch(boundaries, locator);
+        return boundaries[found >= 0 ? found + 1 : -found - 1] - 1;
     }
 
     @Override

@@ -214,12 +214,16 @@ enum MapSection {
             if (!policy.equals(ReplacementPolicy.DEFAULT)) {
                 writeVarLong(output, policy.timeoutSeconds());
                 ContextCodec.writeNodeSet(output, policy.spareNodeIds());
+                writeVarLong(output, policy.copyMegabytesPerSecond() - 1);
             }
         }
 
         @Override
         ClusterMap readFields(ByteBuf input, ClusterMap map) {
-            var policy = new ReplacementPolicy(readVarInt(input), ContextCodec.readNodeSet(input));
+            var policy = new ReplacementPolicy(
+                    readVarInt(input),
+                    ContextCodec.readNodeSet(input),
+                    1 + readVarInt(input, ReplacementPolicy.MAX_COPY_MEGABYTES_PER_SECOND - 1));
             return map.withProperties(map.getProperties().withReplacementPolicy(policy));
         }
     };

@@ -60,10 +60,11 @@ final class RecoveryCoordinator {
         verifier = new DiskVerifier(node, peers, frontier);
         resumer = new StreamResumer(node, peers);
         gapCloser = new GapCloser(node, peers, dots -> localDelivery.accept(new PeerMessage.HandoffRequest(dots)));
-        repair = new RangeRepair(node, peers);
+        changes = new ChangedPartitions(node, peers);
+        repair = new RangeRepair(node, peers, changes);
         salvageFinisher = new SalvageFinisher(node, maps, frontier);
         catchUp = new CatchUp(node, peers, streams, frontier, repair);
-        changes = new ChangedPartitions(node, peers);
+
         transferSource = new TransferSource(node, peers, catchUp, changes);
         losses = new LossMonitor(node, peers);
         creations = new CreationExchange(node);

@@ -77,7 +77,7 @@ final class RangeCompactor implements AutoCloseable {
         return merged;
     }
 
-    private long estimateBytes(byte[] startKey, byte[] endKey) {
+    long estimateBytes(byte[] startKey, byte[] endKey) {
         try (var start = new Slice(startKey);
                 var end = new Slice(endKey)) {
             return database.getApproximateSizes(List.of(new Range(start, end)), SizeApproximationFlag.INCLUDE_FILES)[0];

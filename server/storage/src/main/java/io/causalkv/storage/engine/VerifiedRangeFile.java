@@ -77,7 +77,8 @@ public final class VerifiedRangeFile {
         }
     }
 
-    private void deleteFiles() throws IOException {
+    /** Deletes the files instead of ingesting them. */
+    public void deleteFiles() throws IOException {
         for (Path table : tables) {
             Files.deleteIfExists(table);
         }

@@ -4,6 +4,7 @@ import io.causalkv.storage.engine.RangeExport;
 import io.causalkv.storage.engine.RangeExporter;
 import io.causalkv.storage.engine.VerifiedRangeFile;
 import io.causalkv.storage.io.Disk;
+import io.causalkv.storage.io.IoTask;
 import io.causalkv.storage.io.StorageRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,15 +37,16 @@ final class RangeFiles {
         if (Files.exists(scratchDirectory)) {
             Disk.deleteRecursively(scratchDirectory);
         }
+        Files.createDirectories(scratchDirectory);
     }
 
-    Path createScratchPath() throws IOException {
-        return Files.createDirectories(scratchDirectory).resolve(pathCount.incrementAndGet() + ".range");
+    Path createScratchPath() {
+        return scratchDirectory.resolve(pathCount.incrementAndGet() + ".range");
     }
 
     /** Thread-safe. Cancelling {@code result} ends the export. */
     void exportRows(RangeExporter exporter, Path file, long maxRowBytes, CompletableFuture<RangeExport> result) {
-        submitTask(result, () -> {
+        submitTask(result, () -> Files.deleteIfExists(file), () -> {
             try {
                 return exporter.writeFile(file, maxRowBytes, result::isCancelled);
             } catch (IOException e) {
@@ -56,15 +58,20 @@ final class RangeFiles {
 
     CompletableFuture<VerifiedRangeFile> verifyFile(Path file) {
         var result = new CompletableFuture<VerifiedRangeFile>();
-        submitTask(result, () -> new VerifiedRangeFile(file));
+        submitTask(result, () -> {}, () -> new VerifiedRangeFile(file));
         return result;
     }
 
-    private <T> void submitTask(CompletableFuture<T> result, FileTask<T> task) {
+    /** {@code cleanup} runs if the task succeeds after {@code result} was cancelled. */
+    private <T> void submitTask(CompletableFuture<T> result, IoTask cleanup, FileTask<T> task) {
         worker.submitTask(() -> {
             try {
                 T value = task.computeResult();
-                runtime.postCallback(() -> result.complete(value));
+                runtime.postCallback(() -> {
+                    if (!result.complete(value)) {
+                        worker.submitTask(cleanup);
+                    }
+                });
             } catch (IOException e) {
                 runtime.postCallback(() -> result.completeExceptionally(e));
             }

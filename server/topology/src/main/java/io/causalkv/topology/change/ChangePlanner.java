@@ -37,6 +37,7 @@ public final class ChangePlanner {
     private final BitSet deadNodeIds = new BitSet();
     private final BitSet spareNodeIds;
     private int replacementTimeoutSeconds;
+    private int copyMegabytesPerSecond;
     private Topology topology;
     private int maxCopiesPerNode = Target.DEFAULT_MAX_COPIES_PER_NODE;
     private boolean rebalanceSites;
@@ -53,6 +54,7 @@ public final class ChangePlanner {
         ReplacementPolicy policy = previous.placement().getProperties().replacementPolicy();
         spareNodeIds = policy.spareNodeIds().toBitSet();
         replacementTimeoutSeconds = policy.timeoutSeconds();
+        copyMegabytesPerSecond = policy.copyMegabytesPerSecond();
         previous.deadNodes().stream()
                 .filter(nodeId -> current.findNode(nodeId) != null)
                 .forEach(deadNodeIds::set);
@@ -125,6 +127,12 @@ public final class ChangePlanner {
     /** See {@link ReplacementPolicy#timeoutSeconds()}. */
     public ChangePlanner setReplacementTimeout(int timeoutSeconds) {
         replacementTimeoutSeconds = timeoutSeconds;
+        return this;
+    }
+
+    /** See {@link ReplacementPolicy#copyMegabytesPerSecond()}. */
+    public ChangePlanner setCopyRate(int megabytesPerSecond) {
+        copyMegabytesPerSecond = megabytesPerSecond;
         return this;
     }
 
@@ -279,10 +287,11 @@ public final class ChangePlanner {
                 NodeSet.of(nodes.stream()
                         .mapToInt(Node::id)
                         .filter(spareNodeIds::get)
-                        .toArray()));
+                        .toArray()),
+                copyMegabytesPerSecond);
         if (!policy.equals(ReplacementPolicy.DEFAULT) && !FeatureLevels.hasLevel5(current)) {
             throw new TopologyException(
-                    "spares and automatic replacement need feature level 5; run 'topology upgrade' first");
+                    "spares, automatic replacement and the copy rate need feature level 5; run 'topology upgrade' first");
         }
         return policy;
     }

@@ -20,6 +20,31 @@ public record HostProfile(
         long flushSpacingMicros,
         double cacheMissProbability,
         int checkpointRecordCount,
-        long maxClockOffsetMicros) {
-    public static final HostProfile DEFAULT = new HostProfile(true, false, 2_000, 2_000, 1_000, 0.2, 500, 10_000);
+        long maxClockOffsetMicros,
+        StoreKind storeKind) {
+    /** How the stores take part in copies of whole ranges. */
+    public enum StoreKind {
+        /** A source sends all rows in one transfer. */
+        SMALL,
+        /** A source splits a copy into pieces, and sends range files. */
+        LARGE,
+        /** As {@link #LARGE}, but the sizes of pieces may be far off, and some files fail. */
+        LARGE_AND_UNRELIABLE
+    }
+
+    public static final HostProfile DEFAULT =
+            new HostProfile(true, false, 2_000, 2_000, 1_000, 0.2, 500, 10_000, StoreKind.SMALL);
+
+    public HostProfile withLargeStore() {
+        return new HostProfile(
+                usesCodecs,
+                forcesLastResort,
+                jitterMicros,
+                diskLatencyMicros,
+                flushSpacingMicros,
+                cacheMissProbability,
+                checkpointRecordCount,
+                maxClockOffsetMicros,
+                StoreKind.LARGE);
+    }
 }

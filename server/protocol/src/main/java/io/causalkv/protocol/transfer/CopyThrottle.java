@@ -1,0 +1,50 @@
+package io.causalkv.protocol.transfer;
+
+import io.causalkv.protocol.node.LocalNode;
+
+/**
+ * Limits the rate at which a node receives whole ranges, from all peers together, to that of the cluster map. It is a token bucket
+ * that may go into debt. In debt the node confirms no chunk and starts no transfer, and the windows bound what still arrives.
+ */
+final class CopyThrottle {
+    /** Unused time up to this much makes up for the round trips in which no chunk arrives. */
+    private static final long MAX_CREDIT_MICROS = 500_000;
+
+    /** The windows of this many transfers hold one second of the rate. */
+    private static final int WINDOWS_PER_SECOND = 16;
+
+    private final LocalNode node;
+    private long creditBytes;
+    private long refilledAtMicros;
+
+    CopyThrottle(LocalNode node) {
+        this.node = node;
+        refilledAtMicros = node.getMonotonicMicros();
+    }
+
+    /** Returns the unconfirmed bytes at which a source stops one transfer. */
+    static long getWindowBytes(LocalNode node) {
+        return getBytesPerMicrosecond(node) * 1_000_000 / WINDOWS_PER_SECOND;
+    }
+
+    void chargeBytes(long byteCount) {
+        refillCredit();
+        creditBytes -= byteCount;
+    }
+
+    boolean hasCredit() {
+        refillCredit();
+        return creditBytes >= 0;
+    }
+
+    private void refillCredit() {
+        long nowMicros = node.getMonotonicMicros();
+        long rate = getBytesPerMicrosecond(node);
+        creditBytes = Math.min(rate * MAX_CREDIT_MICROS, creditBytes + rate * (nowMicros - refilledAtMicros));
+        refilledAtMicros = nowMicros;
+    }
+
+    private static long getBytesPerMicrosecond(LocalNode node) {
+        return node.getMap().getProperties().replacementPolicy().copyMegabytesPerSecond();
+    }
+}
