@@ -1,5 +1,6 @@
 package io.causalkv.simulator;
 
+import io.causalkv.simulator.host.LinkRate;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,7 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Nodes that are much slower than their peers leave the frontier, unless that would cause refusals. */
+/** Nodes that are much slower than their peers leave the frontier. */
 final class LaggardTest {
     private static final Key KEY = ScriptedCluster.getKeys(0).getFirst();
     private static final Key UNCHANGED_KEY = ScriptedCluster.getKeys(0).getLast();
@@ -168,6 +169,34 @@ final class LaggardTest {
         cluster.runFor(3 * SECOND);
 
         assertServesWritesAndReads();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 300, 600, 900, 1200, 1500})
+    void commitsAWriteSoonAfterTheOnlyPeerOfALaggardHasRebooted(int offsetMillis) {
+        makeLaggards(900, 0);
+        cluster.injectFault(NodeAction.POWER_LOSS, FAULT_MICROS, 2);
+        cluster.injectFault(NodeAction.POWER_LOSS, 10 * SECOND + offsetMillis * MILLISECOND, 1);
+        ScriptedCluster.Session session = cluster.openSession(3);
+        cluster.runFor(10_700 * MILLISECOND + offsetMillis * MILLISECOND);
+
+        Version version = session.putValue(KEY);
+
+        assertThat(session.getValue(KEY).version()).isEqualTo(version);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1500, 2000, 3000})
+    void relaysAStreamThatOneLinkDeliversLate(int bytesPerSecond) {
+        cluster.getCluster()
+                .getNetwork()
+                .limitRate(new LinkRate(
+                        (sender, receiver) -> sender.siteId() == 0 && receiver.siteId() == 2, bytesPerSecond, Long.MAX_VALUE / 2));
+        cluster.startWorkload(ScriptedCluster.getKeys(0), 4);
+        cluster.runFor(10 * SECOND);
+
+        assertThat(cluster.getDiagnostics(2).replicas().getFirst().status().findStream(0).received())
+                .isGreaterThan(cluster.getCluster().getTrueTimeMicros() - SECOND);
     }
 
     @Test

@@ -131,7 +131,6 @@ public final class FrontierTracker {
         boolean wasLaggard = isLaggard();
         laggardDetector.handleTick(
                 liveNodes,
-                states.reporting(),
                 runningNodes,
                 isConnected() && reporter.hasReportedFor(RETURN_TIMEOUTS * node.getTimeoutMicros()));
         if (isLaggard() && !wasLaggard) {

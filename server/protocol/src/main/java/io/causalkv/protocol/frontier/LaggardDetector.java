@@ -9,8 +9,7 @@ import io.causalkv.protocol.node.PeerMonitor;
 import io.causalkv.protocol.state.Replica;
 
 /**
- * Decides whether this node is a <em>laggard</em>: it is much slower than most of its peers, and each of its shards has
- * another member in the frontier. A laggard bounds nothing in the frontier and coordinates no write. It still follows and
+ * Decides whether this node is a <em>laggard</em>: it is much slower than most of its peers. A laggard bounds nothing in the frontier and coordinates no write. It still follows and
  * acknowledges its peers' streams, and serves reads as the last resort. See journal/laggards.md.
  */
 final class LaggardDetector {
@@ -35,9 +34,6 @@ final class LaggardDetector {
     private long backoffMicros;
     private long slowUntilMicros = Long.MIN_VALUE / 2;
 
-    /** Laggards that were needed at the same time leave again at different times, so that the last one stays. */
-    private long neededUntilMicros = Long.MIN_VALUE;
-
     private boolean laggard;
 
     LaggardDetector(LocalNode node, PeerMonitor peers) {
@@ -54,7 +50,7 @@ final class LaggardDetector {
      *
      * @param isSettled false while the node is isolated or has just returned, when its peers lack its streams in any case
      */
-    void handleTick(NodeSet liveNodes, NodeSet reportingNodes, NodeSet runningNodes, boolean isSettled) {
+    void handleTick(NodeSet liveNodes, NodeSet runningNodes, boolean isSettled) {
         if (++tickCount % RoundSchedule.STATUS_INTERVAL_TICKS != 0) {
             return;
         }
@@ -63,14 +59,10 @@ final class LaggardDetector {
         }
         boolean wasLaggard = laggard;
         long nowMicros = node.getMonotonicMicros();
-        laggard = nowMicros < slowUntilMicros
-                && nowMicros >= neededUntilMicros
-                && node.state().getReplicas().stream().allMatch(replica -> hasSubstitute(replica, reportingNodes));
+        laggard = nowMicros < slowUntilMicros;
         if (laggard && !wasLaggard) {
             node.reportEvent(
                     NodeEvent.Type.LEFT_FRONTIER, "cause=slower_than_peers backoff_ms=" + backoffMicros / 1000);
-        } else if (wasLaggard && !laggard && nowMicros < slowUntilMicros) {
-            neededUntilMicros = nowMicros + node.host().random().nextLong(2 * node.getTimeoutMicros());
         }
     }
 
@@ -113,27 +105,5 @@ final class LaggardDetector {
                 .filter(peers.getPeerIds()::contains)
                 .count();
         return 2 * delayedCount > delays.comparedIds().stream().count() + stoppedCount;
-    }
-
-    /** The substitute need not be live, because the delay of this node can be the cause of its cap. */
-    private boolean hasSubstitute(Replica replica, NodeSet reportingNodes) {
-        return !replica.getSelf().isServing()
-                || replica.listPeers().stream()
-                        .anyMatch(peer -> peer.isActive()
-                                && reportingNodes.contains(peer.nodeId())
-                                && canServeShard(peer.nodeId(), replica));
-    }
-
-    /** A reporting node can still be rebuilding the shard, or lack a part of this node's stream that its frontier covers. */
-    private boolean canServeShard(int peerId, Replica replica) {
-        PeerMonitor.ReceivedStatus received = peers.findReceivedStatus(peerId);
-        ReplicaStatus status = peers.findLatestStatus(peerId, replica);
-        if (received == null || status == null || !status.isWholeCopy() || status.collecting()) {
-            return false;
-        }
-        Watermarks stream = status.findStream(node.id());
-        return stream != null
-                && Math.max(stream.complete(), status.getFence(node.id()).end())
-                        >= received.status().frontierLimit();
     }
 }
