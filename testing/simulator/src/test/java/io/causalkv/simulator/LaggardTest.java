@@ -1,6 +1,5 @@
 package io.causalkv.simulator;
 
-import io.causalkv.simulator.host.LinkRate;
 import static io.causalkv.simulator.runtime.EventQueue.MILLISECOND;
 import static io.causalkv.simulator.runtime.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
+import io.causalkv.simulator.host.LinkRate;
 import io.causalkv.simulator.scenario.Fault.BandwidthLimit;
 import io.causalkv.simulator.scenario.Fault.Direction;
 import io.causalkv.simulator.scenario.Fault.LinkAction;
@@ -191,11 +191,18 @@ final class LaggardTest {
         cluster.getCluster()
                 .getNetwork()
                 .limitRate(new LinkRate(
-                        (sender, receiver) -> sender.siteId() == 0 && receiver.siteId() == 2, bytesPerSecond, Long.MAX_VALUE / 2));
+                        (sender, receiver) -> sender.siteId() == 0 && receiver.siteId() == 2,
+                        bytesPerSecond,
+                        Long.MAX_VALUE / 2));
         cluster.startWorkload(ScriptedCluster.getKeys(0), 4);
         cluster.runFor(10 * SECOND);
 
-        assertThat(cluster.getDiagnostics(2).replicas().getFirst().status().findStream(0).received())
+        assertThat(cluster.getDiagnostics(2)
+                        .replicas()
+                        .getFirst()
+                        .status()
+                        .findStream(0)
+                        .received())
                 .isGreaterThan(cluster.getCluster().getTrueTimeMicros() - SECOND);
     }
 

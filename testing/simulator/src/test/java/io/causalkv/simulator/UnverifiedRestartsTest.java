@@ -11,7 +11,7 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The faults after which the oracle accepts {@code DATA_LOST} for the limits of a forged frontier. */
+/** The faults after which the oracle accepts {@code DATA_LOST} for the limits of a lost period. */
 class UnverifiedRestartsTest {
     private static final Key KEY = ScriptedCluster.getKeys(0).getFirst();
     private static final Key OTHER_SHARD_KEY = ScriptedCluster.getKeys(1).getFirst();

@@ -2,11 +2,8 @@ package io.causalkv.protocol.frontier;
 
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.protocol.host.NodeEvent;
-import io.causalkv.protocol.model.ReplicaStatus;
-import io.causalkv.protocol.model.Watermarks;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.PeerMonitor;
-import io.causalkv.protocol.state.Replica;
 
 /**
  * Decides whether this node is a <em>laggard</em>: it is much slower than most of its peers. A laggard bounds nothing in the frontier and coordinates no write. It still follows and

@@ -40,12 +40,19 @@ public final class UnverifiedRestarts implements ClusterObserver {
         return restarts;
     }
 
-    /** A forged frontier gives tokens the limits of an image's lost period. A shard with an unverified restart must refuse those. */
-    public boolean isDueToForgedFrontier(List<Key> readKeys, Failure failure) {
+    /**
+     * A shard with an unverified restart must refuse the tokens of an image's lost period, since the other member may have lost its copy
+     * of a write. A forged frontier gives tokens the same limits.
+     */
+    public boolean isDueToLostPeriod(List<Key> readKeys, Failure failure) {
         return failure.code() == ErrorCode.DATA_LOST
                 && failure.message().contains("old image")
-                && cluster.getEnvironment().counters().getSum("fault.raise_frontier") > 0
-                && readKeys.stream().anyMatch(this::isInUnverifiedShard);
+                && readKeys.stream().anyMatch(key -> isInUnverifiedShard(key) && mayHaveLostPeriod(key));
+    }
+
+    private boolean mayHaveLostPeriod(Key key) {
+        return cluster.getEnvironment().counters().getSum("fault.raise_frontier") > 0
+                || cluster.getReplicas(key).stream().anyMatch(SimulatedNode::hasRestoredImage);
     }
 
     public boolean isInUnverifiedShard(Key key) {

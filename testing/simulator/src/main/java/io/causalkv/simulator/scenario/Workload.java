@@ -228,7 +228,7 @@ public final class Workload {
 
     private <T> Callback<T> expectSuccess(List<Key> readKeys, Runnable onSuccess) {
         return Callback.of(_ -> onSuccess.run(), failure -> {
-            if (!restarts.isDueToForgedFrontier(readKeys, failure)) {
+            if (!restarts.isDueToLostPeriod(readKeys, failure)) {
                 throw new Violation(Violation.Kind.UNAVAILABLE, "an operation failed after the recovery: " + failure);
             }
             onSuccess.run();
