@@ -42,6 +42,7 @@ public final class CausalKvCommand {
             BatchCommand.class,
             TransactCommand.class,
             ScanCommand.class,
+            ListCommand.class,
             ImportCommand.class,
             ImportsCommand.class,
             ExportCommand.class,

@@ -24,6 +24,11 @@ final class ScanCommand extends SessionCommand {
     @Option(names = "--limit", paramLabel = "N", description = "The most items to print. Default: ${DEFAULT-VALUE}.")
     private int limit = 1000;
 
+    @Option(
+            names = "--reverse",
+            description = "Print the last items of the range, in descending order. Continue with --end.")
+    private boolean isDescending;
+
     /** The JSON result; {@code nextKey} continues a scan that has not reached the end of its range. */
     record Result(List<Item> items, @Nullable String nextKey) {}
 
@@ -33,13 +38,16 @@ final class ScanCommand extends SessionCommand {
             throw new IllegalArgumentException(String.format(Locale.ROOT, "--limit=%d must be positive", limit));
         }
         Key start = KeyText.parseKey(startText);
-        var range = new KeyRange(start, endText == null ? null : start.withSortKey(KeyText.decodeField(endText)));
+        var range = new KeyRange(
+                start, endText == null ? null : start.withSortKey(KeyText.decodeField(endText)), isDescending);
         return session -> {
             ScanPage snapshot = new SnapshotScan(session::scanRange, session::getRange, limit).readSnapshot(range);
             KeyRange remaining = snapshot.remainingRange();
             return () -> printItems(new Result(
                     snapshot.items().stream().map(Item::of).toList(),
-                    remaining == null ? null : remaining.start().toString()));
+                    remaining == null
+                            ? null
+                            : SnapshotScan.getBoundary(remaining).toString()));
         };
     }
 
@@ -53,7 +61,8 @@ final class ScanCommand extends SessionCommand {
         }
         if (result.nextKey() != null) {
             output.printProgress((result.items().size() == limit ? "reached --limit" : "more items may follow")
-                    + "; continue from " + result.nextKey());
+                    + (isDescending ? "; continue before " : "; continue from ")
+                    + result.nextKey());
         }
     }
 }

@@ -5,6 +5,7 @@ import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.client.model.ScanPage;
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Limits;
 import java.util.List;
@@ -49,14 +50,20 @@ record SnapshotScan(
         }
     }
 
+    /** Returns the boundary between {@code remaining} and the pages before it. */
+    static Key getBoundary(KeyRange remaining) {
+        return remaining.isDescending() ? Objects.requireNonNull(remaining.end()) : remaining.start();
+    }
+
     /** Reads {@code range} up to the start of {@code remaining}, and cuts the result at the limit. */
     private ScanPage readPrefix(KeyRange range, @Nullable KeyRange remaining) {
-        List<ReadResult> items =
-                rangeReader.apply(remaining == null ? range : new KeyRange(range.start(), remaining.start()));
+        List<ReadResult> items = rangeReader.apply(range.takeUntil(remaining == null ? null : getBoundary(remaining)));
         return items.size() <= limit
                 ? new ScanPage(items, remaining)
                 : new ScanPage(
-                        items.subList(0, limit), new KeyRange(items.get(limit).key(), range.end()));
+                        items.subList(0, limit),
+                        range.resumeAt(items.get(range.isDescending() ? limit - 1 : limit)
+                                .key()));
     }
 
     /** Returns what follows the first {@code limit} items, which begin with {@code firstPage}, or null if nothing does. */

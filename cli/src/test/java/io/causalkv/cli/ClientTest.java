@@ -8,7 +8,9 @@ import io.causalkv.client.ClientBuilder;
 import io.causalkv.client.Session;
 import io.causalkv.client.model.CausalKvException;
 import io.causalkv.client.model.Mutation;
+import io.causalkv.client.model.PartitionPage;
 import io.causalkv.client.model.ReadResult;
+import io.causalkv.client.model.ScanPage;
 import io.causalkv.client.model.WriteOutcome;
 import io.causalkv.client.token.TokenKey;
 import io.causalkv.cluster.ClusterOptions;
@@ -17,6 +19,7 @@ import io.causalkv.cluster.FaultAction;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
+import io.causalkv.core.KeyRange;
 import io.causalkv.core.Limits;
 import io.causalkv.core.Version;
 import io.causalkv.topology.TopologyReader;
@@ -88,6 +91,38 @@ class ClientTest {
         assertThat(session.getValues(keys))
                 .hasSize(2500)
                 .allMatch(result -> Arrays.equals(result.value(), result.key().getSortKey()));
+    }
+
+    @Test
+    void listsPartitionsAndScansInDescendingOrder() {
+        List<Key> partitions = IntStream.range(0, 300)
+                .mapToObj(index -> Key.of("inboxes", index % 2 == 0 ? null : "b", "user" + index, ""))
+                .toList();
+        Key inbox = partitions.getFirst();
+        List<Key> messages = IntStream.range(1000, 1100)
+                .mapToObj(index -> Key.of("inboxes", null, "user0", "m" + index))
+                .toList();
+        Session session = client.openSession();
+        session.writeBatch(Stream.concat(partitions.stream(), messages.stream())
+                .map(key -> new Mutation(key, new byte[1]))
+                .toList());
+        session.deleteValue(inbox);
+        session.deleteValue(partitions.getLast());
+
+        PartitionPage first = session.listPartitions("inboxes", null, 7);
+        ScanPage newest = session.scanRange(new KeyRange(inbox, null).reverseOrder(), 20);
+
+        assertThat(session.streamPartitionKeys("inboxes"))
+                .containsExactlyInAnyOrderElementsOf(partitions.subList(0, 299));
+        assertThat(first.partitions()).hasSizeBetween(1, 7);
+        assertThatThrownBy(() -> session.listPartitions("carts", first.nextCursor(), 7))
+                .hasMessageContaining("not from a listing of keyspace 'carts'");
+        assertThat(newest.items())
+                .extracting(ReadResult::key)
+                .isEqualTo(messages.reversed().subList(0, 20));
+        assertThat(session.getRange(newest.remainingRange()))
+                .extracting(ReadResult::key)
+                .isEqualTo(messages.reversed().subList(20, 100));
     }
 
     @Test

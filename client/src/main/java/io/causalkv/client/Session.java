@@ -5,6 +5,7 @@ import io.causalkv.client.engine.SessionState;
 import io.causalkv.client.model.CausalKvException;
 import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.Mutation;
+import io.causalkv.client.model.PartitionPage;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.client.model.ScanPage;
 import io.causalkv.client.model.WriteOutcome;
@@ -19,18 +20,14 @@ import io.causalkv.core.transaction.Receipt;
 import io.causalkv.core.transaction.Transaction;
 import io.causalkv.core.transaction.TransactionOutcome;
 import java.time.Duration;
-import java.util.Iterator;
+import java.util.Collections;
 import java.util.List;
-import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Spliterator;
-import java.util.Spliterators;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +84,7 @@ public final class Session {
         return thread.submitTask(createMultiGet(keys));
     }
 
-    /** Reads the first page of {@code range}: at most {@code limit} (up to 10,000) items from one snapshot. */
+    /** Reads the first page of {@code range}: at most {@code limit} (up to 10,000) items from one snapshot. See {@link KeyRange#reverseOrder}. */
     public ScanPage scanRange(KeyRange range, int limit) {
         return thread.runTask(createScan(range, limit));
     }
@@ -119,31 +116,40 @@ public final class Session {
      * snapshot, so a late item may depend on a newer version of an early one. {@link #getRange} rules that out.
      */
     public Stream<ReadResult> streamRange(KeyRange range) {
-        var pages = new Iterator<ScanPage>() {
-            private @Nullable KeyRange remaining = range;
-
-            @Override
-            public boolean hasNext() {
-                return remaining != null;
-            }
-
-            @Override
-            public ScanPage next() {
-                if (remaining == null) {
-                    throw new NoSuchElementException();
-                }
-                ScanPage page = scanRange(remaining, PAGE_ITEMS);
-                remaining = page.remainingRange();
-                return page;
-            }
-        };
-        return StreamSupport.stream(Spliterators.spliteratorUnknownSize(pages, Spliterator.ORDERED), false)
+        return Pages.streamPages(
+                        () -> scanRange(range, PAGE_ITEMS),
+                        ScanPage::remainingRange,
+                        remaining -> scanRange(remaining, PAGE_ITEMS))
                 .flatMap(page -> page.items().stream());
     }
 
     /** Returns all items of the partition of {@code key}, whose sort key is ignored. See {@link #streamRange}. */
     public Stream<ReadResult> streamPartition(Key key) {
         return streamRange(toPartitionRange(key));
+    }
+
+    /**
+     * Lists up to {@code limit} (at most 10,000) of the partitions of {@code keyspace} that have an item, under all homes. Each
+     * page shows all that the session has seen. A partition that exists throughout a listing is returned exactly once. If a
+     * shard cannot be read, the call fails, and can be repeated with the same cursor.
+     *
+     * @param cursor null for the first page, and otherwise {@link PartitionPage#nextCursor}
+     */
+    public PartitionPage listPartitions(String keyspace, @Nullable String cursor, int limit) {
+        return thread.runTask(createListing(keyspace, cursor, limit));
+    }
+
+    public CompletableFuture<PartitionPage> listPartitionsAsync(String keyspace, @Nullable String cursor, int limit) {
+        return thread.submitTask(createListing(keyspace, cursor, limit));
+    }
+
+    /** Returns all partitions of {@code keyspace}. Pages are read as the stream is consumed; see {@link #listPartitions}. */
+    public Stream<Key> streamPartitionKeys(String keyspace) {
+        return Pages.streamPages(
+                        () -> listPartitions(keyspace, null, PAGE_ITEMS),
+                        PartitionPage::nextCursor,
+                        cursor -> listPartitions(keyspace, cursor, PAGE_ITEMS))
+                .flatMap(page -> page.partitions().stream());
     }
 
     /**
@@ -396,8 +402,26 @@ public final class Session {
         Objects.requireNonNull(range, "range");
         return (engine, callback) -> engine.getRange(
                 state,
-                range,
-                Callback.of(items -> callback.handleSuccess(removeReservedRows(items)), callback::handleFailure));
+                new KeyRange(range.start(), range.end()),
+                Callback.of(
+                        items -> {
+                            if (range.isDescending()) {
+                                Collections.reverse(items);
+                            }
+                            callback.handleSuccess(removeReservedRows(items));
+                        },
+                        callback::handleFailure));
+    }
+
+    private EngineThread.Task<PartitionPage> createListing(String keyspace, @Nullable String cursor, int limit) {
+        String name = Key.of(keyspace, "").getKeyspace();
+        Key start = cursor == null ? null : PartitionPage.decodeCursor(name, cursor);
+        return (engine, callback) -> engine.listPartitions(
+                state,
+                name,
+                start,
+                limit,
+                Callback.of(slice -> callback.handleSuccess(PartitionPage.of(slice)), callback::handleFailure));
     }
 
     /** Hides the rows that hold the expiry of a Redis hash. */

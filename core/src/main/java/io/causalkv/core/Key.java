@@ -75,6 +75,19 @@ public final class Key implements Comparable<Key> {
         return new Key(encoded);
     }
 
+    /**
+     * Returns a key that names no item and has {@code locator}, to route a request that reads many keys. With an empty {@code
+     * keyspace}, it precedes all keys of that locator.
+     */
+    public static Key ofLocator(String keyspace, long locator) {
+        byte[] name = keyspace.isEmpty() ? EMPTY : encodeName("keyspace", keyspace);
+        return new Key(ByteBuffer.allocate(HEADER_BYTES + name.length)
+                .putLong(Locator.toPartition(locator))
+                .put((byte) name.length)
+                .put(HEADER_BYTES, name)
+                .array());
+    }
+
     /** Returns whether the locator matches the fields, which is so for every key that {@code of} returns. */
     public boolean isWellFormed() {
         int keyspaceLength = encoded[8];
@@ -101,6 +114,28 @@ public final class Key implements Comparable<Key> {
         byte[] result = Arrays.copyOf(encoded, offset + sortKey.length);
         System.arraycopy(sortKey, 0, result, offset, sortKey.length);
         return new Key(result);
+    }
+
+    /** Returns the key with an empty sort key in the same partition. */
+    public Key toPartition() {
+        return getSortKeyOffset() == encoded.length ? this : withSortKey(EMPTY);
+    }
+
+    /** Returns the lowest key of the partition above this one, or null if there is none. */
+    public @Nullable Key findSuccessor() {
+        if (encoded.length - getPartitionKeyOffset(encoded) < Limits.MAX_KEY_BYTES) {
+            return new Key(Arrays.copyOf(encoded, encoded.length + 1));
+        }
+        int index = findLastIncrementableIndex(encoded.length);
+        return index < getSortKeyOffset() ? null : incrementPrefix(index, index + 1);
+    }
+
+    /** Returns a key that names no item, and that lies between this partition and all later ones. */
+    public Key createPartitionSuccessor() {
+        int index = findLastIncrementableIndex(getSortKeyOffset());
+        return index < HEADER_BYTES
+                ? ofLocator("", Math.min(locator, Long.MAX_VALUE - Locator.SORT_HASH_COUNT) + Locator.SORT_HASH_COUNT)
+                : incrementPrefix(index, getSortKeyOffset());
     }
 
     public String getKeyspace() {
@@ -170,6 +205,21 @@ public final class Key implements Comparable<Key> {
             appendEscaped(text.append('/'), getSortKeyOffset(), encoded.length);
         }
         return text.toString();
+    }
+
+    private int findLastIncrementableIndex(int endIndex) {
+        int index = endIndex - 1;
+        while (encoded[index] == (byte) 0xFF) {
+            index--;
+        }
+        return index;
+    }
+
+    /** Returns the first bytes, with the one at {@code index} incremented, and padded with zeros to {@code length}. */
+    private Key incrementPrefix(int index, int length) {
+        byte[] result = Arrays.copyOf(Arrays.copyOf(encoded, index + 1), length);
+        result[index]++;
+        return new Key(result);
     }
 
     private void appendEscaped(StringBuilder text, int fromIndex, int toIndex) {

@@ -18,6 +18,7 @@ import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Site;
 import io.causalkv.core.transaction.Transaction;
 import io.causalkv.core.transaction.TransactionOutcome;
+import io.causalkv.core.wire.PartitionSlice;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -168,16 +169,28 @@ public final class ClientEngine {
 
     /** Reads the first page of {@code range}, with at most {@code limit} items. */
     public void scanRange(SessionState session, KeyRange range, int limit, Callback<ScanPage> callback) {
-        if (limit < 1 || limit > Limits.MAX_SCAN_ITEMS) {
-            rejectArgument(
-                    callback,
-                    String.format(Locale.ROOT, "scan limit=%d is outside [1, %d]", limit, Limits.MAX_SCAN_ITEMS));
-        } else if (checkSession(session, range.start(), callback)) {
+        if (checkLimit(limit, callback) && checkSession(session, range.start(), callback)) {
             new ScanOperation(dispatcher, session, range, limit, callback).startOperation();
         }
     }
 
-    /** Reads all of {@code range}, up to {@link Limits#MAX_RANGE_BYTES}, from one snapshot and within the timeout. */
+    /**
+     * Reports the first item of up to {@code limit} partitions, in key order.
+     *
+     * @param keyspace empty for all keyspaces
+     * @param start null, or where the previous page has ended
+     */
+    public void listPartitions(
+            SessionState session, String keyspace, @Nullable Key start, int limit, Callback<PartitionSlice> callback) {
+        if (checkLimit(limit, callback)
+                && checkSession(session, dispatcher.createRoutingKey(0), callback)
+                && admitCall(callback)) {
+            startTask(new PartitionListing(
+                    dispatcher, session, keyspace, start, limit, dispatcher.callQuota.releaseOnOutcome(callback)));
+        }
+    }
+
+    /** Reads all of the ascending {@code range}, up to {@link Limits#MAX_RANGE_BYTES}, from one snapshot and within the timeout. */
     public void getRange(SessionState session, KeyRange range, Callback<List<ReadResult>> callback) {
         if (checkSession(session, range.start(), callback)) {
             long deadlineMicros = dispatcher.host.getMonotonicMicros() + dispatcher.config.timeoutMicros();
@@ -441,6 +454,16 @@ public final class ClientEngine {
                         Callback.of(compacted -> callback.handleFailure(failure), callback::handleFailure))
                 .startOperation();
         return false;
+    }
+
+    private static boolean checkLimit(int limit, Callback<?> callback) {
+        boolean isValid = limit >= 1 && limit <= Limits.MAX_SCAN_ITEMS;
+        if (!isValid) {
+            rejectArgument(
+                    callback,
+                    String.format(Locale.ROOT, "scan limit=%d is outside [1, %d]", limit, Limits.MAX_SCAN_ITEMS));
+        }
+        return isValid;
     }
 
     private static boolean checkValue(byte[] value, Callback<?> callback) {

@@ -10,6 +10,7 @@ import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
 import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one page of a range for a session. */
 final class ScanOperation extends Operation {
@@ -31,6 +32,12 @@ final class ScanOperation extends Operation {
     @Override
     Request createRequest(long id, boolean lastResort, long nowMicros) {
         return new Request.Scan(id, range, limit, context, lastResort, session.isStable(), Request.Scan.SINGLE_PAGE);
+    }
+
+    @Override
+    @Nullable
+    String findLevel5Feature() {
+        return range.isDescending() ? "a descending scan" : null;
     }
 
     @Override
@@ -61,8 +68,7 @@ final class ScanOperation extends Operation {
         }
         dispatcher.recordValueSize(key.getLocator(), byteCount);
         byte[] nextSortKey = page.nextSortKey();
-        return new ScanPage(
-                items, nextSortKey == null ? null : new KeyRange(key.withSortKey(nextSortKey), range.end()));
+        return new ScanPage(items, nextSortKey == null ? null : range.resumeAt(key.withSortKey(nextSortKey)));
     }
 
     @Override

@@ -127,7 +127,7 @@ public sealed interface Reply {
     /**
      * The result of a scan. A page may have fewer items than the limit, even none, before the end of the range.
      *
-     * @param nextSortKey where the next page starts, inclusive, or null at the end of the range
+     * @param nextSortKey the boundary for {@link io.causalkv.core.KeyRange#resumeAt}, or null at the end of the range
      * @param inherited as in {@link Value}
      */
     record Page(
@@ -179,6 +179,36 @@ public sealed interface Reply {
     record Item(byte[] sortKey, Version version, byte[] value, long expiry) {
         public Item(byte[] sortKey, Version version, byte[] value) {
             this(sortKey, version, value, Versioned.NO_EXPIRY);
+        }
+    }
+
+    /** The result of a {@link Request.ShardRead}. */
+    sealed interface ShardResult extends Reply {
+        Context context();
+
+        ShardResult withContext(Context changed);
+
+        /** Returns the size of the keys and values. */
+        long countPayloadBytes();
+    }
+
+    /** The epoch of {@code context} is at least that of the map under which the node has listed its shard. */
+    record Partitions(long id, Context context, PartitionSlice slice, long lossMicros) implements ShardResult {
+        @Override
+        public Partitions withContext(Context changed) {
+            return new Partitions(id, changed, slice, lossMicros);
+        }
+
+        @Override
+        public Partitions withLossMicros(long timeMicros) {
+            return new Partitions(id, context, slice, timeMicros);
+        }
+
+        @Override
+        public long countPayloadBytes() {
+            return slice.partitions().stream()
+                    .mapToLong(partition -> partition.key().getEncoded().length)
+                    .sum();
         }
     }
 

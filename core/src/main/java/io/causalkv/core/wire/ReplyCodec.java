@@ -40,6 +40,7 @@ public final class ReplyCodec {
     private static final int MAP_CHUNKS = 8;
     private static final int SNAPSHOT_PAGE = 10;
     private static final int TRANSACTED = 170;
+    private static final int PARTITIONS = 230;
 
     /** The id is followed by {@link Reply#lossMicros} and the whole reply, so that other replies need no field for it. */
     private static final int AFTER_LOSS = 105;
@@ -83,6 +84,8 @@ public final class ReplyCodec {
         } else if (reply instanceof Reply.Transacted transacted) {
             writeContext(writeHeader(output, TRANSACTED, reply), transacted.context());
             OutcomeCodec.writeOutcome(output, transacted.outcome());
+        } else if (reply instanceof Reply.Partitions partitions) {
+            ShardReadCodec.writePartitions(writeHeader(output, PARTITIONS, reply), partitions);
         } else if (reply instanceof Reply.Failure failure) {
             writeString(
                     writeHeader(output, FAILURE, reply).writeByte(failure.code().getNumber()), failure.message());
@@ -128,6 +131,7 @@ public final class ReplyCodec {
             case PAGE -> readPage(input, id);
             case SNAPSHOT_PAGE -> new Reply.SnapshotPage(input.readLong(), readPage(input, id));
             case TRANSACTED -> new Reply.Transacted(id, readContext(input), OutcomeCodec.readOutcome(input));
+            case PARTITIONS -> ShardReadCodec.readPartitions(input, id);
             case FAILURE -> readFailure(input, id);
             case NODE_STATE ->
                 new Reply.NodeState(

@@ -21,6 +21,12 @@ public sealed interface Request {
         Request withContext(Context changed);
     }
 
+    /** A read of many partitions of one shard. Answered by a {@link Reply.ShardResult}. */
+    sealed interface ShardRead extends WithContext {
+        /** Returns a key of the shard, whose keyspace is the one that is read. An empty name stands for all. */
+        Key key();
+    }
+
     /**
      * The first request on a connection, answered by {@link Reply.NodeState}.
      *
@@ -102,6 +108,15 @@ public sealed interface Request {
         @Override
         public Request withContext(Context changed) {
             return new Scan(id, range, limit, changed, lastResort, stable, snapshotId);
+        }
+    }
+
+    /** Lists up to {@code limit} partitions from that of {@code start} to {@code lastLocator}. Answered by {@link Reply.Partitions}. */
+    record ListPartitions(long id, Key key, Key start, long lastLocator, int limit, Context context, boolean lastResort)
+            implements ShardRead {
+        @Override
+        public Request withContext(Context changed) {
+            return new ListPartitions(id, key, start, lastLocator, limit, changed, lastResort);
         }
     }
 

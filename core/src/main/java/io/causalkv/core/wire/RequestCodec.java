@@ -46,8 +46,10 @@ public final class RequestCodec {
     private static final int FETCH_MAP_CHUNKS = 9;
     private static final int WRITE_BATCH = 80;
     private static final int TRANSACT = 170;
+    private static final int LIST_PARTITIONS = 230;
     private static final int LAST_RESORT_FLAG = 1;
     private static final int STABLE_FLAG = 2;
+    private static final int DESCENDING_FLAG = 4;
     private static final List<Request.ReadMode> READ_MODES = List.of(Request.ReadMode.values());
 
     private RequestCodec() {}
@@ -76,13 +78,16 @@ public final class RequestCodec {
             writeNullableBytes(output, end == null ? null : end.getSortKey());
             writeVarLong(output, scan.limit());
             writeContext(output, scan.context());
-            output.writeByte(toReadFlags(scan.lastResort(), scan.stable()));
+            output.writeByte(toReadFlags(scan.lastResort(), scan.stable())
+                    | (scan.range().isDescending() ? DESCENDING_FLAG : 0));
             if (scan.snapshotId() != Request.Scan.SINGLE_PAGE) {
                 output.writeLong(scan.snapshotId());
             }
         } else if (request instanceof Request.Transact transact) {
             TransactionCodec.writeTransaction(writeHeader(output, TRANSACT, request), transact.transaction());
             writeContext(output, transact.context());
+        } else if (request instanceof Request.ListPartitions listing) {
+            ShardReadCodec.writeListing(writeHeader(output, LIST_PARTITIONS, request), listing);
         } else if (request instanceof Request.Compact compact) {
             writeContext(writeHeader(output, COMPACT, request), compact.context());
         } else if (request instanceof Request.Hello hello) {
@@ -124,6 +129,7 @@ public final class RequestCodec {
             case SCAN -> readScan(input, id);
             case TRANSACT ->
                 new Request.Transact(id, TransactionCodec.readTransaction(input), readClientContext(input));
+            case LIST_PARTITIONS -> ShardReadCodec.readListing(input, id);
             case COMPACT -> new Request.Compact(id, readClientContext(input));
             case HELLO -> readHello(input, id);
             case PING -> new Request.Ping(id);
@@ -139,13 +145,14 @@ public final class RequestCodec {
         return input.readUnsignedByte() == GET ? readKey(input.skipBytes(Long.BYTES)) : null;
     }
 
-    /** Returns whether {@code type}, the first byte of a request, is that of a get, scan, write, transaction or compaction. */
+    /** Returns whether {@code type}, the first byte of a request, is that of a request with a context. */
     public static boolean isDataRequest(int type) {
         return type == GET
                 || type == SCAN
                 || type == WRITE
                 || type == WRITE_BATCH
                 || type == TRANSACT
+                || type == LIST_PARTITIONS
                 || type == COMPACT;
     }
 
@@ -209,7 +216,7 @@ public final class RequestCodec {
         int flags = input.readByte();
         return new Request.Scan(
                 id,
-                range,
+                (flags & DESCENDING_FLAG) == 0 ? range : range.reverseOrder(),
                 limit,
                 context,
                 (flags & LAST_RESORT_FLAG) != 0,

@@ -10,6 +10,7 @@ import io.causalkv.protocol.node.MapExchange;
 import io.causalkv.protocol.node.PeerMonitor;
 import io.causalkv.protocol.outage.ContextCompactor;
 import io.causalkv.protocol.read.GetService;
+import io.causalkv.protocol.read.PartitionLister;
 import io.causalkv.protocol.read.ReadAdmission;
 import io.causalkv.protocol.read.ScanService;
 import io.causalkv.protocol.recovery.CreationExchange;
@@ -41,6 +42,7 @@ final class RequestDispatcher {
     private final ReadAdmission readAdmission;
     private final GetService gets;
     private final ScanService scans;
+    private final PartitionLister lister;
     private final PartitionTombstones partitionTombstones;
     private final WriteService writes;
     private final PendingImports pendingImports;
@@ -69,6 +71,7 @@ final class RequestDispatcher {
         readAdmission = new ReadAdmission(node, frontier, verifier, recovery.getLosses(), recovery.getRepair(), parked);
         gets = new GetService(node, readAdmission, compactor);
         scans = new ScanService(node, readAdmission, compactor);
+        lister = new PartitionLister(node, readAdmission, compactor);
         partitionTombstones = new PartitionTombstones(node, holds, readAdmission, gets);
         writes = new WriteService(node, frontier, verifier, streams, compactor, parked, holds, partitionTombstones);
         pendingImports = new PendingImports(node, partitionTombstones::isQuorumUnreachable);
@@ -102,6 +105,7 @@ final class RequestDispatcher {
             case Request.Get get -> gets.handleGet(get, onReply);
             case Request.Write write -> writes.handleWrite(write, onReply);
             case Request.Scan scan -> scans.handleScan(scan, onReply);
+            case Request.ListPartitions listing -> lister.handleListing(listing, onReply);
             case Request.Transact transact -> transactions.handleTransaction(transact, onReply);
             case Request.Compact compact ->
                 onReply.accept(new Reply.Done(request.id(), compactor.compactContext(compact.context(), 0)));

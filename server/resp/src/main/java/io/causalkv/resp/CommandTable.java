@@ -61,6 +61,9 @@ final class CommandTable {
                     arguments -> ReadPlans.planHashRead(view, arguments));
         }
         addCommand("HSCAN", -3, Keys.FIRST, new Command.Query(HashScan::runHscan));
+        addCommand("HRANGE", -4, Keys.FIRST, new Command.Query(HashRange::runHrange));
+        addCommand("SCAN", -2, Keys.NONE, new Command.Query(KeyListing::runScan));
+        addCommand("KEYS", 2, Keys.NONE, new Command.Query(KeyListing::runKeys));
 
         addCommand("SET", -3, Keys.FIRST, new Command.Write(WriteCommands::runSet), WritePlans::planSet);
         addSetex(ExpiryForm.EX, "SETEX");
@@ -135,9 +138,7 @@ final class CommandTable {
                 "there are no scripts; WATCH and MULTI make commands on one key atomic",
                 "EVAL EVALSHA SCRIPT FUNCTION FCALL");
         addRefusals("only the Java client and the command line set the expiry of a field", "HEXPIRE HSETEX HGETEX");
-        addRefusals(
-                "keys are spread over many nodes, and only a partition can be listed; use a hash and HSCAN",
-                "KEYS SCAN DBSIZE RANDOMKEY FLUSHDB FLUSHALL");
+        addRefusals("keys are spread over many nodes; use SCAN", "DBSIZE RANDOMKEY FLUSHDB FLUSHALL");
         addRefusals(
                 "only strings and hashes exist; a hash with ordered fields can model a list or a set",
                 "LPUSH RPUSH LPOP RPOP LRANGE LLEN SADD SREM SPOP SMEMBERS SISMEMBER ZADD ZRANGE ZREM ZPOPMIN XADD XREAD");

@@ -1,5 +1,7 @@
 package io.causalkv.resp;
 
+import java.util.Arrays;
+
 /** Redis's patterns: {@code *}, {@code ?}, {@code [a-c]}, {@code [^a]} and backslash escapes, over bytes. */
 final class Glob {
     private static final int NO_MATCH = -1;
@@ -30,6 +32,15 @@ final class Glob {
             }
         }
         return true;
+    }
+
+    /** Returns bytes with which every text that matches {@code pattern} starts. */
+    static byte[] findLiteralPrefix(byte[] pattern) {
+        int length = 0;
+        while (length < pattern.length && "*?[\\".indexOf(pattern[length]) < 0) {
+            length++;
+        }
+        return Arrays.copyOf(pattern, length);
     }
 
     /** Returns the index after the element at {@code index} if it matches {@code value}. */

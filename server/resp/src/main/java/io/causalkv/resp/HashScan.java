@@ -5,17 +5,13 @@ import io.causalkv.client.model.ScanPage;
 import io.causalkv.core.Key;
 import io.causalkv.core.KeyRange;
 import io.causalkv.core.Limits;
-import io.causalkv.core.wire.Fields;
 import io.causalkv.server.security.Right;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One HSCAN command. */
 final class HashScan {
-    private static final int DEFAULT_SCAN_COUNT = 100;
 
     private final Execution execution;
     private final ScanCursors cursors;
@@ -33,11 +29,11 @@ final class HashScan {
 
     static void runHscan(Execution execution, List<byte[]> arguments) {
         KeyRange allFields = RedisKeys.findFieldRange(arguments.get(1));
-        ScanOptions options = ScanOptions.parseOptions(arguments);
+        ScanOptions options = ScanOptions.parseOptions(arguments.subList(3, arguments.size()), true);
         long cursor = ScanCursors.parseCursor(arguments.get(2));
         execution.checkRight(RedisKeys.toStringKey(arguments.get(1)), Right.READ);
         if (allFields == null) {
-            execution.finishWith(createReply(ScanCursors.NONE, List.of()));
+            execution.finishWith(ScanCursors.createReply(ScanCursors.NONE, List.of()));
         } else {
             new HashScan(execution, allFields, options).startScan(cursor);
         }
@@ -101,49 +97,9 @@ final class HashScan {
                 .filter(item ->
                         Glob.matchesPattern(options.pattern(), item.key().getSortKey()))
                 .toList();
-        RespValue reply = createReply(
+        RespValue reply = ScanCursors.createReply(
                 nextCursor, (options.withValues() ? HashView.HGETALL : HashView.HKEYS).listElements(matches));
         execution.reserveMemory(reply.getByteCount());
         execution.finishWith(reply);
-    }
-
-    private static RespValue createReply(long nextCursor, List<RespValue> elements) {
-        return RespValue.ofArray(List.of(RespValue.ofText(Long.toString(nextCursor)), RespValue.ofArray(elements)));
-    }
-
-    private record ScanOptions(byte[] pattern, int count, boolean withValues) {
-        private static final int MAX_PATTERN_BYTES = 64;
-
-        static ScanOptions parseOptions(List<byte[]> arguments) {
-            byte[] pattern = {'*'};
-            int count = DEFAULT_SCAN_COUNT;
-            boolean withValues = true;
-            Iterator<byte[]> options = arguments.listIterator(3);
-            while (options.hasNext()) {
-                String name = Arguments.toName(options.next());
-                if (name.equals("NOVALUES")) {
-                    withValues = false;
-                } else if (name.equals("MATCH") && options.hasNext()) {
-                    pattern = options.next();
-                } else if (name.equals("COUNT") && options.hasNext()) {
-                    count = parseCount(options.next());
-                } else {
-                    throw Fields.createMalformed(Arguments.SYNTAX_ERROR);
-                }
-            }
-            if (pattern.length > MAX_PATTERN_BYTES) {
-                throw Fields.createMalformed(String.format(
-                        Locale.ROOT, "MATCH pattern has %d bytes; the limit is %d", pattern.length, MAX_PATTERN_BYTES));
-            }
-            return new ScanOptions(pattern, count, withValues);
-        }
-
-        private static int parseCount(byte[] argument) {
-            long count = Arguments.parseInteger(argument);
-            if (count < 1) {
-                throw Fields.createMalformed(Arguments.SYNTAX_ERROR);
-            }
-            return Math.clamp(count, 1, Limits.MAX_SCAN_ITEMS);
-        }
     }
 }

@@ -43,6 +43,7 @@ final class LocalHost extends NettyHost {
     private static boolean isDataRequest(Request request) {
         return request instanceof Request.Get
                 || request instanceof Request.Scan
+                || request instanceof Request.ShardRead
                 || request instanceof Request.Write
                 || request instanceof Request.Transact;
     }

@@ -6,6 +6,7 @@ import io.causalkv.core.Limits;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Site;
 import io.causalkv.core.wire.Fields;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,35 @@ final class RedisKeys {
                 : new KeyRange(stringKey.withSortKey(new byte[] {0}), null);
     }
 
+    /** Returns the Redis key of the partition of {@code key}. If only the Java client can name that, the result names another. */
+    static byte[] toRedisKey(Key key) {
+        String home = key.getHome();
+        if (home == null && key.getKeyspace().equals(DEFAULT_KEYSPACE)) {
+            return key.getPartitionKey();
+        }
+        byte[] prefix = (key.getKeyspace() + (home == null ? "" : "@" + home) + "/").getBytes(StandardCharsets.UTF_8);
+        byte[] partitionKey = key.getPartitionKey();
+        return ByteBuffer.allocate(prefix.length + partitionKey.length)
+                .put(prefix)
+                .put(partitionKey)
+                .array();
+    }
+
+    /** Returns the keyspace of all Redis keys that start with {@code prefix}, or null if they can have several. */
+    static @Nullable String findKeyspace(byte[] prefix) {
+        int length = 0;
+        while (length < prefix.length && (isNameByte(prefix[length]) || prefix[length] == '@')) {
+            length++;
+        }
+        return length == prefix.length
+                ? null
+                : toStringKey(Arrays.copyOf(prefix, length + 1)).getKeyspace();
+    }
+
+    private static boolean isNameByte(byte value) {
+        return value >= 0 && (Character.isLetterOrDigit(value) || value == '_' || value == '-' || value == '.');
+    }
+
     private static Key toKey(byte[] redisKey, byte[] sortKey) {
         int keyspaceEnd = findNameEnd(redisKey, 0);
         boolean hasHome = keyspaceEnd > 0 && redisKey[keyspaceEnd] == '@';
@@ -78,8 +108,7 @@ final class RedisKeys {
     /** Returns the index of the byte that follows a valid name at {@code start}, or -1 if there is none. */
     private static int findNameEnd(byte[] bytes, int start) {
         for (int index = start; index < bytes.length && index - start <= Limits.MAX_NAME_BYTES; index++) {
-            byte next = bytes[index];
-            if (next < 0 || !(Character.isLetterOrDigit(next) || next == '_' || next == '-' || next == '.')) {
+            if (!isNameByte(bytes[index])) {
                 return index == start ? -1 : index;
             }
         }

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,10 @@ final class ScanCursors {
             throw Fields.createMalformed("invalid cursor");
         }
         return cursor;
+    }
+
+    static RespValue createReply(long nextCursor, List<RespValue> elements) {
+        return RespValue.ofArray(List.of(RespValue.ofText(Long.toString(nextCursor)), RespValue.ofArray(elements)));
     }
 
     long computeCursor(Key field) {

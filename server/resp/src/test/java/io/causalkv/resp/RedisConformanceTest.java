@@ -85,8 +85,8 @@ class RedisConformanceTest {
         try (var reference = new RawClient(redis.port());
                 var client = new RawClient(CLUSTER.getPort("a"))) {
             for (CommandTable.Entry entry : CommandTable.getEntries()) {
-                // CLIENT SETINFO is newer than Redis 7.0.
-                if (!entry.name().startsWith("SESSION") && !entry.name().equals("CLIENT|SETINFO")) {
+                // CLIENT SETINFO is newer than Redis 7.0, and Redis has none of the others.
+                if (!entry.name().matches("SESSION.*|FEED.*|HRANGE|CLIENT.SETINFO")) {
                     assertThat(describeCommand(client, entry.name()))
                             .isEqualTo(describeCommand(reference, entry.name()));
                 }

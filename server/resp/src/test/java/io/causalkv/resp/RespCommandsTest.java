@@ -261,7 +261,7 @@ class RespCommandsTest {
         "APPEND k v,after WATCH",
         "RENAME k l,only one key",
         "WATCH k l,only one key",
-        "KEYS *,HSCAN",
+        "DBSIZE,SCAN",
         "NOSUCH,unknown command",
         "GET,wrong number",
         "MSET a 1 b,wrong number",

@@ -118,6 +118,8 @@ class RespSecurityTest {
                             "EXISTS orders/1",
                             "HGETALL orders/1",
                             "HSCAN orders/1 0",
+                            "HRANGE orders/1 - +",
+                            "SCAN 0 MATCH orders/*",
                             "GET plain")))
                     .allMatch(reply -> reply.startsWith("-NOPERM"));
             assertThat(client.runPipeline(
@@ -343,6 +345,18 @@ class RespSecurityTest {
                     Thread.sleep(50);
                 }
             }
+        }
+    }
+
+    @Test
+    void listsOnlyTheKeyspacesThatTheUserMayRead() throws IOException {
+        try (RawClient reports = openClient("reports");
+                RawClient shop = openClient("shop")) {
+            reports.runLine("SET reports/listed v");
+            shop.runLine("SET carts/listed v");
+
+            assertThat(reports.runLine("KEYS */listed")).contains("reports/listed", "carts/listed");
+            assertThat(shop.runLine("KEYS */listed")).isEqualTo("[carts/listed]");
         }
     }
 }

@@ -303,6 +303,9 @@ final class ClientConnection
         if (reply instanceof Reply.Value value) {
             return value.value() == null ? 0 : value.value().length;
         }
+        if (reply instanceof Reply.ShardResult result) {
+            return result.countPayloadBytes();
+        }
         if (reply instanceof Reply.SnapshotPage snapshot) {
             return getPayloadBytes(snapshot.page());
         }

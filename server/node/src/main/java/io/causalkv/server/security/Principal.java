@@ -36,6 +36,7 @@ public final class Principal {
             case Request.Get get -> checkRight(get.key(), Right.READ);
             case Request.Write write -> checkRight(write.key(), Right.WRITE);
             case Request.Scan scan -> checkRight(scan.range().start(), Right.READ);
+            case Request.ShardRead read -> checkRight(read.key(), Right.READ);
             case Request.Transact transact ->
                 checkRight(transact.key(), transact.transaction().isReadOnly() ? Right.READ : Right.WRITE);
             case Request.Compact _ -> checkAnyRight();

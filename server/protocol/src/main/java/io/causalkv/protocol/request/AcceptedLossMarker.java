@@ -4,8 +4,10 @@ import io.causalkv.core.Locator;
 import io.causalkv.core.Version;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.model.AcceptedLoss;
 import io.causalkv.protocol.state.DurableState;
 import io.causalkv.protocol.state.Replica;
+import java.util.List;
 
 /** Sets {@link Reply#lossMicros}. The client compares it with the start of each session, so that a cached reply serves all of them. */
 public final class AcceptedLossMarker {
@@ -20,6 +22,11 @@ public final class AcceptedLossMarker {
         } else if (request instanceof Request.Transact transact) {
             lossMicros =
                     findLossMicros(state, Locator.toPartition(transact.key().getLocator()), Locator.SORT_HASH_COUNT);
+        } else if (request instanceof Request.ShardRead read) {
+            Replica replica = state.findReplicaByLocator(read.key().getLocator());
+            List<AcceptedLoss> losses =
+                    replica == null ? List.of() : replica.getLoss().acceptedLosses();
+            lossMicros = losses.isEmpty() ? 0 : losses.getLast().timeMicros();
         } else if (request instanceof Request.Scan scan) {
             // A lost write may have created any key of the partition.
             long firstLocator = Locator.toPartition(scan.range().start().getLocator());

@@ -101,6 +101,7 @@ final class LostWriteCheck {
         return switch (request) {
             case Request.Get get -> get.key();
             case Request.Transact transact -> transact.key();
+            case Request.ShardRead read -> read.key();
             case Request.Scan scan -> scan.range().start();
             default -> null;
         };

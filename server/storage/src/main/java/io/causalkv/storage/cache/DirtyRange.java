@@ -1,5 +1,6 @@
 package io.causalkv.storage.cache;
 
+import io.causalkv.core.Key;
 import io.causalkv.core.map.LocatorSet;
 import io.causalkv.storage.engine.EncodedRow;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -26,6 +27,13 @@ public final class DirtyRange {
     private final LongArrayList offsetList = new LongArrayList();
     private long startAddress = NO_ADDRESS;
 
+    /** Selects keys by their partition's locator, which is known without a read of the record. */
+    public interface KeyCollector {
+        boolean acceptsPartition(long locator);
+
+        void addKey(Key key);
+    }
+
     DirtyRange(Records records) {
         this.records = records;
     }
@@ -42,6 +50,14 @@ public final class DirtyRange {
         startAddress = Math.min(startAddress, address);
         locatorList.add(locator);
         offsetList.add(offset);
+    }
+
+    void collectKeys(KeyCollector collector) {
+        for (int index = 0; index < offsetList.size(); index++) {
+            if (collector.acceptsPartition(locatorList.getLong(index)) && isDirty(offsetList.getLong(index))) {
+                collector.addKey(records.readKey(offsetList.getLong(index)));
+            }
+        }
     }
 
     /** Returns copies of the rows of {@code locators}, or null if they have more than {@code maxBytes}. */
@@ -62,10 +78,10 @@ public final class DirtyRange {
         return rows;
     }
 
-    /** Returns views of the rows in key order. The range must be frozen, and has no further use. */
+    /** Returns views of the rows in key order. The range must be frozen. */
     public List<EncodedRow> sortRows() {
-        long[] locators = locatorList.elements();
-        long[] offsets = offsetList.elements();
+        long[] locators = locatorList.toLongArray();
+        long[] offsets = offsetList.toLongArray();
         int rowCount = removeSupersededRecords(locators, offsets);
         // A key starts with its partition's locator, so only rows with equal locators need their keys compared.
         LongArrays.radixSort(locators, offsets, 0, rowCount);

@@ -29,8 +29,10 @@ final class ReadScheduler {
     /** A reader finds its next batch without waiting for the event loop. */
     private static final int MIN_WAITING_BATCH_COUNT = 3;
 
-    /** A read of the engine, within one partition. */
+    /** A read of the engine. */
     interface Read {
+        /** Returns a key of the only partition that it reads, or null if it reads many. */
+        @Nullable
         Key getKey();
 
         /** Captures the unflushed state that the read must reflect. Runs on the event loop. */

@@ -14,6 +14,7 @@ import io.causalkv.core.KeyRange;
 import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
 import io.causalkv.core.transaction.Transaction;
+import io.causalkv.core.wire.PartitionSlice;
 import io.causalkv.simulator.host.SimulatedClient;
 import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.oracle.ReadChecker.Observation;
@@ -21,6 +22,7 @@ import io.causalkv.simulator.runtime.Environment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -121,6 +123,18 @@ public final class CheckedSession {
                                 keys,
                                 items -> toObservations(keys, keys.size(), new ScanPage(items, null)),
                                 callback));
+    }
+
+    /** Lists one page of partitions. An empty {@code keyspace} stands for all. */
+    public void listPartitions(String keyspace, @Nullable Key start, int limit, Callback<PartitionSlice> callback) {
+        var checker = new ListingChecker(ledger, readChecker, keyspace, start, limit);
+        client.getEngine()
+                .listPartitions(
+                        state,
+                        keyspace,
+                        start,
+                        limit,
+                        beginShardRead("listing", keyspace + " from " + start, checker::checkPage, callback));
     }
 
     /** Puts a unique value. */
@@ -228,7 +242,9 @@ public final class CheckedSession {
     }
 
     private List<Key> listKeys(KeyRange range) {
-        return ledger.getKeys().stream().filter(range::containsKey).sorted().toList();
+        List<Key> keys =
+                ledger.getKeys().stream().filter(range::containsKey).sorted().toList();
+        return range.isDescending() ? keys.reversed() : keys;
     }
 
     private WriteRecord submitWrite(WriteRecord write, Expiration expiration, Callback<Version> callback) {
@@ -305,6 +321,27 @@ public final class CheckedSession {
                 });
     }
 
+    /** {@code checker} checks a result against the causal past at the start, and extends that past. */
+    private <T> Callback<T> beginShardRead(
+            String type, String subject, BiConsumer<CausalPast, T> checker, Callback<T> callback) {
+        beginOperation(type, subject);
+        CausalPast readPast = past.copyPast();
+        return Callback.of(
+                result -> {
+                    environment.traceOperation(
+                            () -> "%s %s returns %s: %s".formatted(name, type, result, state.getContext()));
+                    environment.counters().incrementSum(type + ".served");
+                    checker.accept(readPast, result);
+                    past.uniteWith(readPast);
+                    callback.handleSuccess(result);
+                },
+                failure -> {
+                    environment.traceOperation(() -> "%s %s fails: %s".formatted(name, type, failure));
+                    environment.counters().incrementSum(type + ".refused", failure.code());
+                    callback.handleFailure(failure);
+                });
+    }
+
     private long beginOperation(String type, Object subject) {
         environment.traceOperation(
                 () -> "%s@%s begins %s %s".formatted(name, client.getSite().name(), type, subject));
@@ -330,7 +367,7 @@ public final class CheckedSession {
         return results.stream().map(CheckedSession::toObservation).toList();
     }
 
-    /** Returns an observation of each of the ascending {@code rangeKeys} before the end of the page. */
+    /** Returns an observation of each of the ordered {@code rangeKeys} before the end of the page. */
     private static List<Observation> toObservations(List<Key> rangeKeys, int limit, ScanPage page) {
         KeyRange remainingRange = page.remainingRange();
         List<ReadResult> items = page.items();
