@@ -1,5 +1,6 @@
 package io.causalkv.cli;
 
+import io.causalkv.client.model.CausalKvException;
 import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.Session;
 import io.causalkv.core.Key;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
 /** The clients of {@link AotTraining}. Their requests arrive at a steady rate, so that the nodes batch them. */
 final class TrainingLoad implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
     private static final Duration TICK = Duration.ofMillis(1);
     private static final int REQUESTS_PER_TICK = 30;
 
@@ -32,7 +34,7 @@ final class TrainingLoad implements AutoCloseable {
 
     private final Node seed;
     private final List<Key> keys = IntStream.range(0, KEY_COUNT)
-            .mapToObj(index -> Key.of("training", "key-" + index))
+            .mapToObj(index -> Key.of("training", null, "partition-" + index, index % 2 == 0 ? "" : "item"))
             .toList();
     private final List<CausalKvClient> clients = new ArrayList<>();
     private final Queue<Session> idleSessions = new ConcurrentLinkedQueue<>();
@@ -60,10 +62,7 @@ final class TrainingLoad implements AutoCloseable {
 
     /** Sends one request of each kind, which must succeed, and then gets and writes for {@code duration}. */
     void sendRequests(Duration duration) {
-        Session session = clients.getFirst().openSession();
-        session.putValue(keys.getFirst(), new byte[1]);
-        session.getValues(keys.subList(0, MULTI_GET_KEY_COUNT));
-        session.getPartition(keys.getFirst());
+        sendRequestOfEachKind();
         long startNanos = System.nanoTime();
         while (System.nanoTime() - startNanos < duration.toNanos()) {
             for (int count = 0; count < REQUESTS_PER_TICK && !idleSessions.isEmpty(); count++) {
@@ -77,6 +76,25 @@ final class TrainingLoad implements AutoCloseable {
     @Override
     public void close() {
         clients.forEach(CausalKvClient::close);
+    }
+
+    /** Retries for {@link #REQUEST_TIMEOUT}, because a client fails at once while the nodes of a new cluster are still starting. */
+    private void sendRequestOfEachKind() {
+        long startNanos = System.nanoTime();
+        while (true) {
+            try {
+                Session session = clients.getFirst().openSession();
+                session.putValue(keys.getFirst(), new byte[1]);
+                session.getValues(keys.subList(0, MULTI_GET_KEY_COUNT));
+                session.getPartition(keys.getFirst());
+                return;
+            } catch (CausalKvException e) {
+                if (!e.getCode().isRetryable() || System.nanoTime() - startNanos > REQUEST_TIMEOUT.toNanos()) {
+                    throw e;
+                }
+                LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+            }
+        }
     }
 
     private CompletableFuture<?> sendRequest(Session session) {
