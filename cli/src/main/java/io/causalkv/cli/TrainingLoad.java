@@ -1,8 +1,8 @@
 package io.causalkv.cli;
 
-import io.causalkv.client.model.CausalKvException;
 import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.Session;
+import io.causalkv.client.model.CausalKvException;
 import io.causalkv.core.Key;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.Site;

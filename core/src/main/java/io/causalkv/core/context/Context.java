@@ -47,7 +47,12 @@ public final class Context {
 
     /** Returns a context with no explicit dot. An origin in several {@code caps} takes the lowest. */
     public static Context of(int epoch, long timestamp, List<Cap> caps) {
-        return new Context(epoch, timestamp, normalizeCaps(timestamp, caps), NO_DOTS, Provenance.NONE);
+        return of(epoch, timestamp, caps.toArray(NO_CAPS), Provenance.NONE);
+    }
+
+    /** As {@link #of(int, long, List)}, with a provenance. Takes ownership of {@code caps}. */
+    public static Context of(int epoch, long timestamp, Cap[] caps, Provenance provenance) {
+        return new Context(epoch, timestamp, normalizeCaps(timestamp, caps), NO_DOTS, provenance);
     }
 
     public int getEpoch() {
@@ -300,30 +305,29 @@ public final class Context {
         return count == merged.length ? merged : Arrays.copyOf(merged, count);
     }
 
-    private static Cap[] normalizeCaps(long timestamp, List<Cap> caps) {
-        if (caps.isEmpty()) {
+    private static Cap[] normalizeCaps(long timestamp, Cap[] caps) {
+        if (caps.length == 0) {
             return NO_CAPS;
         }
-        Cap[] sorted = caps.toArray(NO_CAPS);
-        if (areNormalized(timestamp, sorted)) {
-            return sorted;
+        if (areNormalized(timestamp, caps)) {
+            return caps;
         }
-        Arrays.sort(sorted, Comparator.comparingLong(Cap::position));
+        Arrays.sort(caps, Comparator.comparingLong(Cap::position));
         int count = 0;
         NodeSet capped = NodeSet.EMPTY;
-        for (int index = 0; index < sorted.length && sorted[index].position() < timestamp; index++) {
-            long position = sorted[index].position();
-            NodeSet origins = sorted[index].origins().subtract(capped);
+        for (int index = 0; index < caps.length && caps[index].position() < timestamp; index++) {
+            long position = caps[index].position();
+            NodeSet origins = caps[index].origins().subtract(capped);
             if (origins.isEmpty()) {
                 continue;
             }
             capped = capped.uniteWith(origins);
-            if (count > 0 && sorted[count - 1].position() == position) {
-                origins = origins.uniteWith(sorted[--count].origins());
+            if (count > 0 && caps[count - 1].position() == position) {
+                origins = origins.uniteWith(caps[--count].origins());
             }
-            sorted[count++] = new Cap(position, origins);
+            caps[count++] = new Cap(position, origins);
         }
-        return Arrays.copyOf(sorted, count);
+        return Arrays.copyOf(caps, count);
     }
 
     /** Recognizes the caps of a decoded context, of which there is one for each request during an outage. */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the limits of a {@link Context} come from. Only a limit inside a gap shows that a context depends on the writes that an
@@ -45,10 +46,14 @@ public record Provenance(Stamp stamp, List<Operand> operands) {
 
     /** Returns the provenance with {@code operands}, of which it unites those with equal stamps. */
     public static Provenance of(Stamp stamp, List<Operand> operands) {
+        if (operands.isEmpty()) {
+            return of(stamp);
+        }
         var operandsByStamp = new TreeMap<Stamp, Operand>(STAMP_ORDER);
         operands.forEach(operand -> operandsByStamp.merge(operand.stamp, operand, Operand::uniteWith));
+        // Unlike List.copyOf, toList returns the class of the empty list, for which the request path has been compiled.
         List<Operand> united = operandsByStamp.size() <= MAX_OPERAND_COUNT
-                ? List.copyOf(operandsByStamp.values())
+                ? operandsByStamp.values().stream().toList()
                 : List.of(operands.stream().reduce(new Operand(Stamp.OLDEST, Context.EMPTY, 0), Operand::uniteWith));
         if (united.stream().mapToInt(operand -> operand.limits.getCapCount()).sum() <= MAX_OPERAND_CAP_COUNT
                 && united.stream()
@@ -78,6 +83,9 @@ public record Provenance(Stamp stamp, List<Operand> operands) {
 
     /** Returns this provenance with {@link Stamp#OLDEST} in place of each {@link Stamp#NONE}. */
     public Provenance replaceMissingStamps() {
+        if (operands.isEmpty()) {
+            return of(replaceMissingStamp(stamp));
+        }
         return of(
                 replaceMissingStamp(stamp),
                 operands.stream()
@@ -119,6 +127,19 @@ public record Provenance(Stamp stamp, List<Operand> operands) {
                 .filter(operand -> !checked.contains(operand) || receivedStamps.contains(operand.stamp))
                 .toList();
         return remaining.size() == 1 ? of(remaining.get(0).stamp) : new Provenance(stamp, remaining);
+    }
+
+    /** See {@link Stamp#equals}. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Provenance provenance
+                && stamp.equals(provenance.stamp)
+                && (operands.isEmpty() ? provenance.operands.isEmpty() : operands.equals(provenance.operands));
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * stamp.hashCode() + operands.hashCode();
     }
 
     /** See {@link Context#getByteCount}. */

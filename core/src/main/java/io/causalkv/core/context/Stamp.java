@@ -1,5 +1,7 @@
 package io.causalkv.core.context;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What the node that issued a context knew of restarts. It had checked the context against the gaps up to {@code gapEnd}.
  *
@@ -24,5 +26,16 @@ public record Stamp(long timeOriginMicros, long gapEnd) {
     /** Returns whether the stamp is known to be from before cluster time started again at {@code currentOriginMicros}. */
     public boolean precedesTimeOrigin(long currentOriginMicros) {
         return timeOriginMicros > 0 && timeOriginMicros < currentOriginMicros;
+    }
+
+    /** Each request compares several stamps. The generated method calls method handles, which are slow until they are optimized. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Stamp stamp && timeOriginMicros == stamp.timeOriginMicros && gapEnd == stamp.gapEnd;
+    }
+
+    @Override
+    public int hashCode() {
+        return Long.hashCode(31 * timeOriginMicros + gapEnd);
     }
 }

@@ -3,7 +3,6 @@ package io.causalkv.core.map;
 import io.causalkv.core.Locator;
 import io.causalkv.core.wire.Fields;
 import io.netty.buffer.ByteBuf;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.StringJoiner;
 import java.util.stream.LongStream;
@@ -48,12 +47,10 @@ public final class LocatorRanges implements LocatorSet {
     }
 
     public static LocatorRanges readRanges(ByteBuf input) {
-        long[] boundaries = Fields.readList(input, Fields::readVarLong).stream()
-                .mapToLong(Long::longValue)
-                .toArray();
+        long[] boundaries = new long[Fields.readCount(input)];
         for (int index = 0; index < boundaries.length; index++) {
             long previous = index == 0 ? -1 : boundaries[index - 1];
-            boundaries[index] += Math.max(0, previous);
+            boundaries[index] = Fields.readVarLong(input) + Math.max(0, previous);
             if (boundaries[index] <= previous || boundaries.length % 2 != 0) {
                 throw Fields.createMalformed("the boundaries of locator ranges are not ascending pairs");
             }
@@ -63,13 +60,12 @@ public final class LocatorRanges implements LocatorSet {
 
     /** Writes the differences between consecutive boundaries. */
     public static void writeRanges(ByteBuf output, LocatorRanges ranges) {
-        var differences = new ArrayList<Long>(ranges.boundaries.length);
+        Fields.writeVarLong(output, ranges.boundaries.length);
         long previous = 0;
         for (long boundary : ranges.boundaries) {
-            differences.add(boundary - previous);
+            Fields.writeVarLong(output, boundary - previous);
             previous = boundary;
         }
-        Fields.writeList(output, differences, Fields::writeVarLong);
     }
 
     public boolean isEmpty() {

@@ -15,10 +15,8 @@ import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.context.Provenance;
 import io.causalkv.core.context.SortKeyDigest;
 import io.netty.buffer.ByteBuf;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Locale;
 
 /**
@@ -62,11 +60,11 @@ public final class ContextCodec {
         while (digestCount > 0 && !context.getDot(digestCount - 1).hasDigest()) {
             digestCount--;
         }
-        List<Cap> provenance = ProvenanceCodec.encodeProvenance(context.getProvenance(), timestamp);
+        int provenanceFieldCount = ProvenanceCodec.countFields(context.getProvenance());
         // Without a cap before it, a reader would take the provenance for further digests.
         boolean needsSeparator =
-                !provenance.isEmpty() && context.getCapCount() == 0 && digestCount < context.getDotCount();
-        writeVarLong(output, digestCount + context.getCapCount() + (needsSeparator ? 1 : 0) + provenance.size());
+                provenanceFieldCount > 0 && context.getCapCount() == 0 && digestCount < context.getDotCount();
+        writeVarLong(output, digestCount + context.getCapCount() + (needsSeparator ? 1 : 0) + provenanceFieldCount);
         for (int index = 0; index < digestCount; index++) {
             // The position of a cap is the timestamp minus this value, and must not be negative.
             long digest = context.getDot(index).digest();
@@ -74,14 +72,16 @@ public final class ContextCodec {
             output.writeByte(0);
         }
         for (int index = 0; index < context.getCapCount(); index++) {
-            writeCap(output, context.getCap(index), timestamp);
+            writeCap(
+                    output,
+                    context.getCap(index).position(),
+                    context.getCap(index).origins(),
+                    timestamp);
         }
         if (needsSeparator) {
-            writeCap(output, new Cap(timestamp, SEPARATOR_ORIGINS), timestamp);
+            writeCap(output, timestamp, SEPARATOR_ORIGINS, timestamp);
         }
-        for (int index = 0; index < provenance.size(); index++) {
-            writeCap(output, provenance.get(index), timestamp);
-        }
+        ProvenanceCodec.writeProvenance(output, context.getProvenance(), provenanceFieldCount, timestamp);
         long previous = timestamp;
         for (int index = 0; index < context.getDotCount(); index++) {
             Dot dot = context.getDot(index);
@@ -93,9 +93,9 @@ public final class ContextCodec {
         }
     }
 
-    private static void writeCap(ByteBuf output, Cap cap, long timestamp) {
-        writeVarLong(output, timestamp - cap.position());
-        writeNodeSet(output, cap.origins());
+    static void writeCap(ByteBuf output, long position, NodeSet origins, long timestamp) {
+        writeVarLong(output, timestamp - position);
+        writeNodeSet(output, origins);
     }
 
     /** Reads any context that {@link #writeContext} can write, so that a node logs and sends nothing undecodable. */
@@ -160,23 +160,27 @@ public final class ContextCodec {
 
     /** A method of its own, so that the first cap does not deoptimize the caller. See journal/jit-compilation.md. */
     private static Context readLimits(ByteBuf input, int epoch, long timestamp, int capCount, int maxCapBytes) {
-        List<Cap> caps = new ArrayList<>();
+        if (capCount > input.readableBytes()) {
+            throw createMalformed("a context has " + capCount + " caps in " + input.readableBytes() + " bytes");
+        }
+        Cap[] caps = new Cap[capCount];
         long capBytes = 0;
         for (int index = 0; index < capCount; index++) {
-            caps.add(new Cap(checkPosition(timestamp - readVarLong(input)), readNodeSet(input)));
-            capBytes += caps.get(index).origins().getBitSetBytes();
+            caps[index] = new Cap(checkPosition(timestamp - readVarLong(input)), readNodeSet(input));
+            capBytes += caps[index].origins().getBitSetBytes();
             if (capBytes > maxCapBytes) {
                 throw createMalformed("the caps of a context take more than " + maxCapBytes + " bytes of memory");
             }
         }
         int capEnd = 0;
-        while (capEnd < capCount && !caps.get(capEnd).origins().isEmpty()) {
+        while (capEnd < capCount && !caps[capEnd].origins().isEmpty()) {
             capEnd++;
         }
-        Context limits = Context.of(epoch, timestamp, caps.subList(0, capEnd));
-        return capEnd == capCount
-                ? limits
-                : limits.withProvenance(ProvenanceCodec.decodeProvenance(caps.subList(capEnd, capCount)));
+        return Context.of(
+                epoch,
+                timestamp,
+                Arrays.copyOf(caps, capEnd),
+                capEnd == capCount ? Provenance.NONE : ProvenanceCodec.decodeProvenance(caps, capEnd));
     }
 
     public static void writeDot(ByteBuf output, Dot dot) {
@@ -208,17 +212,17 @@ public final class ContextCodec {
     }
 
     public static NodeSet readNodeSet(ByteBuf input) {
+        int length = readVarInt(input, Limits.MAX_NODE_ID + 1);
+        if (length == 0) {
+            return NodeSet.EMPTY;
+        }
         var bits = new BitSet();
-        int end = 0;
-        while (true) {
-            int length = readVarInt(input, Limits.MAX_NODE_ID + 1 - end);
-            if (length == 0) {
-                return NodeSet.copyOf(bits);
-            }
+        for (int end = 0; length > 0; length = readVarInt(input, Limits.MAX_NODE_ID + 1 - end)) {
             int start = end + readVarInt(input, Limits.MAX_NODE_ID + 1 - end - length);
             end = start + length;
             bits.set(start, end);
         }
+        return NodeSet.copyOf(bits);
     }
 
     private static long checkDigest(long digest) {

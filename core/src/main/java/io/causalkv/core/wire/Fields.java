@@ -8,12 +8,15 @@ import io.causalkv.core.TaggedFields;
 import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +45,30 @@ public final class Fields {
             throw e;
         } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
             throw createMalformed("message is truncated or inconsistent: " + e.getMessage());
+        }
+    }
+
+    /**
+     * Returns what {@code writer} writes. The buffer has the class of a connection's: the codecs are compiled for the classes that they
+     * have seen, and a further one would deoptimize the request path. See journal/heal.md.
+     */
+    public static byte[] encodeToBytes(Consumer<ByteBuf> writer) {
+        ByteBuf output = ByteBufAllocator.DEFAULT.ioBuffer();
+        try {
+            writer.accept(output);
+            return ByteBufUtil.getBytes(output);
+        } finally {
+            output.release();
+        }
+    }
+
+    /** Runs {@link #decodeFully} on a copy of {@code bytes} in such a buffer as that of {@link #encodeToBytes}. */
+    public static <T> T decodeFromBytes(byte[] bytes, Function<ByteBuf, T> reader) {
+        ByteBuf input = ByteBufAllocator.DEFAULT.ioBuffer(bytes.length);
+        try {
+            return decodeFully(input.writeBytes(bytes), reader);
+        } finally {
+            input.release();
         }
     }
 

@@ -7,7 +7,9 @@ import io.causalkv.core.context.Context;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.context.Provenance;
 import io.causalkv.core.context.Stamp;
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 
@@ -19,40 +21,64 @@ import java.util.List;
  * maximum position, timestamp and cap count, and then the position and the origins of each cap.
  */
 final class ProvenanceCodec {
+    private static final int STAMP_FIELD_COUNT = 2;
+
+    /** Without the fields of the operand's caps. */
+    private static final int OPERAND_FIELD_COUNT = 5;
+
     private ProvenanceCodec() {}
 
-    /** {@code timestamp} is that of the context. */
-    static List<Cap> encodeProvenance(Provenance provenance, long timestamp) {
-        if (provenance.equals(Provenance.NONE)) {
-            return List.of();
+    /** Returns the number of caps that {@link #writeProvenance} writes. */
+    static int countFields(Provenance provenance) {
+        List<Provenance.Operand> operands = provenance.operands();
+        if (operands.isEmpty() && provenance.stamp().gapEnd() == 0) {
+            return provenance.stamp().timeOriginMicros() == 0 ? 0 : 1;
         }
-        Cap timeOrigin = encodeNumber(provenance.stamp().timeOriginMicros());
-        if (provenance.stamp().gapEnd() == 0 && provenance.operands().isEmpty()) {
-            return List.of(timeOrigin);
+        int fieldCount = STAMP_FIELD_COUNT;
+        for (int index = 0; index < operands.size(); index++) {
+            fieldCount += OPERAND_FIELD_COUNT + 2 * operands.get(index).limits().getCapCount();
         }
-        var fields = new ArrayList<>(
-                List.of(timeOrigin, encodeNumber(provenance.stamp().gapEnd())));
-        for (Provenance.Operand operand : provenance.operands()) {
-            fields.add(encodeNumber(operand.stamp().timeOriginMicros()));
-            fields.add(encodeNumber(operand.stamp().gapEnd()));
-            fields.add(encodeNumber(operand.maxPosition()));
-            fields.add(encodeNumber(operand.limits().getTimestamp()));
-            fields.add(encodeNumber(operand.limits().getCapCount()));
-            for (Cap cap : operand.limits().getCaps()) {
-                fields.add(encodeNumber(cap.position()));
-                fields.add(new Cap(timestamp, cap.origins()));
-            }
-        }
-        return fields;
+        return fieldCount;
     }
 
-    /** {@code caps} are those of a context from the first that has no origin. */
-    static Provenance decodeProvenance(List<Cap> caps) {
-        if (caps.size() == 1) {
-            return Provenance.of(new Stamp(caps.get(0).position(), 0));
+    /** {@code timestamp} is that of the context, and {@code fieldCount} is from {@link #countFields}. */
+    static void writeProvenance(ByteBuf output, Provenance provenance, int fieldCount, long timestamp) {
+        if (fieldCount > 0) {
+            writeNumber(output, provenance.stamp().timeOriginMicros(), timestamp);
         }
-        Iterator<Cap> fields = caps.iterator();
-        Stamp stamp = readStamp(fields);
+        if (fieldCount > 1) {
+            writeNumber(output, provenance.stamp().gapEnd(), timestamp);
+        }
+        if (fieldCount > STAMP_FIELD_COUNT) {
+            writeOperands(output, provenance.operands(), timestamp);
+        }
+    }
+
+    /** The fields are the elements of {@code caps} from {@code firstIndex}, the first that has no origin. */
+    static Provenance decodeProvenance(Cap[] caps, int firstIndex) {
+        int fieldCount = caps.length - firstIndex;
+        var stamp = new Stamp(caps[firstIndex].position(), fieldCount == 1 ? 0 : caps[firstIndex + 1].position());
+        return fieldCount <= STAMP_FIELD_COUNT
+                ? Provenance.of(stamp)
+                : Provenance.of(stamp, decodeOperands(caps, firstIndex + STAMP_FIELD_COUNT));
+    }
+
+    private static void writeOperands(ByteBuf output, List<Provenance.Operand> operands, long timestamp) {
+        for (Provenance.Operand operand : operands) {
+            writeNumber(output, operand.stamp().timeOriginMicros(), timestamp);
+            writeNumber(output, operand.stamp().gapEnd(), timestamp);
+            writeNumber(output, operand.maxPosition(), timestamp);
+            writeNumber(output, operand.limits().getTimestamp(), timestamp);
+            writeNumber(output, operand.limits().getCapCount(), timestamp);
+            for (Cap cap : operand.limits().getCaps()) {
+                writeNumber(output, cap.position(), timestamp);
+                ContextCodec.writeCap(output, timestamp, cap.origins(), timestamp);
+            }
+        }
+    }
+
+    private static List<Provenance.Operand> decodeOperands(Cap[] caps, int firstIndex) {
+        Iterator<Cap> fields = Arrays.asList(caps).listIterator(firstIndex);
         var operands = new ArrayList<Provenance.Operand>();
         while (fields.hasNext()) {
             if (operands.size() == Provenance.MAX_OPERAND_COUNT) {
@@ -60,7 +86,7 @@ final class ProvenanceCodec {
             }
             operands.add(readOperand(fields));
         }
-        return Provenance.of(stamp, operands);
+        return operands;
     }
 
     private static Provenance.Operand readOperand(Iterator<Cap> fields) {
@@ -85,7 +111,7 @@ final class ProvenanceCodec {
         return fields.next();
     }
 
-    private static Cap encodeNumber(long value) {
-        return new Cap(value, NodeSet.EMPTY);
+    private static void writeNumber(ByteBuf output, long value, long timestamp) {
+        ContextCodec.writeCap(output, value, NodeSet.EMPTY, timestamp);
     }
 }

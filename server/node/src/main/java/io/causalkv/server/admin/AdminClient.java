@@ -143,15 +143,15 @@ public final class AdminClient implements Closeable {
 
     /** Makes the node track the versions of {@code scope} for {@code lease}, in place of any other scope. A zero lease ends that. */
     public ChangeCommands.TableState trackChanges(ChangeScope scope, Duration lease) throws IOException {
-        ByteBuf request = scope.writeScope(Unpooled.buffer()).writeInt(Math.toIntExact(lease.toSeconds()));
-        return Json.decode(
-                executeCommand(ChangeCommands.TRACK, ByteBufUtil.getBytes(request)), ChangeCommands.TableState.class);
+        byte[] request =
+                Fields.encodeToBytes(output -> scope.writeScope(output).writeInt(Math.toIntExact(lease.toSeconds())));
+        return Json.decode(executeCommand(ChangeCommands.TRACK, request), ChangeCommands.TableState.class);
     }
 
     /** Returns the digest of each range that has a committed version of the tracked {@code scope}. It reads no row. */
     public Map<DigestRange, Long> fetchChangeDigests(ChangeScope scope) throws IOException {
         return DigestRange.decodeDigests(
-                executeCommand(ChangeCommands.DIGEST, ByteBufUtil.getBytes(scope.writeScope(Unpooled.buffer()))));
+                executeCommand(ChangeCommands.DIGEST, Fields.encodeToBytes(scope::writeScope)));
     }
 
     /** Passes the entries of {@code ranges} to {@code consumer}. They are at least as new as the last digests. */

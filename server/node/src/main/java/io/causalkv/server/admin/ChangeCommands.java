@@ -5,9 +5,6 @@ import io.causalkv.core.wire.Fields;
 import io.causalkv.protocol.ProtocolNode;
 import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.storage.NodeStorage;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.Map;
@@ -61,8 +58,8 @@ public final class ChangeCommands {
 
     /** Starts the table of a scope unless it exists, and sets the seconds after which it ends. */
     private TableState trackChanges(byte[] payload) {
-        Map.Entry<ChangeScope, Integer> request = Fields.decodeFully(
-                Unpooled.wrappedBuffer(payload), input -> Map.entry(ChangeScope.readScope(input), input.readInt()));
+        Map.Entry<ChangeScope, Integer> request =
+                Fields.decodeFromBytes(payload, input -> Map.entry(ChangeScope.readScope(input), input.readInt()));
         ChangeScope scope = request.getKey();
         int leaseSeconds = request.getValue();
         if (expiry != null) {
@@ -120,7 +117,7 @@ public final class ChangeCommands {
     }
 
     private CompletableFuture<byte[]> listDigests(byte[] payload) {
-        ChangeScope scope = Fields.decodeFully(Unpooled.wrappedBuffer(payload), ChangeScope::readScope);
+        ChangeScope scope = Fields.decodeFromBytes(payload, ChangeScope::readScope);
         ChangeTable current = getTable(scope);
         ReplicaScan.selectNewestWrites(protocol.listUnsettled(), _ -> true)
                 .values()
@@ -130,13 +127,11 @@ public final class ChangeCommands {
     }
 
     private CompletableFuture<byte[]> listEntries(byte[] payload) {
-        Map.Entry<ChangeScope, List<DigestRange>> request = Fields.decodeFully(
-                Unpooled.wrappedBuffer(payload),
+        Map.Entry<ChangeScope, List<DigestRange>> request = Fields.decodeFromBytes(
+                payload,
                 input -> Map.entry(ChangeScope.readScope(input), Fields.readList(input, DigestRange::readRange)));
         ChangeTable current = getTable(request.getKey());
-        ByteBuf output = Unpooled.buffer();
-        request.getValue()
-                .forEach(range -> Fields.writeList(output, current.listEntries(range), ChangeEntry::writeEntry));
-        return CompletableFuture.completedFuture(ByteBufUtil.getBytes(output));
+        return CompletableFuture.completedFuture(Fields.encodeToBytes(output -> request.getValue()
+                .forEach(range -> Fields.writeList(output, current.listEntries(range), ChangeEntry::writeEntry))));
     }
 }

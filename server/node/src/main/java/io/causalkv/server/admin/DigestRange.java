@@ -3,8 +3,6 @@ package io.causalkv.server.admin;
 import io.causalkv.core.Locator;
 import io.causalkv.core.wire.Fields;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -35,16 +33,16 @@ public record DigestRange(int shardId, long firstLocator, int hashBitCount) {
     }
 
     static byte[] encodeDigests(List<Map.Entry<DigestRange, Long>> digests) {
-        ByteBuf output = Unpooled.buffer();
-        Fields.writeList(output, digests, (buffer, digest) -> {
+        return Fields.encodeToBytes(output -> Fields.writeList(output, digests, (buffer, digest) -> {
             writeRange(buffer, digest.getKey());
             buffer.writeLong(digest.getValue());
-        });
-        return ByteBufUtil.getBytes(output);
+        }));
     }
 
     static Map<DigestRange, Long> decodeDigests(byte[] bytes) {
-        return Fields.readList(Unpooled.wrappedBuffer(bytes), input -> Map.entry(readRange(input), input.readLong()))
+        return Fields.decodeFromBytes(
+                        bytes,
+                        buffer -> Fields.readList(buffer, input -> Map.entry(readRange(input), input.readLong())))
                 .stream()
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }

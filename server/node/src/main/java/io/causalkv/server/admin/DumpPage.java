@@ -2,8 +2,6 @@ package io.causalkv.server.admin;
 
 import io.causalkv.core.wire.Fields;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.List;
 
 /**
@@ -13,15 +11,13 @@ import java.util.List;
  */
 record DumpPage(long cursorId, List<DumpEntry> entries) {
     byte[] toBytes() {
-        ByteBuf output = Unpooled.buffer(16 + 64 * entries.size()).writeLong(cursorId);
-        Fields.writeList(output, entries, DumpPage::writeEntry);
-        return ByteBufUtil.getBytes(output);
+        return Fields.encodeToBytes(
+                output -> Fields.writeList(output.writeLong(cursorId), entries, DumpPage::writeEntry));
     }
 
     static DumpPage fromBytes(byte[] bytes) {
-        return Fields.decodeFully(
-                Unpooled.wrappedBuffer(bytes),
-                input -> new DumpPage(input.readLong(), Fields.readList(input, DumpPage::readEntry)));
+        return Fields.decodeFromBytes(
+                bytes, input -> new DumpPage(input.readLong(), Fields.readList(input, DumpPage::readEntry)));
     }
 
     private static void writeEntry(ByteBuf output, DumpEntry entry) {

@@ -50,7 +50,7 @@ final class LostWriteCheck {
         skippedEvidence = !isCurrent || mayHaveSkippedPosition(context, gaps)
                 ? collectEvidence(gaps.getSkippedRanges(), this::findEvidence)
                 : List.of();
-        openEvidence = isCurrent
+        openEvidence = isCurrent || !gaps.getUnverifiedLimits().hasTimeRestart()
                 ? List.of()
                 : collectEvidence(gaps.getUnverifiedLimits().getOpenRanges(), this::findReusedTimeEvidence);
     }
