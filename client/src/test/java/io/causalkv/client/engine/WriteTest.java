@@ -2,6 +2,11 @@ package io.causalkv.client.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causalkv.core.Expiration;
+import io.causalkv.core.transaction.Transaction;
+import io.causalkv.core.transaction.TransactionOutcome;
+import io.causalkv.core.transaction.Receipt;
+import io.causalkv.core.transaction.Step;
 import io.causalkv.client.engine.FakeCluster.Mode;
 import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.Mutation;
@@ -46,6 +51,22 @@ class WriteTest extends EngineFixture {
         assertThat(cluster.listRequests(Request.Write.class))
                 .isNotEmpty()
                 .allMatch(write -> write.backdated() && write.version().timestamp() == mappedTime);
+    }
+
+    @Test
+    void repeatsATransactionThatMayHaveRunOnlyWithAReceipt() {
+        refuseEverywhere(ErrorCode.WRITE_ABORTED);
+        Transaction increment = Transaction.of(new Step.Add(KEY, 1));
+
+        Failure failure = cluster.<TransactionOutcome>runOperation(
+                        callback -> engine.runTransaction(session, increment, callback))
+                .getFailure();
+
+        assertThat(failure.isIndeterminate()).isTrue();
+        assertThat(cluster.listRequests(Request.Transact.class)).hasSize(1);
+        Transaction withReceipt = increment.withReceipt(new Receipt(KEY.withSortKey(VALUE), Expiration.NEVER));
+        cluster.<TransactionOutcome>runOperation(callback -> engine.runTransaction(session, withReceipt, callback));
+        assertThat(cluster.listRequests(Request.Transact.class)).hasSizeGreaterThan(2);
     }
 
     @Test
