@@ -2,23 +2,23 @@ package io.causalkv.client.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causalkv.core.Expiration;
-import io.causalkv.core.transaction.Transaction;
-import io.causalkv.core.transaction.TransactionOutcome;
-import io.causalkv.core.transaction.Receipt;
-import io.causalkv.core.transaction.Step;
 import io.causalkv.client.engine.FakeCluster.Mode;
 import io.causalkv.client.model.Failure;
 import io.causalkv.client.model.Mutation;
 import io.causalkv.client.model.VersionedValue;
 import io.causalkv.client.model.WriteOutcome;
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Expiration;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
 import io.causalkv.core.Version;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.context.Dot;
 import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.transaction.Receipt;
+import io.causalkv.core.transaction.Step;
+import io.causalkv.core.transaction.Transaction;
+import io.causalkv.core.transaction.TransactionOutcome;
 import io.causalkv.core.wire.Request;
 import java.util.List;
 import java.util.Objects;
