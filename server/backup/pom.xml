@@ -9,6 +9,9 @@
   </parent>
   <artifactId>causalkv-backup</artifactId>
   <description>Backup at a causally consistent cut, restore, and bulk import and export</description>
+  <properties>
+    <aws.sdk.version>2.59.7</aws.sdk.version>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.causalkv</groupId>
@@ -19,6 +22,26 @@
       <groupId>org.roaringbitmap</groupId>
       <artifactId>RoaringBitmap</artifactId>
       <version>1.6.30</version>
+    </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>s3</artifactId>
+      <version>${aws.sdk.version}</version>
+      <exclusions>
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>netty-nio-client</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>apache5-client</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>url-connection-client</artifactId>
+      <version>${aws.sdk.version}</version>
     </dependency>
     <dependency>
       <groupId>io.causalkv</groupId>

@@ -4,6 +4,13 @@ import picocli.CommandLine.Command;
 
 @Command(
         name = "backup",
-        description = "Back up a running cluster at one causally consistent cut, verify a backup, or restore one.",
-        subcommands = {BackupCreateCommand.class, BackupVerifyCommand.class, BackupRestoreCommand.class})
+        description = "Back up a running cluster at one causally consistent cut, manage backups, or restore one.",
+        subcommands = {
+            BackupCreateCommand.class,
+            BackupScheduleCommand.class,
+            BackupListCommand.class,
+            BackupVerifyCommand.class,
+            BackupPruneCommand.class,
+            BackupRestoreCommand.class
+        })
 final class BackupCommand {}

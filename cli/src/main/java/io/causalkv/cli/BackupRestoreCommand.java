@@ -2,15 +2,22 @@ package io.causalkv.cli;
 
 import io.causalkv.backup.BackupRestorer;
 import io.causalkv.backup.LostShardRestorer;
+import io.causalkv.backup.RepositoryRestorer;
 import io.causalkv.backup.file.BackupDirectory;
-import io.causalkv.backup.file.Manifest;
 import io.causalkv.backup.load.LoadTarget;
+import io.causalkv.backup.repository.BackupSummary;
+import io.causalkv.backup.repository.Repository;
+import io.causalkv.backup.store.StoreUrl;
 import io.causalkv.client.CausalKvClient;
 import io.causalkv.server.admin.LostShards;
+import io.causalkv.server.admin.MergeSource;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,8 +27,17 @@ import picocli.CommandLine.Parameters;
         name = "restore",
         description = "Write a backup into a new, empty cluster. Admit applications only afterwards.")
 final class BackupRestoreCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "BACKUP", description = "The directory of a backup.")
-    private Path backup;
+    @Parameters(paramLabel = "BACKUP", description = RepositoryOptions.BACKUP_DESCRIPTION)
+    private String backup;
+
+    @Option(names = "--number", paramLabel = "N", description = "A backup of the repository. Default: the newest.")
+    private @Nullable Long number;
+
+    @Option(
+            names = "--keyspace",
+            paramLabel = "NAME",
+            description = "Restore only this keyspace of a repository. The cluster may serve others. Repeatable.")
+    private Set<String> keyspaces = new TreeSet<>();
 
     @Option(names = "--resume", description = "Continue an interrupted restore of the same backup.")
     private boolean resume;
@@ -42,6 +58,9 @@ final class BackupRestoreCommand implements Callable<Integer> {
     private MergeOptions merge;
 
     @Mixin
+    private RepositoryOptions repositories;
+
+    @Mixin
     private LoadOptions load;
 
     @Mixin
@@ -56,29 +75,61 @@ final class BackupRestoreCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     (acceptsLoss ? "--accept-loss" : "--source") + " applies only with --lost-shards");
         }
-        Manifest manifest;
+        if (lostShards && !keyspaces.isEmpty()) {
+            throw new IllegalArgumentException("--keyspace does not apply with --lost-shards");
+        }
+        if (StoreUrl.isUrl(backup)) {
+            try (Repository repository = repositories.openRepository(backup)) {
+                return restoreRepository(repository, repository.findBackup(number));
+            }
+        }
+        var directory = new BackupDirectory(repositories.parseDirectory(backup, "--number", "--keyspace"));
+        if (lostShards) {
+            return restoreLostShards((restorer, sources) ->
+                    restorer.restoreShards(directory, acceptsLoss, sources, merge.allowsOutdatedSources()));
+        }
+        return BackupText.printManifest(
+                output, "Restored", runOnTarget(target -> new BackupRestorer(target).restoreBackup(directory, resume)));
+    }
+
+    private int restoreRepository(Repository repository, BackupSummary summary) throws IOException {
+        if (lostShards) {
+            return restoreLostShards((restorer, sources) ->
+                    restorer.restoreShards(repository, summary, acceptsLoss, sources, merge.allowsOutdatedSources()));
+        }
+        runOnTarget(target -> {
+            new RepositoryRestorer(target, repository, summary, keyspaces).restoreBackup(resume);
+            return summary;
+        });
+        return BackupText.printSummary(
+                output, keyspaces.isEmpty() ? "Restored" : "Restored " + keyspaces + " from", summary);
+    }
+
+    private int restoreLostShards(LostShardAction action) throws IOException {
+        LostShards.Result result = runOnTarget(target -> {
+            try (MergeOptions.Sources sources = merge.connectToSources(connection)) {
+                return action.restoreShards(new LostShardRestorer(target), sources.toList());
+            }
+        });
+        output.printResult(
+                Map.of("shard_ids", result.acceptedShards(), "merge", result),
+                () -> "Restored shards " + result.acceptedShards() + ". "
+                        + MergeOptions.describeResult(result, LostShardRestorer.CONSEQUENCES));
+        return ExitStatus.SUCCESS;
+    }
+
+    private <T> T runOnTarget(TargetAction<T> action) throws IOException {
         try (CausalKvClient client = LoadOptions.connectClient(connection);
                 var progress = new ProgressBar(output)) {
-            LoadTarget target = load.createTarget(connection, client, progress);
-            if (lostShards) {
-                LostShards.Result result;
-                try (MergeOptions.Sources sources = merge.connectToSources(connection)) {
-                    result = new LostShardRestorer(target)
-                            .restoreShards(
-                                    new BackupDirectory(backup),
-                                    acceptsLoss,
-                                    sources.toList(),
-                                    merge.allowsOutdatedSources());
-                }
-                progress.close();
-                output.printResult(
-                        Map.of("shard_ids", result.acceptedShards(), "merge", result),
-                        () -> "Restored shards " + result.acceptedShards() + ". "
-                                + MergeOptions.describeResult(result, LostShardRestorer.CONSEQUENCES));
-                return ExitStatus.SUCCESS;
-            }
-            manifest = new BackupRestorer(target).restoreBackup(new BackupDirectory(backup), resume);
+            return action.run(load.createTarget(connection, client, progress));
         }
-        return BackupCreateCommand.printManifest(output, "Restored", manifest);
+    }
+
+    private interface TargetAction<T> {
+        T run(LoadTarget target) throws IOException;
+    }
+
+    private interface LostShardAction {
+        LostShards.Result restoreShards(LostShardRestorer restorer, List<MergeSource> sources) throws IOException;
     }
 }

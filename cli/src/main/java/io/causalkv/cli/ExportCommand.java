@@ -1,9 +1,14 @@
 package io.causalkv.cli;
 
+import io.causalkv.backup.BackupConverter;
+import io.causalkv.backup.BackupOptions;
 import io.causalkv.backup.Exporter;
 import io.causalkv.backup.Progress;
 import io.causalkv.backup.VolumeCopier;
 import io.causalkv.backup.file.BackupDirectory;
+import io.causalkv.backup.repository.BackupSummary;
+import io.causalkv.backup.repository.Repository;
+import io.causalkv.backup.store.StoreUrl;
 import io.causalkv.client.model.Address;
 import io.causalkv.client.transport.NodeConnection;
 import io.causalkv.cluster.FileTrees;
@@ -30,8 +35,14 @@ final class ExportCommand implements Callable<Integer> {
     @Parameters(paramLabel = "FILE", description = "A new file. It appears only when it is complete.")
     private Path file;
 
-    @Option(names = "--backup", paramLabel = "BACKUP", description = "Export this backup instead of a cluster.")
-    private @Nullable Path backup;
+    @Option(
+            names = "--backup",
+            paramLabel = "BACKUP",
+            description = "Export this backup, or the newest of this repository, instead of a cluster.")
+    private @Nullable String backup;
+
+    @Option(names = "--number", paramLabel = "N", description = "With --backup, another backup of the repository.")
+    private @Nullable Long number;
 
     @Option(
             names = "--source",
@@ -43,6 +54,9 @@ final class ExportCommand implements Callable<Integer> {
     private Set<String> keyspaces = new HashSet<>();
 
     @Mixin
+    private RepositoryOptions repositories;
+
+    @Mixin
     private ConnectionOptions connection;
 
     @Mixin
@@ -52,6 +66,9 @@ final class ExportCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         if (Collections.frequency(List.of(connection.hasCluster(), backup != null, sourceAddress != null), true) != 1) {
             throw new IllegalArgumentException("give one of --directory, --seed, --backup and --source");
+        }
+        if (number != null && backup == null) {
+            throw new IllegalArgumentException("--number applies only with --backup");
         }
         if (Files.exists(file)) {
             throw new FileAlreadyExistsException(file.toString());
@@ -69,7 +86,10 @@ final class ExportCommand implements Callable<Integer> {
     }
 
     private long exportItems(Path workDirectory, Progress progress) throws IOException {
-        var source = new BackupDirectory(backup != null ? backup : workDirectory.resolve("backup"));
+        var source = new BackupDirectory(
+                backup == null || StoreUrl.isUrl(backup)
+                        ? workDirectory.resolve("backup")
+                        : repositories.parseDirectory(backup, "--number"));
         var listedKeyspaces = new HashSet<String>();
         if (sourceAddress != null) {
             try (NodeConnection node = connection.connectToSeed(Address.parseText(sourceAddress))) {
@@ -78,7 +98,13 @@ final class ExportCommand implements Callable<Integer> {
         } else if (backup == null) {
             SeedSelector.fetchMap(connection).getKeyspaces().forEach(keyspace -> listedKeyspaces.add(keyspace.name()));
             listedKeyspaces.remove("");
-            BackupCreateCommand.takeBackup(connection, source, progress);
+            BackupCreateCommand.takeBackup(connection, source, BackupOptions.DEFAULT.withProgress(progress), output);
+        } else if (StoreUrl.isUrl(backup)) {
+            try (Repository repository = repositories.openRepository(backup)) {
+                BackupSummary summary = repository.findBackup(number);
+                new BackupConverter(repository, repository.readContents(summary), summary.cutPosition(), progress)
+                        .writeBackup(source, _ -> true);
+            }
         }
         return Exporter.exportItems(source, keyspaces, listedKeyspaces, file, workDirectory, progress);
     }

@@ -33,7 +33,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 
-/** Takes one backup of a running cluster, from one replica of each shard. See {@code BackupSource} for the method. */
+/** Takes a {@link DirectoryBackup} of a cluster below feature level 5. See {@code BackupSource} for the method. */
 public final class BackupTaker {
     private static final int LEASE_RENEWAL_SECONDS = 5;
     private static final int MAX_PASSES_PER_CUT = 8;

@@ -131,7 +131,7 @@ class BackupTest {
             source.startPass();
             source.readPass(_ -> {});
             assertThatIOException()
-                    .isThrownBy(() -> BackupFixtures.takeBackup(cluster, directory))
+                    .isThrownBy(() -> BackupFixtures.takeLevel4Backup(cluster, directory))
                     .withMessageContaining("another backup");
 
             // By the time the peer has purged a second, later tombstone, the source would have purged the first.
@@ -164,13 +164,18 @@ class BackupTest {
     }
 
     @Test
-    void refusesWhileANodeIsDownAndLeavesNoFile() throws Exception {
+    void refusesWhileANodeIsDownOnlyWithTheMethodOfLevel4() throws Exception {
         cluster.injectFaults(List.of(Fault.of(FaultAction.KILL, "site:b")));
         try {
             assertThatIOException()
-                    .isThrownBy(() -> BackupFixtures.takeBackup(cluster, directory))
+                    .isThrownBy(() -> BackupFixtures.takeLevel4Backup(cluster, directory))
                     .withMessageContaining("b/0");
             assertThat(directory).isEmptyDirectory();
+
+            // The root of a new file system.
+            Files.createDirectory(directory.resolve("lost+found"));
+            BackupRestorer.verifyBackup(BackupFixtures.takeBackup(cluster, directory), Progress.IGNORED);
+            assertThat(directory).isDirectoryNotContaining("glob:**incomplete*");
         } finally {
             cluster.healAll();
             cluster.waitUntilReady(TIMEOUT);

@@ -16,6 +16,7 @@ import io.causalkv.server.admission.ConnectionAcceptor;
 import io.causalkv.server.config.NodeConfig;
 import io.causalkv.server.security.NodeSecurity;
 import io.causalkv.server.security.TokenAuthority;
+import io.causalkv.storage.store.CachedStore;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.Map;
@@ -55,6 +56,9 @@ public interface NodeContext {
 
     /** Returns for how much longer a node that is stopping may finish requests. It is zero unless the node has drained. */
     Duration getRemainingDrainTime();
+
+    /** Returns the store. Use it on the event loop, unless a method is thread-safe. */
+    CachedStore getStore();
 
     NodeSecurity getSecurity();
 

@@ -19,14 +19,14 @@ import java.util.stream.Stream;
 
 /** A backup on disk: a {@link Manifest} and its parts. Damage is reported as an {@link IOException}. */
 public record BackupDirectory(Path path) {
-    /** Creates the directory, readable only by its owner, or accepts an empty one. */
+    /** Creates the directory, readable only by its owner, or accepts an empty one, such as the root of a new volume. */
     public BackupWriter createWriter() throws IOException {
         if (!Files.exists(path)) {
             Files.createDirectories(path);
             Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
         }
         try (Stream<Path> files = Files.list(path)) {
-            if (files.findAny().isPresent()) {
+            if (files.anyMatch(file -> !file.endsWith("lost+found"))) {
                 throw new IllegalArgumentException("%s is not empty".formatted(path));
             }
         }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * Writes the files of one backup. They have names that are unique to this writer until all are complete, so it never
@@ -23,13 +24,18 @@ public final class BackupWriter implements Closeable {
     /** The files with final names that this writer has created, until the backup is complete. */
     private final List<Path> renamedFiles = new ArrayList<>();
 
-    BackupWriter(Path directory) {
+    public BackupWriter(Path directory) {
         this.directory = directory;
     }
 
     public PartBuilder createPart(int index, long maxBufferedBytes) {
         String name = String.format(Locale.ROOT, "part-%05d.bin", index);
         return new PartBuilder(name, getTemporaryFile(name), maxBufferedBytes);
+    }
+
+    /** Returns a new directory, which {@link #close} deletes. */
+    public Path createScratchDirectory() throws IOException {
+        return Files.createTempDirectory(directory, temporaryPrefix);
     }
 
     /** Completes the backup, unless another writer has done so. The parts must be finished. */
@@ -53,7 +59,11 @@ public final class BackupWriter implements Closeable {
         }
         try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, temporaryPrefix + "*")) {
             for (Path file : files) {
-                Files.delete(file);
+                try (Stream<Path> tree = Files.walk(file)) {
+                    for (Path path : tree.toList().reversed()) {
+                        Files.delete(path);
+                    }
+                }
             }
         }
     }

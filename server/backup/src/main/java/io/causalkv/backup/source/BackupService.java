@@ -1,6 +1,7 @@
 package io.causalkv.backup.source;
 
 import io.causalkv.backup.hold.HoldCommand;
+import io.causalkv.backup.task.TaskCommand;
 import io.causalkv.server.NodeContext;
 import io.causalkv.server.NodeService;
 import java.io.Closeable;
@@ -9,9 +10,9 @@ import java.io.Closeable;
 public final class BackupService implements NodeService {
     @Override
     public Closeable start(NodeContext node) {
+        // An open source belongs to the protocol, and ends with it.
         node.registerAdminCommand(SourceRequest.COMMAND, new SourceCommand(node));
         HoldCommand.registerCommand(node);
-        // An open source belongs to the protocol, and ends with it.
-        return () -> {};
+        return TaskCommand.registerCommand(node);
     }
 }

@@ -22,8 +22,9 @@ public record BackupChain(List<ShardProgress> shards, Dependencies dependencies,
      * @param generation changes when the scans start again, which voids the earlier exports of the shard
      * @param cursor null before the first scan
      * @param nextLocator where the next scan begins, or {@link LocatorSet#NONE} after the last
+     * @param purgeHorizon the exports may lack the tombstones up to it
      */
-    public record ShardProgress(long generation, @Nullable SettledCursor cursor, long nextLocator) {
+    public record ShardProgress(long generation, @Nullable SettledCursor cursor, long nextLocator, long purgeHorizon) {
         public boolean isScanned() {
             return nextLocator == LocatorSet.NONE;
         }
@@ -40,7 +41,7 @@ public record BackupChain(List<ShardProgress> shards, Dependencies dependencies,
         for (Shard shard : map.getShards().stream().skip(shards.size()).toList()) {
             followed.add(
                     shard.parentId() == Shard.NO_PARENT
-                            ? new ShardProgress(nextGeneration, null, 0)
+                            ? new ShardProgress(nextGeneration, null, 0, 0)
                             : followed.get(shard.parentId()));
         }
         return new BackupChain(List.copyOf(followed), dependencies, nextGeneration + 1);
@@ -48,7 +49,7 @@ public record BackupChain(List<ShardProgress> shards, Dependencies dependencies,
 
     /** Returns this chain without the exports of {@code shardId}. */
     public BackupChain restartShard(int shardId) {
-        return replaceShard(shardId, new ShardProgress(nextGeneration, null, 0), dependencies, nextGeneration + 1);
+        return replaceShard(shardId, new ShardProgress(nextGeneration, null, 0, 0), dependencies, nextGeneration + 1);
     }
 
     /** Returns the position above which {@code nodeId} must keep its tombstones for the next cuts. */
@@ -70,7 +71,11 @@ public record BackupChain(List<ShardProgress> shards, Dependencies dependencies,
                 : result.cursor();
         return replaceShard(
                 request.shardId(),
-                new ShardProgress(progress.generation, cursor, result.nextLocator()),
+                new ShardProgress(
+                        progress.generation,
+                        cursor,
+                        result.nextLocator(),
+                        Math.max(progress.purgeHorizon, result.purgeHorizon())),
                 dependencies.uniteWith(result.dependencies()),
                 nextGeneration);
     }

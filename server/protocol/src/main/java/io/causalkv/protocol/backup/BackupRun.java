@@ -56,6 +56,7 @@ public final class BackupRun {
     private BackupChain chain;
     private ClusterMap map;
     private long leadMicros;
+    private boolean wasRoundLate;
     private long retryAtMicros;
     private long lastCutPosition;
     private @Nullable CutCheck round;
@@ -130,8 +131,11 @@ public final class BackupRun {
         tasksByShardId.remove(source.shardId);
         failureCounts.merge(source, 1, Integer::sum);
         failedShardIds.add(source.shardId);
-        if (failure.isCursorExpired()) {
-            expiredSources.add(source);
+        switch (failure.getKind()) {
+            case UNAVAILABLE -> {}
+            case LATE -> wasRoundLate = true;
+            case PURGED -> expiredSources.add(source);
+            case RESET -> expiredSources.addAll(listSources(map.getShards().get(source.shardId)));
         }
         problem = failure.getMessage();
     }
@@ -226,8 +230,9 @@ public final class BackupRun {
             }
         }
         round = null;
-        // The tasks may have arrived too late.
-        leadMicros = Math.min(MAX_LEAD_MICROS, leadMicros + leadMicros / 4);
+        retryAtMicros = view.timeMicros + RETRY_DELAY_MICROS;
+        leadMicros = wasRoundLate ? Math.min(MAX_LEAD_MICROS, 2 * leadMicros) : leadMicros;
+        wasRoundLate = false;
     }
 
     private void acceptCut(CutCheck check) {

@@ -1,18 +1,29 @@
 package io.causalkv.protocol.backup;
 
-/** One replica cannot serve an {@link ExportRequest}. Another replica, or a later attempt, may. */
+/** One replica cannot serve an {@link ExportRequest}. */
 public final class ExportException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    private final boolean isCursorExpired;
-
-    public ExportException(String message, boolean isCursorExpired) {
-        super(message);
-        this.isCursorExpired = isCursorExpired;
+    /** What can still succeed. */
+    public enum Kind {
+        /** Another replica, or a later attempt. */
+        UNAVAILABLE,
+        /** A cut whose request arrives longer before its position. */
+        LATE,
+        /** Another replica, if it has kept the deletes since the cursor. */
+        PURGED,
+        /** Only new scans of the shard. */
+        RESET
     }
 
-    /** Returns whether the replica can never tell what has changed since the request's cursor. */
-    public boolean isCursorExpired() {
-        return isCursorExpired;
+    private final Kind kind;
+
+    public ExportException(String message, Kind kind) {
+        super(message);
+        this.kind = kind;
+    }
+
+    public Kind getKind() {
+        return kind;
     }
 }

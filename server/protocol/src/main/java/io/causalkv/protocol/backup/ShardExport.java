@@ -4,6 +4,7 @@ import io.causalkv.core.Locator;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.LocatorSet;
+import io.causalkv.protocol.backup.ExportException.Kind;
 import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.model.PurgeHold;
 import io.causalkv.protocol.model.Row;
@@ -93,13 +94,18 @@ public final class ShardExport {
             throw failure;
         }
         Opened source = Objects.requireNonNull(opened, "the export has not ended");
-        return new ExportResult(source.cursor, nextLocator, dependencies.toDependencies(), source.coverage);
+        return new ExportResult(
+                source.cursor,
+                nextLocator,
+                source.replica.getPurgeHorizon(),
+                dependencies.toDependencies(),
+                source.coverage);
     }
 
     /** Ends the export, which fails unless all its rows have been read. */
     public void cancelExport() {
         if (!isClosed) {
-            close(createFailure("the export was cancelled", false));
+            close(createFailure("the export was cancelled", Kind.UNAVAILABLE));
         }
     }
 
@@ -137,7 +143,7 @@ public final class ShardExport {
     private Replica findUsableReplica(boolean isNodeVerified) {
         Replica replica = state.findReplica(request.shardId(), request.rangeEpoch());
         if (replica == null || !replica.getSelf().isServing()) {
-            throw createFailure("its map has no such replica", false);
+            throw createFailure("its map has no such replica", Kind.UNAVAILABLE);
         }
         checkState(isNodeVerified && replica.isInitialized(), "it is recovering");
         checkState(replica.hasAllRows(), "it has damaged or missing key ranges");
@@ -164,12 +170,13 @@ public final class ShardExport {
     private void openCutIfReady(Replica replica, SettledCursor cursor) {
         long sincePosition = cursor.findSincePosition(replica);
         if (SettledCursor.findResetPosition(state, replica) > cursor.resetPosition()) {
-            throw createFailure("a loss, a restore or a restart of cluster time has followed the last backup", true);
+            throw createFailure(
+                    "a loss, a restore or a restart of cluster time has followed the last backup", Kind.RESET);
         }
         checkTombstonesAreKept(replica, sincePosition);
-        checkState(
-                state.getSettleFrontier().getTimestamp() <= request.cutPosition(),
-                "it has settled writes after the cut");
+        if (state.getSettleFrontier().getTimestamp() > request.cutPosition()) {
+            throw createFailure("it has settled writes after the cut", Kind.LATE);
+        }
         long stoppedPosition = node.clock().getTimeMicros() - STOPPED_STREAM_TIMEOUTS * node.getTimeoutMicros();
         Context cut = Context.of(
                 0,
@@ -253,10 +260,10 @@ public final class ShardExport {
                 || !replica.isInitialized()
                 || replica.getSelf().joinEpoch() != source.replica.getSelf().joinEpoch()
                 || (replica != source.replica && replica.getPredecessorShard() == null)) {
-            return createFailure("its replica was moved, split or rebuilt", false);
+            return createFailure("its replica was moved, split or rebuilt", Kind.UNAVAILABLE);
         }
         if (state.getDamageCount() != source.damageCount) {
-            return createFailure("its store is damaged", false);
+            return createFailure("its store is damaged", Kind.UNAVAILABLE);
         }
         try {
             checkTombstonesAreKept(replica, source.sincePosition);
@@ -268,7 +275,7 @@ public final class ShardExport {
 
     private void checkTombstonesAreKept(Replica replica, long sincePosition) {
         if (replica.getPurgeHorizon() > sincePosition) {
-            throw createFailure("it may have purged deletes that have followed the last backup", true);
+            throw createFailure("it may have purged deletes that have followed the last backup", Kind.PURGED);
         }
     }
 
@@ -288,13 +295,13 @@ public final class ShardExport {
 
     private void checkState(boolean condition, String problem) {
         if (!condition) {
-            throw createFailure(problem, false);
+            throw createFailure(problem, Kind.UNAVAILABLE);
         }
     }
 
-    private ExportException createFailure(String problem, boolean isCursorExpired) {
+    private ExportException createFailure(String problem, Kind kind) {
         return new ExportException(
                 String.format(Locale.ROOT, "node %d cannot export shard %d: %s", node.id(), request.shardId(), problem),
-                isCursorExpired);
+                kind);
     }
 }

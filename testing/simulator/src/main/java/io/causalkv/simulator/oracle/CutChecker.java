@@ -23,7 +23,7 @@ public final class CutChecker {
         CausalPast past = ledger.createEmptyPast();
         for (Key key : ledger.getKeys()) {
             ledger.getWrites(key).stream()
-                    .filter(write -> write.outcome == WriteRecord.Outcome.ACKNOWLEDGED && !write.lossAccepted)
+                    .filter(write -> write.outcome == WriteRecord.Outcome.ACKNOWLEDGED)
                     .forEach(past::addWrite);
         }
         return past;
@@ -31,7 +31,10 @@ public final class CutChecker {
 
     /** Checks {@code rowsByKey} as the result of one multi-get by a session with {@code past}, which it extends. */
     public void checkCut(CausalPast past, Map<Key, Row> rowsByKey, long cutPosition) {
+        // The cluster itself lacks the writes whose loss an operator has accepted.
+        List<Key> excusedKeys = LossChecker.listExcusedKeys(ledger);
         List<ReadChecker.Observation> observations = ledger.getKeys().stream()
+                .filter(key -> !excusedKeys.contains(key))
                 .map(key -> toObservation(key, rowsByKey.get(key), cutPosition))
                 .toList();
         try {

@@ -214,7 +214,7 @@ public final class SimulatedBackups {
             if (isProcessRunning()) {
                 environment.events().scheduleAfter(TASK_TIMEOUT_MICROS, this::checkProcess);
             } else {
-                fail(new ExportException(node + " does not answer", false));
+                fail(new ExportException(node + " does not answer", ExportException.Kind.UNAVAILABLE));
             }
         }
 
@@ -257,9 +257,7 @@ public final class SimulatedBackups {
         private void fail(ExportException failure) {
             isFinished = true;
             environment.traceOperation(() -> "backup: " + failure.getMessage());
-            environment
-                    .counters()
-                    .incrementSum(failure.isCursorExpired() ? "backup.expired_cursors" : "backup.failures");
+            environment.counters().incrementSum("backup.failure", failure.getKind());
             owner.handleFailure(task, failure);
         }
     }

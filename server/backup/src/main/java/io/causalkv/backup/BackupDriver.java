@@ -1,0 +1,200 @@
+package io.causalkv.backup;
+
+import io.causalkv.backup.repository.BackupContents;
+import io.causalkv.backup.repository.Routes;
+import io.causalkv.backup.repository.Segment;
+import io.causalkv.backup.store.StoreRefusedException;
+import io.causalkv.backup.task.ClusterTasks;
+import io.causalkv.backup.task.TaskResult;
+import io.causalkv.backup.task.TaskSpec;
+import io.causalkv.protocol.backup.BackupRun;
+import io.causalkv.protocol.backup.ExportException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the tasks of a {@link BackupRun} on the nodes, until it has a cut or makes no more progress. */
+final class BackupDriver {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+    private static final Duration SAVE_INTERVAL = Duration.ofSeconds(10);
+
+    /** The time for a task to reach its node. */
+    private static final long LEAD_MARGIN_MICROS = 300_000;
+
+    /** Where the segments go. */
+    interface Destination {
+        /** Returns null if the nodes send their objects to {@link #getReceiver}. */
+        TaskSpec.@Nullable Target getTarget();
+
+        ClusterTasks.ObjectReceiver getReceiver();
+
+        String createSegmentName();
+
+        /** Keeps the progress of an unfinished backup, if a later command can use it. */
+        void saveDraft(BackupContents contents) throws IOException;
+    }
+
+    record Result(BackupContents contents, BackupRun.Cut cut) {}
+
+    private record Completion(BackupRun.Task task, Future<TaskResult> result) {}
+
+    private final ClusterTasks cluster;
+    private final ChainHold hold;
+    private final Destination destination;
+    private final BackupOptions options;
+    private final BlockingQueue<Completion> completions = new LinkedBlockingQueue<>();
+    private final List<Segment> addedSegments = new ArrayList<>();
+    private final AtomicLong rowCount = new AtomicLong();
+
+    /** When the backup first had to wait after its last progress. */
+    private @Nullable Long stalledNanos;
+
+    private long roundBytes;
+    private long lastRoundBytes = Long.MAX_VALUE;
+    private boolean hasUnsavedProgress;
+    private @Nullable String viewProblem;
+
+    BackupDriver(ClusterTasks cluster, ChainHold hold, Destination destination, BackupOptions options) {
+        this.cluster = cluster;
+        this.hold = hold;
+        this.destination = destination;
+        this.options = options;
+    }
+
+    /** Continues from {@code start}, which is an earlier backup, a draft, or empty. */
+    Result runBackup(BackupContents start) throws IOException {
+        long leadMicros = hold.stopPurges() + LEAD_MARGIN_MICROS;
+        var run = new BackupRun(start.chain(), cluster.getMap(), leadMicros, options.scanBytes());
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        try {
+            long savedNanos = System.nanoTime();
+            while (true) {
+                startTasks(run, start.routes(), executor);
+                BackupRun.Cut cut = run.getCut();
+                if (cut != null) {
+                    return new Result(collectContents(start, run), cut);
+                }
+                checkProgress(run);
+                waitForCompletions(run);
+                hold.renewIfDue();
+                if (hasUnsavedProgress && System.nanoTime() - savedNanos > SAVE_INTERVAL.toNanos()) {
+                    destination.saveDraft(collectContents(start, run));
+                    hasUnsavedProgress = false;
+                    savedNanos = System.nanoTime();
+                }
+            }
+        } catch (IOException e) {
+            try {
+                if (hasUnsavedProgress) {
+                    destination.saveDraft(collectContents(start, run));
+                }
+            } catch (IOException suppressed) {
+                e.addSuppressed(suppressed);
+            }
+            throw e;
+        } finally {
+            executor.shutdownNow();
+            executor.close();
+        }
+    }
+
+    private BackupContents collectContents(BackupContents start, BackupRun run) {
+        return start.advanceTo(run.getMap(), run.getChain(), addedSegments);
+    }
+
+    private void startTasks(BackupRun run, Routes routes, ExecutorService executor) {
+        BackupRun.ClusterView view;
+        try {
+            view = cluster.fetchView();
+            viewProblem = null;
+        } catch (IOException e) {
+            viewProblem = e.getMessage();
+            return;
+        }
+        for (BackupRun.Task task : run.startTasks(view)) {
+            var spec = new TaskSpec.Export(
+                    task.request(),
+                    task.generation(),
+                    destination.createSegmentName(),
+                    routes,
+                    destination.getTarget(),
+                    options.maxBytesPerSecond());
+            String phase = task.request().cursor() == null ? "Copying" : "Changes";
+            var result = new FutureTask<>(() -> cluster.runTask(
+                    task.nodeId(),
+                    spec,
+                    count ->
+                            options.progress().reportProgress(phase, rowCount.addAndGet(count), Progress.UNKNOWN_TOTAL),
+                    destination.getReceiver()));
+            executor.execute(() -> {
+                result.run();
+                completions.add(new Completion(task, result));
+            });
+        }
+    }
+
+    private void waitForCompletions(BackupRun run) throws IOException {
+        try {
+            for (Completion completion = completions.poll(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+                    completion != null;
+                    completion = completions.poll()) {
+                handleCompletion(run, completion);
+            }
+        } catch (InterruptedException _) {
+            throw Futures.createInterruption();
+        }
+    }
+
+    private void handleCompletion(BackupRun run, Completion completion) throws IOException {
+        boolean isCut = completion.task.request().cursor() != null;
+        try {
+            TaskResult result = Futures.waitForResult(completion.result);
+            run.handleResult(completion.task, Objects.requireNonNull(result.export()));
+            hasUnsavedProgress = true;
+            if (result.segment() != null) {
+                addedSegments.add(result.segment());
+                roundBytes += isCut ? result.segment().rowBytes() : 0;
+            }
+            stalledNanos = isCut ? stalledNanos : null;
+        } catch (StoreRefusedException e) {
+            throw e;
+        } catch (ExportException e) {
+            run.handleFailure(completion.task, e);
+        } catch (IOException e) {
+            run.handleFailure(
+                    completion.task,
+                    new ExportException(String.valueOf(e.getMessage()), ExportException.Kind.UNAVAILABLE));
+        }
+        // A round is progress if it has shortened the next one much. Under load, every round finds some rows.
+        if (isCut && !run.hasRunningTasks()) {
+            if (roundBytes < lastRoundBytes / 2) {
+                stalledNanos = null;
+                lastRoundBytes = roundBytes;
+            }
+            roundBytes = 0;
+        }
+    }
+
+    private void checkProgress(BackupRun run) throws IOException {
+        String problem = viewProblem != null ? viewProblem : run.getProblem();
+        if (problem == null || run.hasRunningTasks()) {
+            return;
+        }
+        stalledNanos = Objects.requireNonNullElse(stalledNanos, System.nanoTime());
+        if (System.nanoTime() - stalledNanos > options.retryTimeout().toNanos()) {
+            throw new IOException("the backup has made no progress for "
+                    + options.retryTimeout().toSeconds() + " s: " + problem);
+        }
+    }
+}

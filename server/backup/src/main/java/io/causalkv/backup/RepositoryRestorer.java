@@ -1,0 +1,254 @@
+package io.causalkv.backup;
+
+import io.causalkv.backup.hold.ClusterHolds;
+import io.causalkv.backup.load.LoadTarget;
+import io.causalkv.backup.repository.BackupContents;
+import io.causalkv.backup.repository.BackupContents.UsedSegment;
+import io.causalkv.backup.repository.BackupSummary;
+import io.causalkv.backup.repository.Repository;
+import io.causalkv.backup.store.StoreRefusedException;
+import io.causalkv.backup.task.ClusterTasks;
+import io.causalkv.backup.task.TaskSpec;
+import io.causalkv.core.Key;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.FeatureLevels;
+import io.causalkv.core.map.Member;
+import io.causalkv.protocol.model.PurgeHold;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Gatherers;
+
+/**
+ * Restores one backup of a repository. Every node downloads the files of its own replicas, and ingests them with their
+ * versions, so no row crosses the WAN twice and every write of the new cluster wins. A node whose replicas change, or that
+ * restarts, begins again. The restore ends when no node has had to since all had finished.
+ */
+public final class RepositoryRestorer {
+    private static final int SEGMENTS_PER_TASK = 256;
+    private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+
+    /** A node needs some time to learn of the hold, and to reach the backup's time. */
+    private static final Duration MIN_RETRY_TIMEOUT = Duration.ofSeconds(10);
+
+    private interface NodeAction {
+        void run(int nodeId) throws IOException;
+    }
+
+    private final LoadTarget target;
+    private final BackupSummary backup;
+    private final Set<String> keyspaces;
+    private final BackupContents contents;
+    private final TaskSpec.Target source;
+    private final Map<Integer, NodeRestore> nodesById = new ConcurrentHashMap<>();
+    private final AtomicLong rowCount = new AtomicLong();
+    private long totalRowCount;
+
+    /** {@code keyspaces} are those to restore, or none for all. */
+    public RepositoryRestorer(LoadTarget target, Repository repository, BackupSummary backup, Set<String> keyspaces)
+            throws IOException {
+        this.target = target;
+        this.backup = backup;
+        this.keyspaces = new TreeSet<>(keyspaces);
+        contents = repository.readContents(backup);
+        source = new TaskSpec.Target(
+                repository.getAddress(), repository.readIdentity().id());
+    }
+
+    /** Returns when every replica has its rows durably. With {@code resume}, it continues a restore of the same rows. */
+    public void restoreBackup(boolean resume) throws IOException {
+        checkCompatible();
+        String restoreId = backup.clusterId() + "." + backup.cutPosition() + ".r"
+                + (keyspaces.isEmpty()
+                        ? ""
+                        : HexFormat.of().toHexDigits(keyspaces.toString().hashCode()));
+        try (ClusterHolds holds = target.connectToHolds();
+                var cluster = new ClusterTasks(target.map(), target.connector())) {
+            var restoreHolds = new RestoreHolds(target, holds, restoreId, !keyspaces.isEmpty());
+            PurgeHold hold = restoreHolds.openHold(resume, (name, timestamp) -> {
+                checkEmpty(cluster);
+                return PurgeHold.createIngestion(name, target.user(), timestamp);
+            });
+            if (!hold.isFinished()) {
+                try {
+                    ingestOnAllNodes(cluster, hold.name());
+                } catch (IOException e) {
+                    throw new IOException(e.getMessage() + ". The restore is unfinished; continue it with --resume", e);
+                }
+                if (!holds.publishHold(hold.withFinishedPart(0)).isFinished()) {
+                    throw new IOException("no node has recorded the end of the restore; run it again with --resume");
+                }
+            }
+        }
+    }
+
+    private void checkCompatible() {
+        ClusterMap map = target.map();
+        if (!FeatureLevels.hasLevel5(map)) {
+            throw new IllegalArgumentException(FeatureLevels.describeMissingLevel5("a repository", map));
+        }
+        Map<String, Set<String>> homesByKeyspace = contents.collectHomesByKeyspace();
+        for (String keyspace : keyspaces) {
+            if (!homesByKeyspace.containsKey(keyspace)) {
+                throw new IllegalArgumentException("the backup has no items of keyspace '%s'; its keyspaces are %s"
+                        .formatted(keyspace, homesByKeyspace.keySet()));
+            }
+        }
+        homesByKeyspace.keySet().removeIf(keyspace -> !keyspaces.isEmpty() && !keyspaces.contains(keyspace));
+        BackupRestorer.checkCompatible(
+                target,
+                backup.clusterId(),
+                homesByKeyspace.values().stream().flatMap(Set::stream).toList(),
+                Residency.findRestrictions(contents.map(), homesByKeyspace.keySet()));
+        homesByKeyspace.keySet().forEach(keyspace -> target.checkKeyspace(Key.of(keyspace, "*")));
+    }
+
+    /** Also shows that every node is up, and can read the repository. */
+    private void checkEmpty(ClusterTasks cluster) throws IOException {
+        runOnAllNodes(
+                target.map(), nodeId -> cluster.runTask(nodeId, new TaskSpec.CheckEmpty(source, keyspaces), _ -> {}));
+    }
+
+    private void ingestOnAllNodes(ClusterTasks cluster, String holdName) throws IOException {
+        var hasChanged = new AtomicBoolean(true);
+        while (hasChanged.getAndSet(false)) {
+            ClusterMap map = cluster.getMap();
+            Map<Integer, List<UsedSegment>> segmentsByNodeId = assignSegments(map);
+            totalRowCount = segmentsByNodeId.values().stream()
+                    .flatMap(List::stream)
+                    .mapToLong(used -> used.segment().rowCount())
+                    .sum();
+            runOnAllNodes(map, nodeId -> {
+                NodeRestore node = nodesById.computeIfAbsent(nodeId, _ -> new NodeRestore(cluster, holdName, nodeId));
+                if (!node.confirmOrRestore(map, segmentsByNodeId.getOrDefault(nodeId, List.of()))) {
+                    hasChanged.set(true);
+                }
+            });
+            hasChanged.compareAndSet(false, cluster.fetchView().map().getEpoch() != map.getEpoch());
+        }
+    }
+
+    /** Returns, by node id, the segments that may have rows of the node's replicas. */
+    private Map<Integer, List<UsedSegment>> assignSegments(ClusterMap map) {
+        Map<Integer, Set<Integer>> overlaps = ShardOverlaps.findOverlaps(contents.map(), map);
+        Map<Integer, List<UsedSegment>> segmentsByNodeId = new HashMap<>();
+        for (UsedSegment used : contents.listUsedSegments()) {
+            if (keyspaces.isEmpty()
+                    || !Collections.disjoint(
+                            keyspaces, used.segment().homesByKeyspace().keySet())) {
+                used.shardIds().stream()
+                        .flatMap(id -> overlaps.getOrDefault(id, Set.of()).stream())
+                        .flatMap(id -> map.getShards().get(id).members().stream())
+                        .filter(Member::isParticipant)
+                        .map(Member::nodeId)
+                        .distinct()
+                        .forEach(id -> segmentsByNodeId
+                                .computeIfAbsent(id, _ -> new ArrayList<>())
+                                .add(used));
+            }
+        }
+        return segmentsByNodeId;
+    }
+
+    private static void runOnAllNodes(ClusterMap map, NodeAction action) throws IOException {
+        List<Callable<Integer>> tasks = map.findParticipantIds().stream()
+                .<Callable<Integer>>mapToObj(nodeId -> () -> {
+                    action.run(nodeId);
+                    return nodeId;
+                })
+                .toList();
+        ParallelTasks.runTasks(tasks, tasks.size());
+    }
+
+    /** The progress of one node. */
+    private final class NodeRestore {
+        private final ClusterTasks cluster;
+        private final String holdName;
+        private final int nodeId;
+
+        /** Identifies the replicas of the last attempt; see {@link TaskSpec.Ingest}. */
+        private long replicasId;
+
+        private boolean isFinished;
+        private long nodeRowCount;
+        private long maxNodeRowCount;
+        private long progressNanos;
+
+        NodeRestore(ClusterTasks cluster, String holdName, int nodeId) {
+            this.cluster = cluster;
+            this.holdName = holdName;
+            this.nodeId = nodeId;
+        }
+
+        /** Returns true if the node has had all its rows since an earlier call. Otherwise it sends them. */
+        boolean confirmOrRestore(ClusterMap map, List<UsedSegment> segments) throws IOException {
+            Duration timeout = Collections.max(List.of(target.retryTimeout(), MIN_RETRY_TIMEOUT));
+            progressNanos = System.nanoTime();
+            while (cluster.getMap().getEpoch() == map.getEpoch()) {
+                try {
+                    return tryRestore(map, segments);
+                } catch (IOException e) {
+                    if (e instanceof StoreRefusedException || System.nanoTime() - progressNanos > timeout.toNanos()) {
+                        throw e;
+                    }
+                    Futures.sleep(RETRY_DELAY);
+                    cluster.refreshMap();
+                }
+            }
+            return false;
+        }
+
+        private boolean tryRestore(ClusterMap map, List<UsedSegment> segments) throws IOException {
+            long currentId = ingestSegments(map, List.of());
+            if (currentId == replicasId && isFinished) {
+                return true;
+            }
+            maxNodeRowCount = currentId == replicasId ? maxNodeRowCount : 0;
+            replicasId = currentId;
+            isFinished = false;
+            countRows(-nodeRowCount);
+            for (List<UsedSegment> batch : segments.stream()
+                    .gather(Gatherers.windowFixed(SEGMENTS_PER_TASK))
+                    .toList()) {
+                if (ingestSegments(map, batch) != replicasId) {
+                    return false;
+                }
+            }
+            isFinished = true;
+            return false;
+        }
+
+        private long ingestSegments(ClusterMap map, List<UsedSegment> segments) throws IOException {
+            var spec = new TaskSpec.Ingest(
+                    source,
+                    holdName,
+                    map.getEpoch(),
+                    backup.cutPosition(),
+                    segments,
+                    segments.stream().anyMatch(UsedSegment::partial) ? contents.map() : null,
+                    keyspaces,
+                    target.maxItemsPerSecond());
+            return cluster.runTask(nodeId, spec, this::countRows).number();
+        }
+
+        private void countRows(long count) {
+            nodeRowCount += count;
+            if (nodeRowCount > maxNodeRowCount) {
+                maxNodeRowCount = nodeRowCount;
+                progressNanos = System.nanoTime();
+            }
+            target.progress().reportProgress("Restoring", rowCount.addAndGet(count), totalRowCount);
+        }
+    }
+}
