@@ -69,6 +69,19 @@ shard then had one rebooted replica, one that was down and one that was dead. Th
 
 Seeds 27, 47 and 56 of the first 300 of `SLOW_NODES` failed before and after. Seed 255, with two saturated links and a reboot but no slow disk, failed only afterwards; other changes had landed in between.
 
+## No return, and more statuses
+
+Seeds 0 to 599 of `SLOW_NODES` had 15 failures. A change of timing moves failures between seeds, so only the last column compares.
+
+| change, cumulative | of those 15, still failing | of all 600 |
+| --- | --- | --- |
+| a laggard no longer returns for a shard without another replica. It serves that shard as the last resort anyway, and in F it let its own cap pass the replicas that came back | 11 | |
+| a replica fetches a stream in which another follower is 0.5 s ahead; after a slow commit a tick does the work of three; a late sample of wall clocks adds no margin of a minute | 5 | 10 |
+
+A slow log slowed all periodic work: a tick took two batches and a status three ticks, so a rebooted peer waited up to 5.4 s for the echo of its incarnation.
+That caused the 70 avoidable refusals of one run of `bin/bench-routine-failures`, 7 s after the first heal. A slow node now also sends a status with each batch.
+In `LaggardTest`, a write that starts 0.7 s after the reboot takes 2.8 to 4.1 s; before, two of six were refused.
+
 ## Wrong guesses
 
 - *A laggard must return when a shard has no other live member.* That member was capped because it waited for the laggard's acknowledgments. The laggard's return kept it capped.

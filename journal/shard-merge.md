@@ -83,3 +83,11 @@ and a salvaged volume, and a node of that commit then ran on the result.
 - `l4_leaving_member_seal` gives no verdict: its member never becomes `LEAVING`. By reading, the script's link faults now also stop the control plane, whose polling they did not affect before.
 - A volume that returns after an acceptance always stops its node, whatever its clocks were.
 - `accept-loss` fails while a member is down, and a restore no longer fails when the members' own copy stalls.
+
+## Results of transactions
+
+About 1% of the seeds of the disk scenarios lost an acknowledged result. It keeps the timestamp of its base, so it can be below any purge horizon, and a source's missing row counted as a purged delete.
+The second condition, a position that the source has settled, was the wrong guess: the streams of a lost shard pass writes that no member has, and so do those of a replica with deferred rows, which showed the same loss in a repair.
+
+A missing row now proves a delete only up to the revision `purgeHorizon + maxVersionAge`, which every replica had settled. Comparing the revision with the horizon itself would let an old disk keep a result whose concurrent delete was purged.
+By reading, that remains possible if the delete was unacknowledged and over 30 s older than the result, and the horizon stopped within seconds of passing it.

@@ -89,3 +89,23 @@ A stamp with another time origin is trusted only if the node has logged that ori
 Of 2,400 seeds of `VOLUME_FAULTS` from 510000000, 3 gave a wrong `DATA_LOST` before, 7 with ranges for reboots, and 4 after the rounding. The remaining ones were not traced to a cause.
 
 By reading, the cache of a client of 448517e1 needs no rule: level 5 refuses that client, its cached replies last 600 ms, and level 4 has no skipped ranges.
+
+## Refusals without a loss
+
+An audit saw 10 reads without a token get `DATA_LOST` within 4 s of heals, with no image restored. A site whose registrars have rebooted reads under a bound, one second
+above their start. That is inside the gap of any member that rebooted with them, and no replica can tell it from a token of a lost period. Beside a dead node the bound, and so the error, lasted for the whole outage.
+
+| option | result |
+| --- | --- |
+| use the frontier as the bound's limits (on paper) | Stale: the lost past can include a write whose dependencies exceed a cap |
+| mark the bound in its stamp (on paper) | The first reply replaces the stamp, so the second round of a multi-get would have none |
+| **round the bound up past the known ranges, and report `DATA_LOST` under a bound as `RECOVERING`** | Chosen. The second part covers a range that the replica knows before the registrar does |
+
+Six seeds with such a refusal were traced. Each needs three or more faults:
+
+| seed | cause |
+| --- | --- |
+| `HIDDEN_ROLLBACK` 610000030, `VOLUME_FAULTS` 610001432 | A fence had raised the frontier, and only a lost disk had logged it. The promises that remain are also those of a member that was cut off from two holders, in which case the refusal is required |
+| `SITE_SESSION` 11 | The frontier was 80 ms above an image, and both other members had rebooted. The oracle now accepts this |
+| `DISK_LOSSES` 610000390 | A range was published while a member ran without its volume, which then returned with writes above the range's end |
+| `TRANSACTIONS` 192, `VOLUME_FAULTS` 630000286 | After three or more time origins, the replica had not logged the token's origin, and the gap that its stamp names had closed (the second is inferred) |

@@ -1,9 +1,8 @@
 # A saturated link still causes refusals or delays beside a second fault (open)
 
-- **Found by:** the simulator, in 6 of the first 300 seeds of `SLOW_NODES`. Each has a node whose links carry 0.5 to 8 kB/s, and another slow or rebooted node. It was not shown on node processes.
-- **Symptoms:** In four seeds, reads were refused with `REPLICA_BEHIND` over 3 s after a peer of a node with a saturated downlink had rebooted. In two, which had two slow
-  nodes in one shard, a write stayed hidden for over 3 s or did not settle.
-- **Cause:** Those of these seeds were not established. An earlier trace showed a rebooted replica that could not catch up with the slow node's stream. A node also stays
-  in the frontier if only one of its links is slow, or if fewer than two of its peers follow another live origin; see [laggards](../laggards.md).
-- **Not tried:** Relaying a slow link, as a failed one is.
-- **Test:** `bin/causalkv simulate --scenario SLOW_NODES --seeds 300`.
+- **Found by:** the simulator, in 10 of the first 600 seeds of `SLOW_NODES`. Nine were traced. Each of those has a node whose links carry 0.5 to 8 kB/s, and another slow or rebooted node. It was not shown on node processes.
+- **Two slow nodes in one shard** (seeds 56, 137, 158, 167, 437): one is a laggard, so the other has a single peer to compare with, and stays in the frontier; see [laggards](../laggards.md).
+  The frontier then follows it, or it keeps the healthy member capped. Reads are refused, or a write does not settle.
+- **A reboot** (seeds 75, 329, 406, 491): the slow node's stream still arrives, so it is not fenced in time, and its answer to the rebooted node is late. Sessions are refused the shard, as beside a dead node that has no fence.
+- **Not tried:** letting the transport report the age of its own queues, which would tell a node with one live peer that its own link is the slow one.
+- **Test:** `bin/causalkv simulate --scenario SLOW_NODES --seeds 600`.
