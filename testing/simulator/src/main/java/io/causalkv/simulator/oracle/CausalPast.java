@@ -32,6 +32,13 @@ public final class CausalPast {
         return copy;
     }
 
+    /** A transaction is not ordered after its session's indeterminate writes, so its readers need not be either. */
+    CausalPast copyWithoutIndeterminate() {
+        CausalPast copy = copyPast();
+        copy.newestIndeterminate = null;
+        return copy;
+    }
+
     public void uniteWith(CausalPast other) {
         for (WriteRecord write : other.newestByKeyIndex) {
             raiseKey(write);

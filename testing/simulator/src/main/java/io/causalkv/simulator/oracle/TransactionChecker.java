@@ -49,7 +49,7 @@ public final class TransactionChecker {
     }
 
     TransactionRecord beginTransaction(CausalPast past, Transaction transaction, LongPredicate isTimeReached) {
-        var record = new TransactionRecord(transactionCount++, transaction, past.copyPast());
+        var record = new TransactionRecord(transactionCount++, transaction, past.copyWithoutIndeterminate());
         for (Step step : transaction.steps()) {
             KeyHistory history =
                     historiesByKey.computeIfAbsent(step.key(), key -> new KeyHistory(key, ledger, isTimeReached));

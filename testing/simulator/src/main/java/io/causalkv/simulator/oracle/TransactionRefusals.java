@@ -23,6 +23,7 @@ public final class TransactionRefusals implements ClusterObserver, OperationList
     private final SimulatedCluster cluster;
     private final FaultHistory faults;
     private final RefusalClassifier classifier;
+    private final UnverifiedRestarts restarts;
     private final long transitionMicros;
 
     private final Map<Integer, Long> changedAtMicrosByShardId = new HashMap<>();
@@ -32,6 +33,7 @@ public final class TransactionRefusals implements ClusterObserver, OperationList
     public TransactionRefusals(SimulatedCluster cluster, WriteLedger ledger, FaultHistory faults) {
         this.cluster = cluster;
         this.faults = faults;
+        restarts = UnverifiedRestarts.observeCluster(cluster);
         classifier = new RefusalClassifier(cluster, ledger, faults);
         transitionMicros = LivenessChecker.computeTransitionMicros(cluster.getConfig());
     }
@@ -85,6 +87,9 @@ public final class TransactionRefusals implements ClusterObserver, OperationList
         Long changedAtMicros = changedAtMicrosByShardId.get(shard.id());
         if (changedAtMicros != null && startMicros - changedAtMicros < transitionMicros) {
             return "shard_changed";
+        }
+        if (restarts.isDueToLostPeriod(List.of(key), failure)) {
+            return "lost_period";
         }
         // Without a receipt, the client must not send it again (C9).
         if (failure.code() == ErrorCode.UNREACHABLE && brokenSendMicrosByKey.getOrDefault(key, -1L) >= startMicros) {
