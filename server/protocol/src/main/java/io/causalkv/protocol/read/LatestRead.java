@@ -88,7 +88,8 @@ public final class LatestRead {
     public @Nullable Refusal checkContext(ReadAdmission admission, Context sessionContext) {
         Key key = scope.keys().getFirst();
         Context context = sessionContext.uniteWith(inherited);
-        // No other replica can answer, and the votes report the writes that a leader behind the frontier has missed (C5).
+        // No other replica can answer, and the votes report the writes that a leader behind the frontier has missed
+        // (C5).
         Refusal refusal = admission.checkReplica(replica, key, context, true);
         refusal = refusal != null ? refusal : admission.checkLoss(replica, null);
         if (refusal != null) {
