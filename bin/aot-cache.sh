@@ -13,7 +13,7 @@ get_aot_cache_file() {
 # Runs the JVM that sizes a node, with the JDK $1, the installation $2, the library directory $3, the configuration file
 # $4 and further JVM options. It precedes every start, and has a small cache of its own because the node's loads slowly.
 run_node_sizing() {
-  "$1/bin/java" "@$2/bin/jvm.options" -XX:+UseSerialGC -Xmx128m -XX:TieredStopAtLevel=1 -XX:-UsePerfData "${@:5}" \
+  env -u JAVA_TOOL_OPTIONS -u JDK_JAVA_OPTIONS "$1/bin/java" "@$2/bin/jvm.options" -XX:+UseSerialGC -Xmx128m -XX:TieredStopAtLevel=1 -XX:-UsePerfData "${@:5}" \
     -cp "$3/*" io.causalkv.server.NodeJvmOptions "$4" </dev/null
 }
 
@@ -23,6 +23,7 @@ run_node_sizing() {
 create_aot_cache() (
   local jdk=$1 installation=$2 cache=$3 jar_directory=${3%/*} training_directory
   [[ ! -s $cache && -w $jar_directory ]] || return 0
+  unset JAVA_TOOL_OPTIONS JDK_JAVA_OPTIONS
   exec 9<"$jar_directory"
   flock 9
   [[ ! -s $cache ]] || return 0

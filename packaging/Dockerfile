@@ -1,7 +1,7 @@
 # Build from the root of an unpacked distribution: docker build -f packaging/Dockerfile -t causalkv .
 FROM eclipse-temurin:25-jre
 
-RUN useradd --system --uid 10001 causalkv && install -d -o causalkv /var/lib/causalkv
+RUN useradd --system --uid 10001 causalkv && install -d -o causalkv -g root -m 770 /var/lib/causalkv
 COPY bin /opt/causalkv/bin
 COPY lib /opt/causalkv/lib
 COPY workloads /opt/causalkv/workloads

@@ -21,6 +21,10 @@
         <include>workloads/**</include>
       </includes>
     </fileSet>
+    <fileSet>
+      <directory>${project.build.directory}/lib/native</directory>
+      <outputDirectory>lib/native</outputDirectory>
+    </fileSet>
   </fileSets>
   <files>
     <file>

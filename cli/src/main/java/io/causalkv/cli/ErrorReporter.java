@@ -1,14 +1,11 @@
 package io.causalkv.cli;
 
+import io.causalkv.storage.io.FileErrors;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
-import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
@@ -27,7 +24,7 @@ final class ErrorReporter implements IParameterExceptionHandler, IExecutionExcep
     @Override
     public int handleParseException(ParameterException exception, String[] arguments) {
         CommandLine command = exception.getCommandLine();
-        printError(command, List.of(arguments), describeError(exception));
+        printError(command, List.of(arguments), FileErrors.describeError(exception));
         PrintWriter errorWriter = command.getErr();
         UnmatchedArgumentException.printSuggestions(exception, errorWriter);
         if (command.getSubcommands().isEmpty() || exception instanceof UnmatchedArgumentException) {
@@ -42,7 +39,7 @@ final class ErrorReporter implements IParameterExceptionHandler, IExecutionExcep
     @Override
     public int handleExecutionException(Exception exception, CommandLine command, ParseResult parseResult) {
         Throwable cause = unwrapCause(exception);
-        printError(command, parseResult.originalArgs(), describeError(cause));
+        printError(command, parseResult.originalArgs(), FileErrors.describeError(cause));
         if (System.getenv("CAUSALKV_DEBUG") != null || cause instanceof NullPointerException) {
             exception.printStackTrace(command.getErr());
         }
@@ -64,14 +61,5 @@ final class ErrorReporter implements IParameterExceptionHandler, IExecutionExcep
                 || error instanceof UncheckedIOException;
         Throwable cause = error.getCause();
         return isWrapper && cause != null ? unwrapCause(cause) : error;
-    }
-
-    private static String describeError(Throwable error) {
-        return switch (error) {
-            case NoSuchFileException missing -> missing.getFile() + ": no such file or directory";
-            case AccessDeniedException denied -> denied.getFile() + ": permission denied";
-            case FileAlreadyExistsException existing -> existing.getFile() + ": already exists";
-            default -> Objects.requireNonNullElse(error.getMessage(), error.toString());
-        };
     }
 }

@@ -5,6 +5,7 @@ import io.causalkv.core.InvalidInputException;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -79,7 +80,9 @@ public final class AuthorityFile {
 
     private SslContext buildContext(Authorities trusted) throws SSLException {
         return connections.trackConnections(
+                // BoringSSL would refuse a node whose key is P-521 or Ed25519.
                 SslContextBuilder.forClient()
+                        .sslProvider(SslProvider.JDK)
                         .trustManager(trusted.certificates())
                         .build(),
                 trusted);

@@ -11,6 +11,8 @@ import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.thirdparty.io.grpc.NameResolverRegistry;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslProvider;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,10 @@ final class RaftSettings {
     static final Duration MAX_ELECTION_TIMEOUT = Duration.ofSeconds(3);
 
     private static final int SNAPSHOT_INTERVAL_ENTRIES = 32;
+
+    static {
+        NameResolverRegistry.getDefaultRegistry().register(new HostNameResolver.Provider());
+    }
 
     private RaftSettings() {}
 
@@ -55,7 +61,14 @@ final class RaftSettings {
         var parameters = new Parameters();
         if (material != null) {
             GrpcConfigKeys.TLS.setConf(
-                    parameters, new GrpcTlsConfig(material.createKeyManager(), material.createTrustManager(), true));
+                    parameters,
+                    GrpcTlsConfig.newBuilder()
+                            .setKeyManager(material.createKeyManager())
+                            .setTrustManager(material.createTrustManager())
+                            .setMutualTls(true)
+                            // It supports every key that a node accepts.
+                            .setSslProvider(SslProvider.JDK)
+                            .build());
         }
         return parameters;
     }

@@ -23,12 +23,14 @@ import io.causalkv.server.net.FrameInput;
 import io.causalkv.server.net.FrameOutput;
 import io.causalkv.server.net.NodeLoop;
 import io.causalkv.server.net.SocketStream;
+import io.causalkv.server.peer.DuplicateDetector;
 import io.causalkv.server.peer.PeerHello;
 import io.causalkv.server.security.NodeSecurity;
 import io.causalkv.server.security.Principal;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
+import java.net.SocketAddress;
 import java.util.LinkedHashSet;
 import java.util.Locale;
 import java.util.Set;
@@ -51,6 +53,7 @@ final class NativePort implements ConnectionAcceptor.Port {
     private final ServerLimits limits;
     private final AdmissionControl admission;
     private final OutdatedClients outdatedClients;
+    private final DuplicateDetector duplicateDetector = new DuplicateDetector();
     /** The connections that have not sent their first frame, oldest first. */
     private final Set<Handshake> handshakes = new LinkedHashSet<>();
 
@@ -149,6 +152,16 @@ final class NativePort implements ConnectionAcceptor.Port {
                 throw new InvalidInputException(ErrorCode.UNAUTHENTICATED, "a peer must present a node certificate");
             }
             runtime.getPeers().checkHello(hello);
+            SocketAddress otherAddress = duplicateDetector.recordConnection(
+                    hello.senderId(), hello.incarnation(), channel.remoteAddress(), loop.getNanos());
+            if (otherAddress != null) {
+                LOGGER.error(
+                        "event=duplicate_node_id peer={} addresses={},{} detail=\"two processes run as this peer; stop the one that is not at {}\"",
+                        hello.senderId(),
+                        channel.remoteAddress(),
+                        otherAddress,
+                        hello.host());
+            }
             readAllocator.exemptFromAccount();
             Emulator emulator = runtime.getEmulator();
             ByteStream stream =

@@ -1,5 +1,6 @@
 package io.causalkv.server.peer;
 
+import io.causalkv.client.model.Address;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.protocol.message.PeerMessage;
 import java.net.InetSocketAddress;
@@ -48,7 +49,8 @@ final class OutboundLink {
         this.helloSupplier = helloSupplier;
         this.address = address;
         PeerHello hello = helloSupplier.get();
-        description = "peer=" + hello.receiverId() + " lane=" + hello.lane();
+        description = "peer=" + hello.receiverId() + " lane=" + hello.lane() + " address="
+                + new Address(address.getHostString(), address.getPort());
     }
 
     /** Returns false if the message was dropped. */

@@ -120,10 +120,12 @@ record CertificateAuthority(X509Certificate certificate, PrivateKey privateKey) 
         if (NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host)) {
             return new GeneralName(GeneralName.iPAddress, host);
         }
-        if (!host.matches("(\\*\\.)?[A-Za-z0-9-]+(\\.[A-Za-z0-9-]+)*")) {
-            throw new IllegalArgumentException("host '%s' is neither a DNS name nor an IP address".formatted(host));
+        if (!host.matches("(\\*\\.)?[A-Za-z0-9-]+(\\.[A-Za-z0-9-]+)*\\.?")) {
+            throw new IllegalArgumentException(
+                    "host '%s' is neither a DNS name nor an IP address; TLS allows only letters, digits and '-' between the dots"
+                            .formatted(host));
         }
-        return new GeneralName(GeneralName.dNSName, host);
+        return new GeneralName(GeneralName.dNSName, host.replaceFirst("\\.$", ""));
     }
 
     private static X509v3CertificateBuilder startCertificate(

@@ -2,6 +2,7 @@ package io.causalkv.server.security;
 
 import io.causalkv.client.tls.Authorities;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,12 +11,17 @@ import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
+import java.security.SignatureException;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECPrivateKey;
+import java.security.spec.InvalidKeySpecException;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.bouncycastle.openssl.PEMKeyPair;
+import org.bouncycastle.openssl.PEMParser;
 import org.jspecify.annotations.Nullable;
 
 /** A private key, and its certificate followed by any intermediate certificates. */
@@ -39,24 +45,54 @@ record CertifiedKey(PrivateKey privateKey, List<X509Certificate> chain) {
         if (!Files.isReadable(keyFile)) {
             throw new IOException("the certificate's key file " + keyFile + " does not exist or is not readable");
         }
-        Matcher pem = PEM_KEY.matcher(Files.readString(keyFile, StandardCharsets.ISO_8859_1));
-        if (!pem.find()) {
-            throw new IOException(keyFile + " does not hold a certificate's private key as unencrypted PKCS #8 in PEM");
-        }
+        byte[] encoded = readPkcs8(keyFile);
         try {
-            PrivateKey privateKey = KeyFactory.getInstance(publicKey.getAlgorithm())
-                    .generatePrivate(
-                            new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(pem.group(1))));
+            PrivateKey privateKey =
+                    KeyFactory.getInstance(publicKey.getAlgorithm()).generatePrivate(new PKCS8EncodedKeySpec(encoded));
             return isKeyPair(privateKey, publicKey) ? privateKey : null;
-        } catch (GeneralSecurityException | IllegalArgumentException otherAlgorithmOrCorrupt) {
+        } catch (InvalidKeySpecException otherAlgorithmOrCorrupt) {
             return null;
+        } catch (GeneralSecurityException e) {
+            throw new IOException(
+                    "cannot use the key in " + keyFile + " (" + e.getMessage()
+                            + "); use RSA, P-256, P-384, P-521 or Ed25519",
+                    e);
         }
+    }
+
+    /** BoringSSL, as Netty configures it, neither makes nor verifies other signatures. */
+    boolean isSupportedByBoringSsl() {
+        return privateKey instanceof ECPrivateKey key
+                ? key.getParams().getCurve().getField().getFieldSize() <= 384
+                : privateKey.getAlgorithm().equals("RSA");
     }
 
     /** Omits the private key. */
     @Override
     public String toString() {
         return "CertifiedKey[" + chain.getFirst().getSubjectX500Principal() + "]";
+    }
+
+    /** Also converts PKCS #1 and SEC 1. The usual format avoids Bouncy Castle, whose loading would slow each start. */
+    private static byte[] readPkcs8(Path keyFile) throws IOException {
+        String text = Files.readString(keyFile, StandardCharsets.ISO_8859_1);
+        String message =
+                keyFile + " does not hold a certificate's private key as unencrypted PKCS #8, PKCS #1 or SEC 1 in PEM";
+        try {
+            Matcher pem = PEM_KEY.matcher(text);
+            if (pem.find()) {
+                return Base64.getMimeDecoder().decode(pem.group(1));
+            }
+            var parser = new PEMParser(new StringReader(text));
+            for (Object object = parser.readObject(); object != null; object = parser.readObject()) {
+                if (object instanceof PEMKeyPair pair) {
+                    return pair.getPrivateKeyInfo().getEncoded();
+                }
+            }
+        } catch (IOException | RuntimeException e) {
+            throw new IOException(message, e);
+        }
+        throw new IOException(message);
     }
 
     private static boolean isKeyPair(PrivateKey privateKey, PublicKey publicKey) throws GeneralSecurityException {
@@ -71,6 +107,10 @@ record CertifiedKey(PrivateKey privateKey, List<X509Certificate> chain) {
         byte[] signature = algorithm.sign();
         algorithm.initVerify(publicKey);
         algorithm.update(publicKey.getEncoded());
-        return algorithm.verify(signature);
+        try {
+            return algorithm.verify(signature);
+        } catch (SignatureException otherKeySize) {
+            return false;
+        }
     }
 }

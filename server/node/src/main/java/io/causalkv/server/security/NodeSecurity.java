@@ -27,8 +27,8 @@ public final class NodeSecurity {
         reloaders = List.of();
     }
 
-    private NodeSecurity(SecurityFiles files) throws IOException {
-        tls = new NodeTls(files);
+    private NodeSecurity(SecurityFiles files, String host) throws IOException {
+        tls = new NodeTls(files, host);
         loadUsers(files);
         loadTokenKeys(files);
         reloaders = List.of(
@@ -56,7 +56,11 @@ public final class NodeSecurity {
                             + " (see 'causalkv security init'), or 'insecure: true' on a trusted network")
                     .formatted(config.listenAddress()));
         }
-        return directory == null ? new NodeSecurity() : new NodeSecurity(new SecurityFiles(directory));
+        return directory == null
+                ? new NodeSecurity()
+                : new NodeSecurity(
+                        new SecurityFiles(directory),
+                        config.readInitialMap().getNode(config.nodeId()).host());
     }
 
     /** Returns whether every port requires TLS and authentication. */

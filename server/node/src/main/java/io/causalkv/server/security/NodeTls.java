@@ -33,13 +33,16 @@ final class NodeTls {
     record Contexts(TlsMaterial material, SslContext nativeServer, SslContext passwordServer, SslContext nodeClient) {}
 
     private final SecurityFiles files;
+    private final String host;
     private final AtomicLong failureCount = new AtomicLong();
     private final TlsConnections connections;
     private volatile Contexts contexts;
     private volatile long nextFailureLogNanos = System.nanoTime();
 
-    NodeTls(SecurityFiles files) throws IOException {
+    /** {@code host} is the node's in the cluster map, which clients and the control plane expect in its certificate. */
+    NodeTls(SecurityFiles files, String host) throws IOException {
         this.files = files;
+        this.host = host;
         TlsMaterial material = files.readTlsMaterial();
         connections = new TlsConnections(material.getAuthorities(), this::recordFailure);
         contexts = buildContexts(material);
@@ -83,6 +86,11 @@ final class NodeTls {
                 && material.getAuthorities().equals(previous.getAuthorities())) {
             return;
         }
+        if (previous.getIdentity().isSupportedByBoringSsl()
+                && !material.getIdentity().isSupportedByBoringSsl()) {
+            throw new SSLException("nodes that still have the previous key cannot verify a signature of the key in "
+                    + files.getPrivateKeyFile() + "; use RSA, P-256 or P-384, or restart all nodes together");
+        }
         Contexts built = buildContexts(material);
         connections.replaceAuthorities(material.getAuthorities());
         contexts = built;
@@ -94,30 +102,42 @@ final class NodeTls {
 
     private Contexts buildContexts(TlsMaterial material) throws SSLException {
         CertifiedKey key = material.getIdentity();
-        return new Contexts(
-                material,
-                buildContext(
-                        SslContextBuilder.forServer(key.privateKey(), key.chain())
-                                .clientAuth(ClientAuth.OPTIONAL),
-                        SslProvider.OPENSSL,
-                        material),
-                buildContext(SslContextBuilder.forServer(key.privateKey(), key.chain()), SslProvider.JDK, material),
-                // The authority signs only nodes, and a node's address may change, so host names are not checked.
-                buildContext(
-                        SslContextBuilder.forClient()
-                                .keyManager(key.privateKey(), key.chain())
-                                .endpointIdentificationAlgorithm(null),
-                        SslProvider.OPENSSL,
-                        material));
+        SslProvider provider = key.isSupportedByBoringSsl() ? SslProvider.OPENSSL : SslProvider.JDK;
+        Authorities authorities = material.getAuthorities();
+        try {
+            SslContext nativeServer = buildContext(
+                    SslContextBuilder.forServer(key.privateKey(), key.chain()).clientAuth(ClientAuth.OPTIONAL),
+                    provider,
+                    authorities);
+            SslContext passwordServer = buildContext(
+                    SslContextBuilder.forServer(key.privateKey(), key.chain()), SslProvider.JDK, authorities);
+            // The authority signs only nodes, and a node's address may change, so host names are not checked.
+            SslContext nodeClient = buildContext(
+                    SslContextBuilder.forClient()
+                            .keyManager(key.privateKey(), key.chain())
+                            .endpointIdentificationAlgorithm(null),
+                    provider,
+                    authorities);
+            TrialHandshake.completeHandshake(nodeClient, nativeServer, host);
+            return new Contexts(
+                    material,
+                    connections.trackConnections(nativeServer, authorities),
+                    connections.trackConnections(passwordServer, authorities),
+                    connections.trackConnections(nodeClient, authorities));
+        } catch (SSLException e) {
+            throw new SSLException(
+                    "the certificate in " + files.getCertificateFile() + " cannot complete a handshake for the host "
+                            + host + ": " + e.getMessage(),
+                    e);
+        }
     }
 
-    private SslContext buildContext(SslContextBuilder builder, SslProvider provider, TlsMaterial material)
+    private static SslContext buildContext(SslContextBuilder builder, SslProvider provider, Authorities authorities)
             throws SSLException {
-        SslContext context = builder.trustManager(material.getAuthorities().certificates())
+        return builder.trustManager(authorities.certificates())
                 .sslProvider(provider)
                 .protocols("TLSv1.3", "TLSv1.2")
                 .build();
-        return connections.trackConnections(context, material.getAuthorities());
     }
 
     private void recordFailure(Throwable error) {

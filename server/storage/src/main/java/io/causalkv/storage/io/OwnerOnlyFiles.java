@@ -28,14 +28,17 @@ public final class OwnerOnlyFiles {
         }
     }
 
-    /** Restricts {@code root} and everything below it. The root is last, and marks the work as done. */
+    /** Restricts {@code root} and everything below it. The root is last, and marks the work as done. A file of
+     * another user stays as it is: a container whose user id has changed uses it through its group. */
     public static void restrictExistingFiles(Path root) throws IOException {
         if (PosixFilePermissions.toString(Files.getPosixFilePermissions(root)).endsWith("------")) {
             return;
         }
+        Object userId = Files.getAttribute(Path.of("/proc/self/stat"), "unix:uid");
         try (Stream<Path> paths = Files.walk(root.toRealPath())) {
             for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                if (!Files.isSymbolicLink(path)) {
+                if (!Files.isSymbolicLink(path)
+                        && Files.getAttribute(path, "unix:uid").equals(userId)) {
                     Files.setPosixFilePermissions(
                             path, PosixFilePermissions.fromString(Files.isDirectory(path) ? "rwx------" : "rw-------"));
                 }
