@@ -61,6 +61,12 @@ final class ClusterSnapshotTest {
                 session.deleteValue(createKey(1));
                 session.putText(createKey(KEY_COUNT), "added");
             }
+            // The origin answers before it has logged the commit, and only then is the write in its snapshots.
+            try (AdminClient origin = cluster.connectNode(cluster.getMap().getNode(0), TIMEOUT)) {
+                while (origin.fetchEntries(List.of(createKey(KEY_COUNT))).isEmpty()) {
+                    Thread.sleep(10);
+                }
+            }
             long writeTime = fetchState(cluster, 0).timeMicros();
             ClusterSnapshot duringPartition = takeSnapshot(cluster);
             assertThat(countDifferentKeys(changes)).isEqualTo(3);
