@@ -158,7 +158,8 @@ class MissingVolumesTest {
         assertThat(runCommand("explain", "carts/alice").exitStatus()).isZero();
         assertThat(runCommand("put", "carts/alice", "pen", tokenFile).exitStatus())
                 .isZero();
-        assertThat(runCommand("explain", "carts/alice", tokenFile).exitStatus()).isZero();
+        CommandResult afterRewrite = runCommand("explain", "carts/alice", tokenFile);
+        assertThat(afterRewrite.exitStatus()).as(afterRewrite.toString()).isZero();
     }
 
     @Test
