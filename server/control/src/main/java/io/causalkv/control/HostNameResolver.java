@@ -53,10 +53,10 @@ final class HostNameResolver extends NameResolver {
         this.arguments = arguments;
     }
 
-    /** The certificate must name this host. None names a host with an underscore. */
+    /** It must be valid in a URI, and {@link NodeTrustManager} ignores it. */
     @Override
     public String getServiceAuthority() {
-        return new Address(address.host().replace('_', '-').replaceFirst("\\.$", ""), address.port()).toString();
+        return "causalkv";
     }
 
     @Override

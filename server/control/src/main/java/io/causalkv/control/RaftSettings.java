@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.X509TrustManager;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
@@ -64,7 +65,7 @@ final class RaftSettings {
                     parameters,
                     GrpcTlsConfig.newBuilder()
                             .setKeyManager(material.createKeyManager())
-                            .setTrustManager(material.createTrustManager())
+                            .setTrustManager(new NodeTrustManager((X509TrustManager) material.createTrustManager()))
                             .setMutualTls(true)
                             // It supports every key that a node accepts.
                             .setSslProvider(SslProvider.JDK)
