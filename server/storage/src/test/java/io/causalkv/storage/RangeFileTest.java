@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causalkv.core.Key;
 import io.causalkv.core.Version;
+import io.causalkv.core.map.LocatorRanges;
 import io.causalkv.core.map.LocatorSet;
 import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.model.Row;
@@ -14,16 +15,25 @@ import io.causalkv.storage.engine.RangeFileReader;
 import io.causalkv.storage.io.CorruptStorageException;
 import io.causalkv.storage.io.StorageMetric;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 
 /** The hazards of range files that {@link StoreModelTest} does not cover. */
 final class RangeFileTest {
@@ -120,6 +130,107 @@ final class RangeFileTest {
             assertThat(node.readRow(getKey(index)).value()).asString().isEqualTo("value" + index);
         }
         assertThat(node.storage.getMetric(StorageMetric.UNBATCHED_READS)).isLessThan(5);
+    }
+
+    /** Each flush has a row in the range of each file, and a cursor holds a snapshot. */
+    @Test
+    void ingestsIntoTheLastLevelBetweenFlushesOfLiveRows() throws Exception {
+        List<Row> copied = createRows(4000, index -> createRow(getKey(index), 10, "copied"));
+        var expected = new ArrayList<>(copied);
+        node.store.getRangeFiles().setCopying(true);
+        VersionStore.RowCursor cursor = node.store.openSortedCursor(LocatorSet.ALL);
+        for (int part = 0; part < 8; part++) {
+            for (int index = part; index < copied.size(); index += 100) {
+                Row live = createRow(copied.get(index).key(), part % 2 == 0 ? 20 : 5, "live");
+                node.store.mergeRow(live);
+                expected.set(index, Row.merge(copied.get(index), live));
+            }
+            node.flushStore();
+            node.ingestRows(copied.subList(500 * part, 500 * part + 500));
+        }
+        cursor.close();
+        node.close();
+        assertThat(inspectStore(RangeFileTest::hasStagedRows)).isTrue();
+        assertThat(inspectStore(RocksDB::getLiveFilesMetaData))
+                .filteredOn(table -> table.smallestKey()[0] >= 0)
+                .hasSize(8)
+                .allMatch(table -> table.level() == 6 && table.largestSeqno() == 0);
+
+        node = new TestNode(directory);
+        assertThat(node.readCursor(LocatorSet.ALL, -1))
+                .map(RangeFileTest::describeRow)
+                .isEqualTo(expected.stream().map(RangeFileTest::describeRow).toList());
+        node.store.getRangeFiles().setCopying(false);
+        node.flushStore();
+        node.drainCursor(
+                node.store.openSortedCursor(LocatorSet.ALL)); // It is opened after the staged rows have been copied.
+        node.flushStore();
+        node.drainCursor(node.store.openSortedCursor(LocatorSet.ALL));
+        node.close();
+        assertThat(inspectStore(RangeFileTest::hasStagedRows)).isFalse();
+        node = new TestNode(directory);
+        assertThat(node.readCursor(LocatorSet.ALL, -1))
+                .map(RangeFileTest::describeRow)
+                .isEqualTo(expected.stream().map(RangeFileTest::describeRow).toList());
+    }
+
+    @Test
+    void removesBothEntriesOfAStagedRow() throws IOException {
+        node.store.getRangeFiles().setCopying(true);
+        node.store.mergeRow(createRow(getKey(1), 20, null));
+        node.store.mergeRow(createRow(getKey(2), 5, "removed"));
+        node.flushStore();
+        node.ingestRows(createRows(3, index -> createRow(getKey(index), 10, "copied")));
+        node.store.removeRows(List.of(getKey(2)), version -> version.timestamp() <= 10);
+        node.store.setPurgePolicy(_ -> true);
+        node.flushStore();
+        node.waitUntil(() -> node.storage.getMetric(StorageMetric.PURGED_TOMBSTONES) == 1);
+
+        assertThat(node.readCursor(LocatorSet.ALL, -1)).extracting(Row::key).containsExactly(getKey(0));
+    }
+
+    @Test
+    void reportsTheRangeOfADamagedBlockOfStagedRows() throws IOException {
+        List<Row> rows = createRows(300, index -> createRow(getKey(index), 10, "value" + index + "x".repeat(100)));
+        node.store.getRangeFiles().setCopying(true);
+        rows.forEach(node.store::mergeRow);
+        node.flushStore();
+        node.close();
+        try (Stream<Path> files = Files.list(directory.resolve("store"))) {
+            for (Path table :
+                    files.filter(file -> file.toString().endsWith(".sst")).toList()) {
+                String contents = Files.readString(table, StandardCharsets.ISO_8859_1);
+                Files.writeString(table, contents.replace("value150x", "VALUE150x"), StandardCharsets.ISO_8859_1);
+            }
+        }
+
+        node = new TestNode(directory);
+        var lostRanges = new AtomicReference<>(LocatorRanges.EMPTY);
+        node.store.setDamageListener((ranges, _, _) -> lostRanges.accumulateAndGet(ranges, LocatorRanges::uniteWith));
+        assertThat(node.readRow(getKey(150))).isNull();
+        assertThat(rows)
+                .allMatch(row -> node.readRow(row.key()) != null
+                        || lostRanges.get().contains(row.key().getLocator()))
+                .anyMatch(row -> !lostRanges.get().contains(row.key().getLocator()));
+    }
+
+    private static String describeRow(Row row) {
+        return row.key() + " " + row.version() + " " + new String(row.value(), StandardCharsets.UTF_8);
+    }
+
+    private static Boolean hasStagedRows(RocksDB database) {
+        try (RocksIterator entries = database.newIterator()) {
+            entries.seek(new byte[] {(byte) 0xFF, 0});
+            return entries.isValid();
+        }
+    }
+
+    private <T> T inspectStore(Function<RocksDB, T> inspection) throws RocksDBException {
+        try (Options options = new Options().setMergeOperatorName("max");
+                RocksDB database =
+                        RocksDB.openReadOnly(options, directory.resolve("store").toString())) {
+            return inspection.apply(database);
+        }
     }
 
     private static List<Row> createRows(int rowCount, IntFunction<Row> factory) {

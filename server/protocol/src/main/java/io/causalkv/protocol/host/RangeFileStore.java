@@ -21,6 +21,9 @@ public interface RangeFileStore {
     /** Starts to write a file with the rows that {@link VersionStore#openSortedCursor} would yield now. */
     OutgoingFile exportRows(LocatorSet locators);
 
+    /** Hints whether the node is copying whole shards. A store that is given true may use a format of feature level 5. */
+    default void setCopying(boolean value) {}
+
     /** Creates an empty file for the bytes of another store's {@link OutgoingFile}. */
     IncomingFile createFile();
 

@@ -12,7 +12,7 @@ import java.util.List;
  */
 public record RangeQuery(Form form, int slot, List<Long> groupDigests) {
     public static final RangeQuery ROWS = new RangeQuery(Form.ROWS, 0, List.of());
-    public static final int SLOT_COUNT = 8;
+    public static final int SLOT_COUNT = 16;
 
     /** The contents of the chunks. */
     public enum Form {

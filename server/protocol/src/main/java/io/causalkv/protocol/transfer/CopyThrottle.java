@@ -10,8 +10,14 @@ final class CopyThrottle {
     /** Unused time up to this much makes up for the round trips in which no chunk arrives. */
     private static final long MAX_CREDIT_MICROS = 500_000;
 
-    /** The windows of this many transfers hold one second of the rate. */
-    private static final int WINDOWS_PER_SECOND = 16;
+    /** The fewest transfers reach the rate at round trips of up to 500 ms. */
+    private static final int WINDOWS_PER_SECOND = 8;
+
+    /** About half of what one transfer achieves. More transfers than the rate needs would only lose more to an interruption. */
+    private static final int MEGABYTES_PER_TRANSFER = 8;
+
+    private static final int MIN_TRANSFER_COUNT = 4;
+    private static final int MAX_TRANSFER_COUNT = 32;
 
     private final LocalNode node;
     private long creditBytes;
@@ -25,6 +31,12 @@ final class CopyThrottle {
     /** Returns the unconfirmed bytes at which a source stops one transfer. */
     static long getWindowBytes(LocalNode node) {
         return getBytesPerMicrosecond(node) * 1_000_000 / WINDOWS_PER_SECOND;
+    }
+
+    /** Returns the number of pieces that all repairs of the node should copy at once. */
+    int getTransferCount() {
+        return Math.clamp(
+                getBytesPerMicrosecond(node) / MEGABYTES_PER_TRANSFER, MIN_TRANSFER_COUNT, MAX_TRANSFER_COUNT);
     }
 
     void chargeBytes(long byteCount) {

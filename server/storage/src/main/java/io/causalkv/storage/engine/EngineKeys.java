@@ -6,28 +6,34 @@ import io.causalkv.core.map.LocatorSet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksIterator;
 
 /** The key ranges in RocksDB. A row is stored under its encoded {@link Key}, whose first byte is below 0x80. */
 final class EngineKeys {
     /** A range of keys that end with an encoded {@link Key}, and so are ordered by locator. */
     enum Range {
-        ROWS(new byte[0], (byte) 0x80),
+        ROWS(new byte[0], new byte[] {(byte) 0x80}),
         /** A copy of each tombstone, so that purging needs no scan of the rows. */
-        TOMBSTONES(new byte[] {(byte) 0xFE}, (byte) 0xFF);
+        TOMBSTONES(new byte[] {(byte) 0xFE}, new byte[] {(byte) 0xFF}),
+
+        /**
+         * See {@link StagedRows}. They follow the metadata, so the last key of a damaged block tells whether it had any, and no table spans
+         * the rows because of them.
+         */
+        STAGED_ROWS(new byte[] {(byte) 0xFF}, new byte[] {(byte) 0xFF, (byte) 0x80});
 
         @SuppressWarnings("ImmutableEnumChecker")
         private final byte[] prefix;
 
-        private final byte endByte;
+        @SuppressWarnings("ImmutableEnumChecker")
+        private final byte[] endKey;
 
-        Range(byte[] prefix, byte endByte) {
+        Range(byte[] prefix, byte[] endKey) {
             this.prefix = prefix;
-            this.endByte = endByte;
+            this.endKey = endKey;
         }
 
         byte[] getEndKey() {
-            return new byte[] {endByte};
+            return endKey.clone();
         }
 
         byte[] addPrefix(byte[] encodedKey) {
@@ -52,7 +58,7 @@ final class EngineKeys {
         }
 
         /** Moves {@code iterator} past the keys outside {@code locators}, and returns its key, or null at the end. */
-        byte @Nullable [] seekToMember(RocksIterator iterator, LocatorSet locators) {
+        byte @Nullable [] seekToMember(TableIterator iterator, LocatorSet locators) {
             while (iterator.isValid()) {
                 byte[] key = iterator.key();
                 long locator = readLocator(key);
@@ -87,11 +93,29 @@ final class EngineKeys {
 
     /** Returns whether the value of {@code engineKey} is a row, the copy of a tombstone, or an entry of the expiry index. */
     static boolean holdsRow(byte[] engineKey) {
-        return engineKey[0] != CHANGE_BLOCK_PREFIX && engineKey[0] != METADATA_PREFIX;
+        return engineKey[0] != CHANGE_BLOCK_PREFIX && !Arrays.equals(engineKey, getMetadataKey());
     }
 
     /** Returns the partitions of the rows from {@code firstKey} to {@code lastKey}, inclusive. */
     static LocatorRanges getRowRanges(byte[] firstKey, byte[] lastKey) {
+        LocatorRanges ranges = getUnstagedRanges(firstKey, lastKey);
+        return isStaged(lastKey)
+                ? ranges.uniteWith(getUnstagedRanges(
+                        isStaged(firstKey) ? Arrays.copyOfRange(firstKey, 1, firstKey.length) : new byte[0],
+                        Arrays.copyOfRange(lastKey, 1, lastKey.length)))
+                : ranges;
+    }
+
+    /** Returns whether the metadata are among the keys from {@code firstKey} to {@code lastKey}, inclusive. */
+    static boolean includesMetadata(byte[] firstKey, byte[] lastKey) {
+        return !isStaged(firstKey) && Arrays.compareUnsigned(lastKey, getMetadataKey()) >= 0;
+    }
+
+    private static boolean isStaged(byte[] engineKey) {
+        return engineKey.length > 1 && engineKey[0] == METADATA_PREFIX;
+    }
+
+    private static LocatorRanges getUnstagedRanges(byte[] firstKey, byte[] lastKey) {
         long firstLocator = Range.ROWS.readLocator(Arrays.copyOf(firstKey, Long.BYTES));
         long lastLocator = Range.ROWS.readLocator(Arrays.copyOf(lastKey, Long.BYTES));
         // Every row whose key starts with a prefix of a locator is above that prefix.

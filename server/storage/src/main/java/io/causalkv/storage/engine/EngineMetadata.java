@@ -37,7 +37,7 @@ record EngineMetadata(long sequence, long maxTimestamp, long unindexedPosition, 
             byte[] header = new byte[RowCodec.HEADER_BYTES];
             long maxTimestamp = Long.MIN_VALUE;
             long maxPosition = Long.MIN_VALUE;
-            for (iterator.seekToFirst(); iterator.isValid(); iterator.next()) {
+            for (iterator.seek(EngineKeys.Range.ROWS.getSeekKey(0)); iterator.isValid(); iterator.next()) {
                 iterator.value(header);
                 maxTimestamp = Math.max(maxTimestamp, RowCodec.readTimestamp(MemorySegment.ofArray(header), 0));
                 maxPosition = Math.max(maxPosition, RowCodec.readPosition(MemorySegment.ofArray(header), 0));

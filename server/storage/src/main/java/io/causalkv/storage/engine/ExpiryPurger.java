@@ -21,7 +21,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
 
 /**
  * Walks the due entries of the {@link ExpiryIndex} in batches, and removes the rows that a policy accepts. It runs on the
@@ -87,7 +86,7 @@ final class ExpiryPurger {
                 });
     }
 
-    private List<byte[]> listDueEntries(RocksIterator iterator, PurgePolicy policy) {
+    private List<byte[]> listDueEntries(TableIterator iterator, PurgePolicy policy) {
         var entries = new ArrayList<byte[]>();
         long byteCount = 0;
         int visitedCount = 0;
@@ -165,7 +164,7 @@ final class ExpiryPurger {
 
         void writeChanges(TableWriter table) throws RocksDBException {
             for (Key key : removedKeys) {
-                table.deleteEntry(key.getEncoded());
+                table.deleteRow(key);
             }
             for (Map.Entry<byte[], Boolean> change : presenceByEntry.entrySet()) {
                 if (change.getValue()) {

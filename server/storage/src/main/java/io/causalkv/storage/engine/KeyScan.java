@@ -10,7 +10,6 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksIterator;
 
 /**
  * The arguments of {@link io.causalkv.protocol.host.VersionStore#scanKeys}, and the merge of the engine's rows with the
@@ -31,7 +30,7 @@ public record KeyScan(LocatorSet locators, Key start, int limit, Predicate<Row> 
         });
     }
 
-    private RowPage mergeRows(RocksIterator iterator, RowPage overlay) {
+    private RowPage mergeRows(TableIterator iterator, RowPage overlay) {
         var page = new PageBuilder(limit);
         var overlayRows = new ArrayDeque<>(overlay.rows());
         Key position = start;
@@ -78,7 +77,7 @@ public record KeyScan(LocatorSet locators, Key start, int limit, Predicate<Row> 
         }
     }
 
-    private static @Nullable Key skipTo(RocksIterator iterator, @Nullable Key currentKey, Key target) {
+    private static @Nullable Key skipTo(TableIterator iterator, @Nullable Key currentKey, Key target) {
         Key key = currentKey;
         for (int count = 0; key != null && key.compareTo(target) < 0; count++) {
             if (count < MAX_SKIPPED_ROWS) {

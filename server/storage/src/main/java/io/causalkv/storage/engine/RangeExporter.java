@@ -10,7 +10,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksIterator;
 
 /**
  * Writes the engine's rows of a locator set, merged with unflushed rows, to one range file. The rows are those of the
@@ -102,7 +101,7 @@ public final class RangeExporter {
     }
 
     /** Copies the lower of the stored row and the first unflushed one, and returns false instead if the file is complete. */
-    private boolean copyRow(RocksIterator rows, byte @Nullable [] storedKey, RangeFileWriter writer, long maxRowBytes)
+    private boolean copyRow(TableIterator rows, byte @Nullable [] storedKey, RangeFileWriter writer, long maxRowBytes)
             throws IOException {
         Entry unflushed = overlay.peekFirst();
         int order = unflushed == null ? -1 : storedKey == null ? 1 : Arrays.compareUnsigned(storedKey, unflushed.key());
@@ -116,8 +115,7 @@ public final class RangeExporter {
         }
         byte[] payload = order > 0 ? overlay.removeFirst().payload() : rows.value();
         if (order == 0) {
-            byte[] other = overlay.removeFirst().payload();
-            payload = Arrays.compareUnsigned(other, payload) > 0 ? other : payload;
+            payload = RowCodec.selectNewer(overlay.removeFirst().payload(), payload);
         }
         writer.addEntry(key, payload);
         lastKey = key;

@@ -1,5 +1,8 @@
 package io.causalkv.storage.engine;
 
+import io.causalkv.core.Key;
+import java.util.ArrayList;
+import java.util.List;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
 
@@ -7,8 +10,12 @@ import org.rocksdb.SstFileWriter;
 final class TableWriter {
     private final SstFileWriter writer;
 
-    TableWriter(SstFileWriter writer) {
+    private final boolean hasStagedRows;
+    private final List<byte[]> deletedStagedKeys = new ArrayList<>();
+
+    TableWriter(SstFileWriter writer, boolean hasStagedRows) {
         this.writer = writer;
+        this.hasStagedRows = hasStagedRows;
     }
 
     /** Adds a row. An unverified row becomes a merge operand, which loses to a newer version without a read now. */
@@ -26,6 +33,21 @@ final class TableWriter {
 
     void putEntry(byte[] key, byte[] value) throws RocksDBException {
         writer.put(key, value);
+    }
+
+    /** Deletes the row of {@code key}, and at the end of the table its staged entry. */
+    void deleteRow(Key key) throws RocksDBException {
+        writer.delete(key.getEncoded());
+        if (hasStagedRows) {
+            deletedStagedKeys.add(EngineKeys.Range.STAGED_ROWS.addPrefix(key.getEncoded()));
+        }
+    }
+
+    void finishTable() throws RocksDBException {
+        for (byte[] key : deletedStagedKeys) {
+            writer.delete(key);
+        }
+        writer.finish();
     }
 
     void deleteEntry(byte[] key) throws RocksDBException {

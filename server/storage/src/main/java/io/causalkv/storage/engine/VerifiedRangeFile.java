@@ -109,7 +109,7 @@ public final class VerifiedRangeFile {
                 var fileOptions = new EnvOptions();
                 var writer = new SstFileWriter(fileOptions, options)) {
             writer.open(table.toString());
-            writeIndexEntries(new TableWriter(writer));
+            writeIndexEntries(new TableWriter(writer, false));
             writer.finish();
         } catch (RocksDBException e) {
             throw new IOException("cannot write " + table + ": " + e.getMessage(), e);

@@ -17,8 +17,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * because these files are copies.
  */
 final class RangeFiles {
-    /** Each thread compresses about 150 MB of rows a second. */
-    private static final int THREAD_COUNT = 4;
+    /** Each thread compresses about 120 MB of rows a second. Half of the cores are left to clients. */
+    private static final int THREAD_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 
     private interface FileTask<T> {
         T computeResult() throws IOException;

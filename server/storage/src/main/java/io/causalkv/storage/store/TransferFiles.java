@@ -51,6 +51,10 @@ final class TransferFiles implements RangeFileStore {
     private final StorageRuntime.Worker reader;
 
     private final StorageRuntime.Worker writer;
+    private final StorageRuntime.Worker admitter;
+
+    /** Completes when the last verified file has been ingested or closed. Files take turns, each once level 0 has room. */
+    private CompletableFuture<Boolean> lastTurn = CompletableFuture.completedFuture(true);
 
     TransferFiles(CachedStore store, Engine engine, RangeFiles files, StorageRuntime runtime) {
         this.store = store;
@@ -59,6 +63,7 @@ final class TransferFiles implements RangeFileStore {
         this.runtime = runtime;
         reader = runtime.createWorker("range-read", 1);
         writer = runtime.createWorker("range-write", 1);
+        admitter = runtime.createWorker("range-admit", 1);
     }
 
     @Override
@@ -82,6 +87,11 @@ final class TransferFiles implements RangeFileStore {
     @Override
     public IncomingFile createFile() {
         return new Import();
+    }
+
+    @Override
+    public void setCopying(boolean value) {
+        engine.setCopying(value);
     }
 
     private long getStoreBytes() {
@@ -166,6 +176,7 @@ final class TransferFiles implements RangeFileStore {
         private long unsyncedBytes;
         private boolean failed;
         private CompletableFuture<@Nullable VerifiedRangeFile> verification = CompletableFuture.completedFuture(null);
+        private final CompletableFuture<Boolean> turn = new CompletableFuture<>();
         private boolean ingesting;
 
         @Override
@@ -190,8 +201,10 @@ final class TransferFiles implements RangeFileStore {
             verification = files.verifyFile(path).handle((verified, failure) -> {
                 if (failure != null) {
                     reportFailure(failure);
+                    runtime.postCallback(() -> callback.accept(false));
+                } else {
+                    awaitTurn(() -> callback.accept(true));
                 }
-                runtime.postCallback(() -> callback.accept(failure == null));
                 return verified;
             });
         }
@@ -200,12 +213,16 @@ final class TransferFiles implements RangeFileStore {
         public void ingestFile(LongConsumer onDurable) {
             ingesting = true;
             store.ingestVerifiedFile(Objects.requireNonNull(verification.join()))
-                    .thenAccept(file -> runtime.postCallback(() -> onDurable.accept(file.rowCount())));
+                    .thenAccept(file -> {
+                        turn.complete(true);
+                        runtime.postCallback(() -> onDurable.accept(file.rowCount()));
+                    });
         }
 
         @Override
         public void close() {
             boolean keepsFile = ingesting;
+            turn.complete(true);
             verification.thenAccept(verified -> writer.submitTask(() -> {
                 if (keepsFile) {
                     Objects.requireNonNull(channel).close();
@@ -215,6 +232,17 @@ final class TransferFiles implements RangeFileStore {
                         verified.deleteFiles();
                     }
                 }
+            }));
+        }
+
+        private void awaitTurn(Runnable onAdmitted) {
+            CompletableFuture<Boolean> previousTurn = lastTurn;
+            lastTurn = previousTurn.thenCompose(_ -> turn);
+            previousTurn.thenRun(() -> admitter.submitTask(() -> {
+                while (!turn.isDone() && !engine.canIngestRangeFile()) {
+                    runtime.getDisk().pauseThread();
+                }
+                runtime.postCallback(onAdmitted);
             }));
         }
 
