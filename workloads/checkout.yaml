@@ -12,7 +12,7 @@ keyspaces:
     value_bytes: {median: 1200, p99: 8000}
     distribution: {type: zipf, theta: 0.99}
     locality: 0.7
-checkout: {home: eu3, stock: 300000, buyers: 20000, rate_ops_s: 5000}
+checkout: {home: eu3, stock: 250000, buyers: 20000, rate_ops_s: 5000}
 faults:
   - {at_s: 15, for_s: 10, action: kill, target: "site:eu3"}
   - {at_s: 45, for_s: 15, action: power_loss, target: "group:power-na"}

@@ -114,15 +114,20 @@ public final class CheckoutLoad implements AutoCloseable {
     private void buyUnit(RunClock clock, String orderId, int siteIndex, int listingIndex) throws InterruptedException {
         Site site = plan.homes().get(siteIndex);
         Session session = clients.get(siteIndex).openSession();
-        Key stock = createStockKey(listingIndex);
+        // The warm-up takes from other counters, which have no minimum.
+        boolean isWarmUp = clock.getMicros() < 0;
+        Key stock = createStockKey(isWarmUp ? -1 - listingIndex : listingIndex);
         Key order = Key.of("orders", site.name(), orderId, "");
         retryCall(clock, () -> session.putText(Key.of("carts", site.name(), orderId, ""), "1", RETENTION));
 
-        Transaction reservation = Transaction.of(new Step.Add(stock, -1, 0))
+        Transaction reservation = Transaction.of(new Step.Add(stock, -1, isWarmUp ? Long.MIN_VALUE : 0))
                 .withReceipt(
                         new Receipt(stock.withSortKey(order.getPartitionKey()), Expiration.ofTimeToLive(RETENTION)));
         long startMicros = clock.getMicros();
         TransactionOutcome outcome = retryCall(clock, () -> session.runTransaction(reservation));
+        if (isWarmUp) {
+            return;
+        }
         long endMicros = clock.getMicros();
         ledger.recordReply(startMicros, endMicros, outcome.isReplayed());
         StepResult result = outcome.getLastResult();
@@ -132,8 +137,7 @@ public final class CheckoutLoad implements AutoCloseable {
         }
         ledger.recordSale(listingIndex, result.number(), endMicros);
         FaultPeriod period = plan.schedule().getPeriodAt(endMicros);
-        if (startMicros >= 0
-                && period.getFaults().isEmpty()
+        if (period.getFaults().isEmpty()
                 && period.getStartMicros() <= startMicros
                 && plan.schedule().isSteady(RunClock.toSecond(startMicros))) {
             ledger.recordExcess(endMicros - startMicros - computeRoundTripsMicros(period, site, stock));
@@ -195,6 +199,7 @@ public final class CheckoutLoad implements AutoCloseable {
                 if (!e.isRetryable() || clock.getMicros() > plan.getEndMicros() + FINAL_TIMEOUT_MICROS) {
                     throw e;
                 }
+                ledger.recordRetry(e.getCode());
                 Thread.sleep(RETRY_INTERVAL);
             }
         }

@@ -1,7 +1,9 @@
 package io.causalkv.bench.checkout;
 
 import io.causalkv.bench.report.Percentiles;
+import io.causalkv.core.ErrorCode;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The outcome of a workload's purchases. docs/benchmarking.md defines the fields.
@@ -16,6 +18,7 @@ public record CheckoutReport(
         long unitsLeft,
         long soldOutReplies,
         long replayedReceipts,
+        Map<ErrorCode, Long> retriedErrors,
         Percentiles transactionMs,
         Percentiles excessMs,
         List<Pause> pauses,

@@ -8,7 +8,10 @@ import io.causalkv.bench.workload.Checkout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import io.causalkv.core.ErrorCode;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
@@ -28,6 +31,7 @@ final class SalesLedger {
     private final Histogram excessMicros = new Histogram(SIGNIFICANT_DIGITS);
     private final List<CheckoutReport.Pause> pauses = new ArrayList<>();
     private final List<String> problems = new ArrayList<>();
+    private final Map<ErrorCode, Long> errorCounts = new EnumMap<>(ErrorCode.class);
     private long soldCount;
     private long leftCount;
     private long soldOutCount;
@@ -65,15 +69,17 @@ final class SalesLedger {
     /** Records the time of a transaction, with its retries. */
     synchronized void recordReply(long startMicros, long endMicros, boolean isReplayed) {
         replayedCount += isReplayed ? 1 : 0;
-        if (startMicros >= 0) {
-            latencyMicros.recordValue(endMicros - startMicros);
-        }
+        latencyMicros.recordValue(endMicros - startMicros);
         if (endMicros - lastReplyMicros > MICROS_PER_SECOND) {
             pauses.add(new CheckoutReport.Pause(
                     (double) lastReplyMicros / MICROS_PER_SECOND,
                     (double) (endMicros - lastReplyMicros) / MICROS_PER_SECOND));
         }
         lastReplyMicros = Math.max(lastReplyMicros, endMicros);
+    }
+
+    synchronized void recordRetry(ErrorCode code) {
+        errorCounts.merge(code, 1L, Long::sum);
     }
 
     synchronized void recordExcess(long durationMicros) {
@@ -114,6 +120,7 @@ final class SalesLedger {
                 leftCount,
                 soldOutCount,
                 replayedCount,
+                new EnumMap<>(errorCounts),
                 Percentiles.ofMicros(latencyMicros),
                 Percentiles.ofMicros(excessMicros),
                 List.copyOf(pauses),
