@@ -5,14 +5,14 @@ import static io.causalkv.bench.plan.RunClock.MICROS_PER_SECOND;
 import io.causalkv.bench.plan.RunClock;
 import io.causalkv.bench.report.Percentiles;
 import io.causalkv.bench.workload.Checkout;
+import io.causalkv.core.ErrorCode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import io.causalkv.core.ErrorCode;
 import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 

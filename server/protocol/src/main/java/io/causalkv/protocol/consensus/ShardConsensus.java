@@ -5,6 +5,7 @@ import io.causalkv.protocol.host.NodeEvent;
 import io.causalkv.protocol.message.ConsensusMessage;
 import io.causalkv.protocol.model.Ballot;
 import io.causalkv.protocol.model.RegisterChange;
+import io.causalkv.protocol.model.ShardLoss;
 import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.PeerRouter;
 import io.causalkv.protocol.recovery.LossMonitor;
@@ -141,11 +142,7 @@ final class ShardConsensus {
     /** Must run after a commit, so that the records of its previous run have been applied. */
     void handleTick() {
         advanceElection();
-        // While a loss is open, the answers may omit what only a missing disk has. They stay incomplete after its
-        // return.
-        if (ConsensusService.isRegisterVerified(node, replica)
-                || !replica.isInitialized()
-                || losses.getCurrentLoss(replica).isOpen()) {
+        if (ConsensusService.isRegisterVerified(node, replica) || !replica.isInitialized() || mayRegainLostCopy()) {
             copy = null;
         } else {
             copy = copy == null ? new RegisterCopy(group) : copy;
@@ -257,6 +254,15 @@ final class ShardConsensus {
         } else if (leaderId != ConsensusService.NO_LEADER) {
             group.sendMessage(leaderId, new ConsensusMessage.LeaderRequest());
         }
+    }
+
+    /**
+     * Returns whether the peers may lack what only a missing disk has, whose return would end the loss. A final loss ends only by its
+     * acceptance, which ends all ballots, and a topology change must not wait for that.
+     */
+    private boolean mayRegainLostCopy() {
+        ShardLoss loss = losses.getCurrentLoss(replica);
+        return loss.isOpen() && !loss.isFinal();
     }
 
     private void advanceHandover() {
