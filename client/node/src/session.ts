@@ -45,16 +45,17 @@ export class Session {
       throw new TypeError("WATCH is not supported, because sessions share connections");
     }
     this.#runningCount++;
+    let reply: unknown;
     try {
       while (this.#tokens.size > MAX_TOKEN_COUNT) {
         await this.#sendCommands(this.#listFirstTokens(), [["PING"]]);
       }
-      return await this.#sendCommands([...this.#tokens], commands, typeMapping);
+      reply = await this.#sendCommands([...this.#tokens], commands, typeMapping);
     } finally {
-      if (--this.#runningCount === 0 && this.#tokens.size > 1) {
-        await this.#mergeParallelTokens();
-      }
+      this.#runningCount--;
     }
+    await this.#mergeParallelTokens();
+    return reply;
   }
 
   async #sendCommands(tokens: string[], commands: Command[], typeMapping?: TypeMapping): Promise<unknown> {

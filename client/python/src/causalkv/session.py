@@ -67,11 +67,12 @@ class Session(_Commands):
         try:
             while len(tokens := self._tokens) > _MAX_TOKEN_COUNT:
                 self._send_commands(tokens[:_MAX_TOKEN_COUNT], [["PING"]])
-            return self._send_commands(tokens, commands)
+            reply = self._send_commands(tokens, commands)
         finally:
             with self._lock:
                 self._running_count -= 1
-            self._merge_parallel_tokens()
+        self._merge_parallel_tokens()
+        return reply
 
     def _send_commands(self, tokens: list[str], commands: Sequence[Command]) -> Any:
         new_tokens, reply = self._router.run_commands(tokens, commands)
