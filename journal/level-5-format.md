@@ -19,5 +19,4 @@ one has its position. It therefore sorts after the plain row of the same timesta
 
 A node of level 4 refuses a hello of version 3. The hello therefore still says 2, and offers 3 in a trailing field that such a node skips.
 
-`TaggedFields` carries optional integers in a replica's status and a keyspace's settings. A node keeps tags that it does not know. No tag is assigned yet, and
-`topology set-keyspace` and topology files do not carry settings.
+`TaggedFields` carries optional integers in a replica's status and a keyspace's settings. A node keeps tags that it does not know. A keyspace has the tags 1 and 2 (`FeedRetention`).

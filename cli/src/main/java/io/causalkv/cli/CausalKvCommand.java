@@ -43,6 +43,7 @@ public final class CausalKvCommand {
             TransactCommand.class,
             ScanCommand.class,
             ListCommand.class,
+            FeedCommand.class,
             ImportCommand.class,
             ImportsCommand.class,
             ExportCommand.class,

@@ -39,10 +39,17 @@ public final class OutputOptions {
     }
 
     public static String formatJson(Object document) {
-        return JsonMapper.builder()
+        return Json.MAPPER.writer(SerializationFeature.INDENT_OUTPUT).writeValueAsString(document);
+    }
+
+    static String formatJsonLine(Object document) {
+        return Json.MAPPER.writeValueAsString(document);
+    }
+
+    /** Loaded at the first use, since most commands print no JSON. */
+    private static final class Json {
+        static final JsonMapper MAPPER = JsonMapper.builder()
                 .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-                .enable(SerializationFeature.INDENT_OUTPUT)
-                .build()
-                .writeValueAsString(document);
+                .build();
     }
 }

@@ -1,6 +1,8 @@
 package io.causalkv.cli;
 
+import io.causalkv.core.TaggedFields;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.FeedRetention;
 import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Node;
 import io.causalkv.core.map.ReplacementPolicy;
@@ -187,7 +189,9 @@ final class TopologyEditCommands {
         }
     }
 
-    @Command(name = "set-keyspace", description = "Create a keyspace, or change its replica count or regions.")
+    @Command(
+            name = "set-keyspace",
+            description = "Create a keyspace, or change its replica count, regions or change feed.")
     static final class SetKeyspace extends TopologyChangeCommand {
         @Parameters(paramLabel = "KEYSPACE", description = "'' stands for the keyspaces that are not listed.")
         private String keyspace;
@@ -200,6 +204,12 @@ final class TopologyEditCommands {
                 negatable = true,
                 description = "For '': accept writes to unlisted keyspaces although a listed one has fewer regions.")
         private @Nullable Boolean allowsUnlisted;
+
+        @Option(
+                names = "--change-feed-hours",
+                paramLabel = "N",
+                description = "How far a cursor of its change feed may lag, or 0 for no feed. Default: unchanged.")
+        private @Nullable Integer feedHours;
 
         @ArgGroup
         private @Nullable RegionChoice regionChoice;
@@ -219,11 +229,18 @@ final class TopologyEditCommands {
             if (regionChoice != null) {
                 regions = regionChoice.anyRegion ? List.of() : regionChoice.regions;
             }
+            if (feedHours != null && (feedHours < 0 || feedHours > FeedRetention.MAX_HOURS)) {
+                throw new IllegalArgumentException(
+                        "--change-feed-hours=" + feedHours + " is outside [0, " + FeedRetention.MAX_HOURS + "]");
+            }
             planner.setKeyspace(new Keyspace(
                     keyspace,
                     Objects.requireNonNullElse(replicaCount, current.replicaCount()),
                     regions,
-                    Objects.requireNonNullElse(allowsUnlisted, keyspace.isEmpty() && current.allowsUnlisted())));
+                    Objects.requireNonNullElse(allowsUnlisted, keyspace.isEmpty() && current.allowsUnlisted()),
+                    feedHours == null
+                            ? TaggedFields.EMPTY
+                            : FeedRetention.createSettings((long) feedHours * FeedRetention.SECONDS_PER_HOUR)));
         }
     }
 

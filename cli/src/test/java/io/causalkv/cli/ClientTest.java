@@ -2,6 +2,7 @@ package io.causalkv.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.ClientBuilder;
@@ -308,6 +309,30 @@ class ClientTest {
         assertThat(runCommand("get", tokenOption, "--json", "carts@a/alice/bicycle")
                         .output())
                 .contains("\"found\" : false");
+    }
+
+    @Test
+    void enablesAChangeFeedAndContinuesItFromAFile(@TempDir Path directory) {
+        String file = directory.resolve("cursor").toString();
+        String tokenOption = "--token-file=" + directory.resolve("token");
+        runCommand("put", tokenOption, "catalog/1", "bicycle");
+        assertThat(runCommand("feed", "open", "catalog", file).errors()).contains("has no change feed");
+
+        assertThat(runCommand("topology", "set-keyspace", "catalog", "--change-feed-hours=1")
+                        .exitStatus())
+                .isZero();
+        await().atMost(Duration.ofMinutes(1))
+                .until(() ->
+                        runCommand("feed", "open", "--copy", "catalog", file).exitStatus() == 0);
+
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> runCommand("feed", "read", file).output().contains("\"value\":\"bicycle\""));
+        assertThat(runCommand("list", tokenOption, "catalog").output()).isEqualTo("catalog/1\n");
+        runCommand("delete", tokenOption, "catalog/1");
+        await().atMost(Duration.ofMinutes(1))
+                .until(() ->
+                        runCommand("feed", "read", file).output().contains("\"key\":\"catalog/1\",\"found\":false"));
+        assertThat(runCommand("feed", "open", "catalog", file).errors()).contains("exists already");
     }
 
     @Test

@@ -4,6 +4,9 @@ import io.causalkv.client.engine.Callback;
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.client.model.CausalKvException;
 import io.causalkv.client.model.Failure;
+import io.causalkv.client.model.FeedCursor;
+import io.causalkv.client.model.FeedPage;
+import io.causalkv.client.model.FeedStart;
 import io.causalkv.client.model.Mutation;
 import io.causalkv.client.model.PartitionPage;
 import io.causalkv.client.model.ReadResult;
@@ -150,6 +153,37 @@ public final class Session {
                         PartitionPage::nextCursor,
                         cursor -> listPartitions(keyspace, cursor, PAGE_ITEMS))
                 .flatMap(page -> page.partitions().stream());
+    }
+
+    /**
+     * Returns a cursor of the change feed of {@code keyspace}, which needs the setting {@code change_feed_hours}. Several consumers
+     * share it through {@link FeedCursor#divideCursor}.
+     */
+    public FeedCursor openFeed(String keyspace, FeedStart start) {
+        return thread.runTask(createFeedOpening(keyspace, start));
+    }
+
+    public CompletableFuture<FeedCursor> openFeedAsync(String keyspace, FeedStart start) {
+        return thread.submitTask(createFeedOpening(keyspace, start));
+    }
+
+    /** As {@link #readChanges(FeedCursor, int)}, with a limit of 1,000. */
+    public FeedPage readChanges(FeedCursor cursor) {
+        return readChanges(cursor, PAGE_ITEMS);
+    }
+
+    /**
+     * Reads up to {@code limit} (at most 10,000) changes from each shard of {@code cursor}, without waiting for any. The feed delivers
+     * each committed write or delete, or a newer version of its key, at least once. Each change is a read of this session.
+     *
+     * @throws CausalKvException with the code FEED_EXPIRED if the cursor is older than the keyspace's retention
+     */
+    public FeedPage readChanges(FeedCursor cursor, int limit) {
+        return thread.runTask(createFeedRead(cursor, limit));
+    }
+
+    public CompletableFuture<FeedPage> readChangesAsync(FeedCursor cursor, int limit) {
+        return thread.submitTask(createFeedRead(cursor, limit));
     }
 
     /**
@@ -422,6 +456,17 @@ public final class Session {
                 start,
                 limit,
                 Callback.of(slice -> callback.handleSuccess(PartitionPage.of(slice)), callback::handleFailure));
+    }
+
+    private EngineThread.Task<FeedCursor> createFeedOpening(String keyspace, FeedStart start) {
+        String name = Key.of(keyspace, "").getKeyspace();
+        Objects.requireNonNull(start, "start");
+        return (engine, callback) -> engine.openFeed(state, name, start, callback);
+    }
+
+    private EngineThread.Task<FeedPage> createFeedRead(FeedCursor cursor, int limit) {
+        Objects.requireNonNull(cursor, "cursor");
+        return (engine, callback) -> engine.readChanges(state, cursor, limit, callback);
     }
 
     /** Hides the rows that hold the expiry of a Redis hash. */

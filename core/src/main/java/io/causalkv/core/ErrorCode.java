@@ -59,6 +59,8 @@ public enum ErrorCode {
     DATA_LOST(45, false),
     /** The request needs a feature level that the cluster has not reached; see {@code topology upgrade}. */
     FEATURE_NOT_ENABLED(85, false),
+    /** The changes after the cursor of a change feed are no longer known. The consumer must start again from a full copy. */
+    FEED_EXPIRED(230, false),
     /** The client is closed. */
     CLOSED(43, false);
 

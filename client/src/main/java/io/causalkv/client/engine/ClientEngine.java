@@ -2,6 +2,9 @@ package io.causalkv.client.engine;
 
 import io.causalkv.client.model.ClientHealth;
 import io.causalkv.client.model.Failure;
+import io.causalkv.client.model.FeedCursor;
+import io.causalkv.client.model.FeedPage;
+import io.causalkv.client.model.FeedStart;
 import io.causalkv.client.model.Mutation;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.client.model.ScanPage;
@@ -182,11 +185,25 @@ public final class ClientEngine {
      */
     public void listPartitions(
             SessionState session, String keyspace, @Nullable Key start, int limit, Callback<PartitionSlice> callback) {
-        if (checkLimit(limit, callback)
-                && checkSession(session, dispatcher.createRoutingKey(0), callback)
-                && admitCall(callback)) {
+        if (checkLimit(limit, callback) && admitFanOut(session, callback)) {
             startTask(new PartitionListing(
                     dispatcher, session, keyspace, start, limit, dispatcher.callQuota.releaseOnOutcome(callback)));
+        }
+    }
+
+    /** Reports a cursor of all shards of the change feed of {@code keyspace}. */
+    public void openFeed(SessionState session, String keyspace, FeedStart start, Callback<FeedCursor> callback) {
+        if (admitFanOut(session, callback)) {
+            startTask(new FeedOpening(
+                    dispatcher, session, keyspace, start, dispatcher.callQuota.releaseOnOutcome(callback)));
+        }
+    }
+
+    /** Reads up to {@code limit} changes from each shard of {@code cursor}. */
+    public void readChanges(SessionState session, FeedCursor cursor, int limit, Callback<FeedPage> callback) {
+        if (checkLimit(limit, callback) && admitFanOut(session, callback)) {
+            startTask(
+                    new FeedRead(dispatcher, session, cursor, limit, dispatcher.callQuota.releaseOnOutcome(callback)));
         }
     }
 
@@ -432,6 +449,10 @@ public final class ClientEngine {
             callback.handleFailure(OperationQuota.EXHAUSTED);
         }
         return admitted;
+    }
+
+    private boolean admitFanOut(SessionState session, Callback<?> callback) {
+        return checkSession(session, dispatcher.createRoutingKey(0), callback) && admitCall(callback);
     }
 
     /** Refuses a session that merges have made too large to send, and starts to compact it. */

@@ -34,6 +34,11 @@ abstract class ShardFanOut<T> implements PolledTask {
 
     abstract void startRequests(ClusterMap map);
 
+    /** Returns the epoch of the newest map that the call has heard of. */
+    int getRequiredEpoch() {
+        return session.getContext().getEpoch();
+    }
+
     @Override
     public final void advanceTask() {
         Consumer<ClusterMap> step = waitingStep;
@@ -42,7 +47,7 @@ abstract class ShardFanOut<T> implements PolledTask {
         }
         Failure terminal = dispatcher.getTerminalFailure();
         ClusterMap map = dispatcher.findMap();
-        int epoch = session.getContext().getEpoch();
+        int epoch = getRequiredEpoch();
         if (terminal != null) {
             failCall(terminal);
         } else if (map != null && map.getEpoch() >= epoch) {

@@ -1,6 +1,7 @@
 package io.causalkv.core.wire;
 
 import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
 import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
 import io.causalkv.core.context.CappedValidity;
@@ -211,6 +212,37 @@ public sealed interface Reply {
                     .sum();
         }
     }
+
+    /** {@code cursor} is that of the request if the shard has been split since its epoch. */
+    record Changes(
+            long id,
+            Context context,
+            List<Change> changes,
+            @Nullable ShardCursor cursor,
+            boolean isCaughtUp,
+            long lossMicros)
+            implements ShardResult {
+        @Override
+        public Changes withContext(Context changed) {
+            return new Changes(id, changed, changes, cursor, isCaughtUp, lossMicros);
+        }
+
+        @Override
+        public Changes withLossMicros(long timeMicros) {
+            return new Changes(id, context, changes, cursor, isCaughtUp, timeMicros);
+        }
+
+        @Override
+        public long countPayloadBytes() {
+            return changes.stream()
+                    .mapToLong(
+                            change -> change.key.getEncoded().length + (change.value == null ? 0 : change.value.length))
+                    .sum();
+        }
+    }
+
+    /** What a get of a changed key has returned; see {@link Value}. */
+    record Change(Key key, @Nullable Version version, byte @Nullable [] value, long expiry) {}
 
     record Done(long id, Context context) implements Reply {}
 

@@ -41,6 +41,7 @@ public final class ReplyCodec {
     private static final int SNAPSHOT_PAGE = 10;
     private static final int TRANSACTED = 170;
     private static final int PARTITIONS = 230;
+    private static final int CHANGES = 231;
 
     /** The id is followed by {@link Reply#lossMicros} and the whole reply, so that other replies need no field for it. */
     private static final int AFTER_LOSS = 105;
@@ -86,6 +87,8 @@ public final class ReplyCodec {
             OutcomeCodec.writeOutcome(output, transacted.outcome());
         } else if (reply instanceof Reply.Partitions partitions) {
             ShardReadCodec.writePartitions(writeHeader(output, PARTITIONS, reply), partitions);
+        } else if (reply instanceof Reply.Changes changes) {
+            ShardReadCodec.writeChanges(writeHeader(output, CHANGES, reply), changes);
         } else if (reply instanceof Reply.Failure failure) {
             writeString(
                     writeHeader(output, FAILURE, reply).writeByte(failure.code().getNumber()), failure.message());
@@ -132,6 +135,7 @@ public final class ReplyCodec {
             case SNAPSHOT_PAGE -> new Reply.SnapshotPage(input.readLong(), readPage(input, id));
             case TRANSACTED -> new Reply.Transacted(id, readContext(input), OutcomeCodec.readOutcome(input));
             case PARTITIONS -> ShardReadCodec.readPartitions(input, id);
+            case CHANGES -> ShardReadCodec.readChanges(input, id);
             case FAILURE -> readFailure(input, id);
             case NODE_STATE ->
                 new Reply.NodeState(

@@ -121,6 +121,30 @@ public sealed interface Request {
     }
 
     /**
+     * Reads up to {@code limit} changes, and about {@code maxBytes}, of a change feed. Answered by {@link Reply.Changes}.
+     *
+     * @param epoch that of the map under which {@code cursor} belongs to the shard of {@code key}
+     * @param cursor null to open one
+     */
+    record ReadChanges(
+            long id,
+            Key key,
+            int epoch,
+            @Nullable ShardCursor cursor,
+            int limit,
+            int maxBytes,
+            Context context,
+            boolean lastResort)
+            implements ShardRead {
+        public static final int MAX_PAGE_BYTES = 2 << 20;
+
+        @Override
+        public Request withContext(Context changed) {
+            return new ReadChanges(id, key, epoch, cursor, limit, maxBytes, changed, lastResort);
+        }
+    }
+
+    /**
      * A put, a delete, or an atomic batch of them. Answered by {@link Reply.Done}. Every failure other than {@link
      * io.causalkv.core.ErrorCode#WRITE_ABORTED} means that this attempt stored nothing.
      *

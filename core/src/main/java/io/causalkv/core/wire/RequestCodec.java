@@ -47,6 +47,7 @@ public final class RequestCodec {
     private static final int WRITE_BATCH = 80;
     private static final int TRANSACT = 170;
     private static final int LIST_PARTITIONS = 230;
+    private static final int READ_CHANGES = 231;
     private static final int LAST_RESORT_FLAG = 1;
     private static final int STABLE_FLAG = 2;
     private static final int DESCENDING_FLAG = 4;
@@ -88,6 +89,8 @@ public final class RequestCodec {
             writeContext(output, transact.context());
         } else if (request instanceof Request.ListPartitions listing) {
             ShardReadCodec.writeListing(writeHeader(output, LIST_PARTITIONS, request), listing);
+        } else if (request instanceof Request.ReadChanges read) {
+            ShardReadCodec.writeFeedRead(writeHeader(output, READ_CHANGES, request), read);
         } else if (request instanceof Request.Compact compact) {
             writeContext(writeHeader(output, COMPACT, request), compact.context());
         } else if (request instanceof Request.Hello hello) {
@@ -130,6 +133,7 @@ public final class RequestCodec {
             case TRANSACT ->
                 new Request.Transact(id, TransactionCodec.readTransaction(input), readClientContext(input));
             case LIST_PARTITIONS -> ShardReadCodec.readListing(input, id);
+            case READ_CHANGES -> ShardReadCodec.readFeedRead(input, id);
             case COMPACT -> new Request.Compact(id, readClientContext(input));
             case HELLO -> readHello(input, id);
             case PING -> new Request.Ping(id);
@@ -153,6 +157,7 @@ public final class RequestCodec {
                 || type == WRITE_BATCH
                 || type == TRANSACT
                 || type == LIST_PARTITIONS
+                || type == READ_CHANGES
                 || type == COMPACT;
     }
 

@@ -72,7 +72,7 @@ final class RecoveryCoordinator {
         collector = new StreamCollector(node, peers, losses, repair);
         antiEntropy = new AntiEntropy(node);
         merges = new MergeService(new SourceDescriber(node, peers, verifier, losses, repair, catchUp));
-        node.state().getRowWatchers().setListener(changes::handleMergedRow);
+        node.state().getRowWatchers().addListener(changes::handleMergedRow);
     }
 
     DiskVerifier getVerifier() {

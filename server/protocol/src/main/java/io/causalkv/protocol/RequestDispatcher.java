@@ -9,6 +9,7 @@ import io.causalkv.protocol.node.LocalNode;
 import io.causalkv.protocol.node.MapExchange;
 import io.causalkv.protocol.node.PeerMonitor;
 import io.causalkv.protocol.outage.ContextCompactor;
+import io.causalkv.protocol.read.FeedService;
 import io.causalkv.protocol.read.GetService;
 import io.causalkv.protocol.read.PartitionLister;
 import io.causalkv.protocol.read.ReadAdmission;
@@ -43,6 +44,7 @@ final class RequestDispatcher {
     private final GetService gets;
     private final ScanService scans;
     private final PartitionLister lister;
+    private final FeedService feeds;
     private final PartitionTombstones partitionTombstones;
     private final WriteService writes;
     private final PendingImports pendingImports;
@@ -72,6 +74,7 @@ final class RequestDispatcher {
         gets = new GetService(node, readAdmission, compactor);
         scans = new ScanService(node, readAdmission, compactor);
         lister = new PartitionLister(node, readAdmission, compactor);
+        feeds = new FeedService(node, readAdmission, gets, compactor);
         partitionTombstones = new PartitionTombstones(node, holds, readAdmission, gets);
         writes = new WriteService(node, frontier, verifier, streams, compactor, parked, holds, partitionTombstones);
         pendingImports = new PendingImports(node, partitionTombstones::isQuorumUnreachable);
@@ -106,6 +109,7 @@ final class RequestDispatcher {
             case Request.Write write -> writes.handleWrite(write, onReply);
             case Request.Scan scan -> scans.handleScan(scan, onReply);
             case Request.ListPartitions listing -> lister.handleListing(listing, onReply);
+            case Request.ReadChanges read -> feeds.handleRead(read, onReply);
             case Request.Transact transact -> transactions.handleTransaction(transact, onReply);
             case Request.Compact compact ->
                 onReply.accept(new Reply.Done(request.id(), compactor.compactContext(compact.context(), 0)));
@@ -171,6 +175,7 @@ final class RequestDispatcher {
 
     void removeIdleSnapshots() {
         scans.removeIdleSnapshots();
+        feeds.removeEndedRings();
     }
 
     void beginShutdown() {

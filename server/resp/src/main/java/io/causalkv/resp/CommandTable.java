@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The supported commands, and the reasons why others are not. */
 final class CommandTable {
-    private static final Set<String> NAMES_WITH_SUBCOMMANDS = Set.of("SESSION", "CLIENT", "COMMAND", "CONFIG");
+    private static final Set<String> NAMES_WITH_SUBCOMMANDS = Set.of("SESSION", "FEED", "CLIENT", "COMMAND", "CONFIG");
     private static final Map<String, Entry> ENTRIES = new LinkedHashMap<>();
     private static final Map<String, String> REFUSAL_REASONS = new HashMap<>();
 
@@ -64,6 +64,9 @@ final class CommandTable {
         addCommand("HRANGE", -4, Keys.FIRST, new Command.Query(HashRange::runHrange));
         addCommand("SCAN", -2, Keys.NONE, new Command.Query(KeyListing::runScan));
         addCommand("KEYS", 2, Keys.NONE, new Command.Query(KeyListing::runKeys));
+        addCommand("FEED|CURSORS", -4, Keys.NONE, new Command.Query(FeedCommands::runCursors));
+        addCommand("FEED|READ", -3, Keys.NONE, new Command.Query(FeedCommands::runRead));
+        addLocal("FEED|DIVIDE", -4, (_, arguments) -> FeedCommands.runDivide(arguments));
 
         addCommand("SET", -3, Keys.FIRST, new Command.Write(WriteCommands::runSet), WritePlans::planSet);
         addSetex(ExpiryForm.EX, "SETEX");

@@ -119,6 +119,7 @@ class RespSecurityTest {
                             "HGETALL orders/1",
                             "HSCAN orders/1 0",
                             "HRANGE orders/1 - +",
+                            "FEED CURSORS catalog NOW",
                             "SCAN 0 MATCH orders/*",
                             "GET plain")))
                     .allMatch(reply -> reply.startsWith("-NOPERM"));
@@ -357,6 +358,17 @@ class RespSecurityTest {
 
             assertThat(reports.runLine("KEYS */listed")).contains("reports/listed", "carts/listed");
             assertThat(shop.runLine("KEYS */listed")).isEqualTo("[carts/listed]");
+        }
+    }
+
+    @Test
+    void refusesTheFeedCursorOfAnotherUser() throws IOException {
+        try (RawClient reports = openClient("reports");
+                RawClient shop = openClient("shop")) {
+            String cursor = reports.runLine("FEED CURSORS catalog COPY").replaceAll("[\\[\\]]", "");
+
+            assertThat(reports.runCommand("FEED", "READ", cursor)).startsWith("[");
+            assertThat(shop.runCommand("FEED", "READ", cursor)).startsWith("-NOPERM");
         }
     }
 }

@@ -26,6 +26,7 @@ final class TestClusters {
     private static final String TOPOLOGY = """
             name: test
             sites: {a: {region: r}, b: {region: r}, c: {region: r}, d: {region: r}}
+            keyspaces: {catalog: {replicas: 3, change_feed_hours: 1}}
             default_keyspace: {replicas: 3}
             round_trip_ms:
               a: {b: 10, c: 20, d: 200}

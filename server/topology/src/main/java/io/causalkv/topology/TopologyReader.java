@@ -1,5 +1,7 @@
 package io.causalkv.topology;
 
+import io.causalkv.core.TaggedFields;
+import io.causalkv.core.map.FeedRetention;
 import io.causalkv.core.map.HomePolicy;
 import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Site;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads topology files. Every method throws {@link YamlException} for an invalid or impossible topology. */
 public final class TopologyReader {
+    static final String FEED_HOURS_KEY = "change_feed_hours";
     private static final String DEFAULT_RESOURCE = "topology.yaml";
     private static final String DEFAULT_REGION = "default";
     private static final double MAX_ROUND_TRIP_MILLIS = 2000;
@@ -161,8 +164,8 @@ public final class TopologyReader {
 
     private static Keyspace readKeyspace(String name, YamlValue value, List<Site> sites) {
         YamlMapping policy = name.isEmpty()
-                ? value.asMapping("replicas", "regions", "allow_unlisted")
-                : value.asMapping("replicas", "regions");
+                ? value.asMapping("replicas", "regions", FEED_HOURS_KEY, "allow_unlisted")
+                : value.asMapping("replicas", "regions", FEED_HOURS_KEY);
         int replicaCount = policy.getInt(
                 "replicas",
                 TopologyRules.MIN_REPLICA_COUNT,
@@ -172,8 +175,12 @@ public final class TopologyReader {
         List<String> regions = policy.findValue("regions")
                 .map(list -> readNames(list, "region", knownRegions))
                 .orElse(List.of());
-        var keyspace =
-                new Keyspace(name, replicaCount, regions, name.isEmpty() && policy.getBoolean("allow_unlisted", false));
+        TaggedFields settings = policy.findValue(FEED_HOURS_KEY)
+                .map(hours -> FeedRetention.createSettings(
+                        (long) hours.asInt(0, FeedRetention.MAX_HOURS) * FeedRetention.SECONDS_PER_HOUR))
+                .orElse(TaggedFields.EMPTY);
+        var keyspace = new Keyspace(
+                name, replicaCount, regions, name.isEmpty() && policy.getBoolean("allow_unlisted", false), settings);
         checkAt(value, () -> TopologyRules.checkPlaceable(keyspace, sites));
         return keyspace;
     }

@@ -1,5 +1,6 @@
 package io.causalkv.topology;
 
+import io.causalkv.core.map.FeedRetention;
 import io.causalkv.core.map.HomePolicy;
 import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Site;
@@ -56,7 +57,9 @@ public final class TopologyWriter {
     }
 
     private static String formatPolicy(Keyspace keyspace) {
+        FeedRetention retention = FeedRetention.fromSettings(keyspace.settings());
         return "{replicas: " + keyspace.replicaCount()
+                + (retention.isEnabled() ? ", " + TopologyReader.FEED_HOURS_KEY + ": " + retention.getHours() : "")
                 + (keyspace.regions().isEmpty() ? "" : ", regions: " + formatNames(keyspace.regions()))
                 + (keyspace.allowsUnlisted() ? ", allow_unlisted: true}" : "}");
     }

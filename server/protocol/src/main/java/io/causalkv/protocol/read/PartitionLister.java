@@ -47,6 +47,16 @@ public final class PartitionLister {
         new Attempt(request, onReply).run();
     }
 
+    /** Returns {@code next}, or a lower key if it is of another keyspace with the same tag, on which the user may have no right. */
+    static Key hideForeignKey(Key next, Key start, String keyspace) {
+        Key hidden = Key.ofLocator("", next.getLocator());
+        return isInKeyspace(next, keyspace) || hidden.compareTo(start) <= 0 ? next : hidden;
+    }
+
+    private static boolean isInKeyspace(Key key, String keyspace) {
+        return keyspace.isEmpty() || keyspace.equals(key.getKeyspace());
+    }
+
     private final class Attempt implements Runnable {
         private final Request.ListPartitions request;
         private final Consumer<Reply> onReply;
@@ -160,20 +170,12 @@ public final class PartitionLister {
                     addUndetermined.accept(key);
                 }
             }
-            // The key of another keyspace with the same tag must not reach a user who has no right on it.
-            if (next != null && !isInKeyspace(next) && next.getLocator() > start.getLocator()) {
-                next = Key.ofLocator("", next.getLocator());
-            }
             return PartitionSlice.createSlice(
                     entries.values().stream()
-                            .filter(entry -> isInKeyspace(entry.key()))
+                            .filter(entry -> isInKeyspace(entry.key(), keyspace))
                             .toList(),
-                    next,
+                    next == null ? null : hideForeignKey(next, start, keyspace),
                     request.limit());
-        }
-
-        private boolean isInKeyspace(Key key) {
-            return keyspace.isEmpty() || keyspace.equals(key.getKeyspace());
         }
     }
 }

@@ -1,8 +1,10 @@
 package io.causalkv.protocol.retention;
 
 import io.causalkv.core.Key;
+import io.causalkv.core.PartitionHeader;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.FeedRetentions;
 import io.causalkv.core.map.Shard;
 import io.causalkv.protocol.host.VersionStore;
 import io.causalkv.protocol.model.GapTable;
@@ -10,12 +12,18 @@ import io.causalkv.protocol.model.Row;
 import java.util.Map;
 
 /**
- * Permits the removal of the tombstones and expired rows that are at or below the limit of their shard.
+ * Permits the removal of the tombstones and expired rows that are at or below the limit of their shard, minus the
+ * retention of their keyspace's change feed.
  *
  * @param maxExpiry at most the time of most wall clocks, so that a wrong step of cluster time destroys no value
  */
 record HorizonPurgePolicy(
-        ClusterMap map, Context frontier, GapTable gaps, Map<Integer, Long> limitsByShardId, long maxExpiry)
+        ClusterMap map,
+        FeedRetentions retentions,
+        Context frontier,
+        GapTable gaps,
+        Map<Integer, Long> limitsByShardId,
+        long maxExpiry)
         implements VersionStore.PurgePolicy {
     @Override
     public boolean canPurge(Row tombstone) {
@@ -37,6 +45,11 @@ record HorizonPurgePolicy(
 
     private long findLimit(Key key, long defaultLimit) {
         Shard shard = map.findShard(key.getLocator());
-        return shard == null ? defaultLimit : limitsByShardId.getOrDefault(shard.id(), defaultLimit);
+        Long limit = shard == null ? null : limitsByShardId.get(shard.id());
+        // A feed has no reserved rows, and an expired timer must start the deletion of its hash on time.
+        long retainedMicros = PartitionHeader.isReservedKey(key)
+                ? 0
+                : retentions.getRetention(key).getMicros();
+        return limit == null ? defaultLimit : limit - retainedMicros;
     }
 }

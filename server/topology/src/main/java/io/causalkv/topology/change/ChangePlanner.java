@@ -256,6 +256,11 @@ public final class ChangePlanner {
     }
 
     public Target createTarget() {
+        if (!FeatureLevels.hasLevel5(current)
+                && topology.keyspaces().stream()
+                        .anyMatch(keyspace -> !keyspace.settings().isEmpty())) {
+            throw new TopologyException(FeatureLevels.describeMissingLevel5("a change feed", current));
+        }
         ReplacementPolicy policy = createReplacementPolicy();
         List<Node> placedNodes =
                 nodes.stream().filter(node -> !spareNodeIds.get(node.id())).toList();

@@ -1,5 +1,6 @@
 package io.causalkv.topology.change;
 
+import io.causalkv.core.map.FeedRetention;
 import io.causalkv.core.map.HomePolicy;
 import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Site;
@@ -14,7 +15,7 @@ import java.util.TreeSet;
 /**
  * One difference between two topologies.
  *
- * @param lowersProtection whether keys get fewer replicas, may be stored at a site that their regions excluded, or may
+ * @param lowersProtection whether cursors of a change feed may expire, or keys get fewer replicas, may be stored at a site that their regions excluded, or may
  *     have two replicas at sites that were known to fail together
  */
 public record PolicyChange(String description, boolean lowersProtection) {
@@ -39,6 +40,12 @@ public record PolicyChange(String description, boolean lowersProtection) {
             changes.add(new PolicyChange(
                     subject + ": from " + old.replicaCount() + " to " + keyspace.replicaCount() + " replicas",
                     keyspace.replicaCount() < old.replicaCount()));
+        }
+        long oldHours = FeedRetention.fromSettings(old.settings()).getHours();
+        long newHours = FeedRetention.fromSettings(keyspace.settings()).getHours();
+        if (oldHours != newHours) {
+            changes.add(new PolicyChange(
+                    subject + ": from change_feed_hours " + oldHours + " to " + newHours, newHours < oldHours));
         }
         if (!old.regions().equals(keyspace.regions())) {
             changes.add(new PolicyChange(

@@ -1,5 +1,6 @@
 package io.causalkv.topology.change;
 
+import io.causalkv.core.map.FeedRetention;
 import io.causalkv.core.map.Keyspace;
 import io.causalkv.core.map.Site;
 import io.causalkv.topology.Topology;
@@ -94,11 +95,10 @@ final class TopologyEdits {
         return new Topology(desired.name(), sites, keyspaces);
     }
 
-    /** Unless {@code keyspace} has settings, it takes those that apply to its keys in {@code topology}. */
+    /** Gives {@code keyspace} the settings that apply to its keys in {@code topology}, with the changes that it asks for. */
     private static Keyspace keepSettings(Topology topology, Keyspace keyspace) {
-        return keyspace.settings().isEmpty()
-                ? keyspace.withSettings(topology.getKeyspace(keyspace.name()).settings())
-                : keyspace;
+        return keyspace.withSettings(FeedRetention.changeSettings(
+                topology.getKeyspace(keyspace.name()).settings(), keyspace.settings()));
     }
 
     private static void checkAllListed(String noun, List<String> existingNames, List<String> desiredNames) {

@@ -3,6 +3,9 @@ package io.causalkv.simulator.oracle;
 import io.causalkv.client.engine.Callback;
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.client.model.Failure;
+import io.causalkv.client.model.FeedCursor;
+import io.causalkv.client.model.FeedPage;
+import io.causalkv.client.model.FeedStart;
 import io.causalkv.client.model.Mutation;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.client.model.ScanPage;
@@ -135,6 +138,34 @@ public final class CheckedSession {
                         start,
                         limit,
                         beginShardRead("listing", keyspace + " from " + start, checker::checkPage, callback));
+    }
+
+    public void openFeed(String keyspace, FeedStart start, Callback<FeedCursor> callback) {
+        client.getEngine()
+                .openFeed(state, keyspace, start, beginShardRead("feed_opening", start.name(), (_, _) -> {}, callback));
+    }
+
+    /** Checks each change as a get. */
+    public void readChanges(FeedCursor cursor, int limit, Callback<FeedPage> callback) {
+        BiConsumer<CausalPast, FeedPage> checker = (readPast, page) -> {
+            environment.traceOperation(() -> name + " reaches " + page.cursor().partsByShardId());
+            environment.counters().addToSum("feed.changes", page.changes().size());
+            CausalPast initialPast = readPast.copyPast();
+            for (ReadResult change : page.changes()) {
+                WriteRecord required = initialPast.findNewest(ledger.getKeyIndex(change.key()));
+                // Consumers still run after an operator has given up a write, on which surviving ones may depend.
+                boolean isLost = required != null && required.lossAccepted;
+                CausalPast changePast = isLost ? ledger.createEmptyPast() : initialPast.copyPast();
+                readChecker.checkSnapshot(changePast, List.of(toObservation(change)));
+                readPast.uniteWith(changePast);
+            }
+        };
+        client.getEngine()
+                .readChanges(
+                        state,
+                        cursor,
+                        limit,
+                        beginShardRead("feed", cursor.partsByShardId().toString(), checker, callback));
     }
 
     /** Puts a unique value. */

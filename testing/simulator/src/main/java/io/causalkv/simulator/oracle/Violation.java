@@ -12,6 +12,8 @@ public final class Violation extends RuntimeException {
         NOT_LINEARIZABLE,
         /** A backup lacks a dependency of one of its values, or a write that was acknowledged before it began. */
         INCONSISTENT_BACKUP,
+        /** A change feed has passed a write without delivering it or a newer version, or its mirror differs. */
+        FEED_GAP,
         /** A value was absent before its expiry. */
         EARLY_EXPIRY,
         /** A healthy replica showed a value long after its expiry. */

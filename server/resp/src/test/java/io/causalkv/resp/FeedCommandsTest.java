@@ -1,0 +1,92 @@
+package io.causalkv.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.util.SafeEncoder;
+
+class FeedCommandsTest {
+    @RegisterExtension
+    static final SharedCluster CLUSTER = new SharedCluster();
+
+    private final Map<String, Object> mirror = new HashMap<>();
+    private final Map<String, Object> expiries = new HashMap<>();
+
+    @Test
+    void mirrorsAKeyspaceThroughSeveralConsumersAndNodes() throws Exception {
+        try (var writer = new Jedis("127.0.0.1", CLUSTER.getPort("a"));
+                var reader = new Jedis("127.0.0.1", CLUSTER.getPort("d"))) {
+            var expected = new HashMap<String, Object>();
+            IntStream.range(0, 50).forEach(index -> expected.put("catalog/" + index, "old"));
+            writer.mset(expected.keySet().stream()
+                    .flatMap(key -> Stream.of(key, "old"))
+                    .toArray(String[]::new));
+            List<String> cursors = toCursors(runFeed(reader, "CURSORS", "catalog", "COPY", "2"));
+            waitUntilMirrored(reader, cursors, expected);
+
+            writer.del("catalog/0");
+            writer.incr("catalog/counter");
+            writer.hset("catalog@b/hash", Map.of("kept", "1", "deleted", "2"));
+            writer.hdel("catalog@b/hash", "deleted");
+            writer.expire("catalog@b/hash", 1000);
+            writer.setex("catalog/1", 1000, "new");
+            writer.set("other/1", "v");
+            expected.remove("catalog/0");
+            expected.putAll(Map.of("catalog/counter", "1", "catalog@b/hash kept", "1", "catalog/1", "new"));
+            List<String> divided = toCursors(runFeed(writer, "DIVIDE", "3", cursors.get(0), cursors.get(1)));
+
+            waitUntilMirrored(writer, divided, expected);
+            assertThat(divided).hasSize(3);
+            assertThat(expiries.get("catalog/2")).isEqualTo(-1L);
+            assertThat((Long) expiries.get("catalog/1") - System.currentTimeMillis())
+                    .isBetween(800_000L, 1_010_000L);
+        }
+    }
+
+    @Test
+    void refusesInvalidArguments() throws IOException {
+        try (var client = new RawClient(CLUSTER.getPort("a"))) {
+            String cursor = client.runLine("FEED CURSORS catalog NOW").replaceAll("[\\[\\]]", "");
+
+            assertThat(client.runLine("FEED CURSORS carts NOW")).contains("--change-feed-hours");
+            assertThat(client.runLine("FEED CURSORS catalog NOW 0")).contains("consumerCount=0");
+            assertThat(client.runLine("FEED READ " + cursor.substring(0, cursor.length() - 4)))
+                    .contains("truncated or corrupt");
+            assertThat(client.runLine("FEED DIVIDE 1 " + cursor + " " + cursor)).contains("share no shard");
+        }
+    }
+
+    private void waitUntilMirrored(Jedis client, List<String> cursors, Map<String, Object> expected) throws Exception {
+        TestClusters.waitUntil(() -> {
+            cursors.replaceAll(cursor -> applyPage(runFeed(client, "READ", cursor, "COUNT", "7")));
+            return mirror.equals(expected);
+        });
+    }
+
+    private String applyPage(List<?> page) {
+        for (Object element : (List<?>) page.get(1)) {
+            List<?> change = (List<?>) element;
+            String name = change.get(0) + (change.get(1) == null ? "" : " " + change.get(1));
+            mirror.compute(name, (_, _) -> change.get(2));
+            expiries.put(name, change.get(3));
+        }
+        return (String) page.getFirst();
+    }
+
+    private static List<?> runFeed(Jedis client, String... arguments) {
+        return (List<?>) SafeEncoder.encodeObject(client.sendCommand(() -> SafeEncoder.encode("FEED"), arguments));
+    }
+
+    private static List<String> toCursors(List<?> reply) {
+        return new ArrayList<>(reply.stream().map(String.class::cast).toList());
+    }
+}
