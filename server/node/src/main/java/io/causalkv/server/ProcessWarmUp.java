@@ -1,5 +1,6 @@
 package io.causalkv.server;
 
+import io.causalkv.server.peer.MessageCompressor;
 import io.causalkv.client.transport.EventLoops;
 import io.causalkv.server.admin.Json;
 import io.causalkv.storage.NodeStorage;
@@ -30,6 +31,7 @@ final class ProcessWarmUp {
         for (Runnable task : List.<Runnable>of(
                 ProcessWarmUp::commitHeap,
                 NodeStorage::loadEngineLibrary,
+MessageCompressor::loadLibrary,
                 EventLoops::createHandlerFactory,
                 () -> Json.decode(Json.encode(new Mapping(0, 0)), Mapping.class))) {
             Thread.ofPlatform().name("warm-up").daemon().start(task);

@@ -1,5 +1,6 @@
 package io.causalkv.server;
 
+import java.util.concurrent.ThreadLocalRandom;
 import static io.causalkv.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -169,7 +170,7 @@ class PeerConnectionTest {
 
         try (CausalKvClient client = cluster.createClientBuilder(0).connect()) {
             for (int index = 0; index < keyCount; index++) {
-                client.openSession().putValue(Key.of("items", "key" + index), new byte[valueBytes]);
+                client.openSession().putValue(Key.of("items", "key" + index), createIncompressibleValue(valueBytes));
                 assertThat(cluster.readMetric(0, "peer_unsent_bytes")).isLessThan(4 * bufferBytes);
             }
         }
@@ -192,7 +193,7 @@ class PeerConnectionTest {
 
         try (CausalKvClient client = cluster.createClientBuilder(0).connect()) {
             for (int index = 0; index < 40; index++) {
-                client.openSession().putValue(Key.of("items", "key" + index), new byte[256 << 10]);
+                client.openSession().putValue(Key.of("items", "key" + index), createIncompressibleValue(256 << 10));
                 assertThat(cluster.readMetric(0, "peer_unsent_bytes")).isLessThan(2 << 20);
             }
         }
@@ -258,4 +259,10 @@ class PeerConnectionTest {
         resources.add(resource);
         return resource;
     }
+
+private static byte[] createIncompressibleValue(int byteCount) {
+byte[] value = new byte[byteCount];
+ThreadLocalRandom.current().nextBytes(value);
+return value;
+}
 }

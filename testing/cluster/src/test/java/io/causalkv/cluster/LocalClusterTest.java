@@ -1,5 +1,6 @@
 package io.causalkv.cluster;
 
+import java.util.Random;
 import static io.causalkv.cluster.NodeInfo.State.PAUSED;
 import static io.causalkv.cluster.NodeInfo.State.POWERED_OFF;
 import static io.causalkv.cluster.NodeInfo.State.RUNNING;
@@ -84,7 +85,7 @@ class LocalClusterTest {
                 .isEqualTo(action == FaultAction.POWER_LOSS);
     }
 
-    /** A write needs two log writes in sequence, and its value of 20,000 bytes takes 400 ms at 400 kbit/s. */
+    /** A write needs two log writes in sequence, and its value of 20,000 incompressible bytes takes 400 ms at 400 kbit/s. */
     @ParameterizedTest
     @CsvSource({"SLOW_DISK,200,", "BANDWIDTH_LIMIT,,400"})
     void delaysAWriteIfAllNodesAreSlow(FaultAction action, Integer latencyMillis, Integer rateKbitPerSecond)
@@ -101,8 +102,10 @@ class LocalClusterTest {
                         .isTrue();
             }
             for (int index = 0; index < 3; index++) {
-                long startNanos = System.nanoTime();
-                client.openSession().putText(Key.of("test", action.getName()), "x".repeat(20_000));
+                byte[] value = new byte[20_000];
+new Random(index).nextBytes(value);
+long startNanos = System.nanoTime();
+client.openSession().putValue(Key.of("test", action.getName()), value);
 
                 assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(390));
             }

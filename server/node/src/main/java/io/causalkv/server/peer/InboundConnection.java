@@ -31,6 +31,7 @@ final class InboundConnection implements ByteStream.Listener {
     private final PeerHello hello;
     private final FrameInput input = new FrameInput();
     private final FrameOutput output;
+private final MessageDecompressor decompressor = new MessageDecompressor();
     private boolean accepted;
     private boolean closed;
     private long lastInputNanos;
@@ -82,7 +83,7 @@ final class InboundConnection implements ByteStream.Listener {
             while (input.hasFrame(MAX_MESSAGE_BYTES)) {
                 messageStartNanos = lastInputNanos;
                 if (accepted) {
-                    transport.deliverMessage(hello.senderId(), input.readFrame(PeerMessageCodec::readMessage));
+                    transport.deliverMessage(hello.senderId(), input.readFrame(decompressor::readMessage));
                 } else {
                     // The hello takes effect only now, once it has passed an emulated link.
                     input.readFrame(PeerHello::readHello);
@@ -102,6 +103,7 @@ final class InboundConnection implements ByteStream.Listener {
     public void handleClose() {
         closed = true;
         input.clear();
+decompressor.close();
     }
 
     void handleTick() {

@@ -1,5 +1,7 @@
 package io.causalkv.server.peer;
 
+import java.util.function.BooleanSupplier;
+import java.util.function.BiConsumer;
 import io.causalkv.client.transport.HostResolver;
 import io.causalkv.client.transport.Sockets;
 import io.causalkv.core.ErrorCode;
@@ -50,6 +52,8 @@ final class OutboundConnection implements ByteStream.Listener {
     private final PeerHello hello;
     private final long maxHeldBytes;
     private final FrameInput input = new FrameInput();
+private final MessageCompressor compressor;
+private final BiConsumer<ByteBuf, PeerMessage> encoder;
     private @Nullable ByteStream stream;
     private @Nullable FrameOutput output;
     /** The frames that wait for the handshake; null once it has ended. */
@@ -68,7 +72,9 @@ final class OutboundConnection implements ByteStream.Listener {
             PeerHello hello,
             InetSocketAddress unresolvedAddress,
             int addressIndex,
-            long maxHeldBytes) {
+            long maxHeldBytes, BooleanSupplier mayCompress) {
+this.compressor = new MessageCompressor(mayCompress);
+this.encoder = compressor::writeMessage;
         this.maxHeldBytes = maxHeldBytes;
         this.environment = environment;
         this.loop = environment.loop();
@@ -91,13 +97,16 @@ final class OutboundConnection implements ByteStream.Listener {
 
     /** Returns false if the message was dropped because the buffer is full. */
     boolean sendMessage(PeerMessage message, boolean deferrable) {
+if (closeCause != null) {
+return false;
+}
         int byteCount;
         if (heldFrames != null && heldFrames.readableBytes() < maxHeldBytes) {
-            byteCount = Frames.writeFrame(heldFrames, PeerMessageCodec::writeMessage, message);
+            byteCount = Frames.writeFrame(heldFrames, encoder, message);
         } else if (heldFrames == null && output != null && output.getUnsentBytes() < environment.bufferBytes()) {
             byteCount = deferrable
-                    ? output.writeDeferrableFrame(PeerMessageCodec::writeMessage, message)
-                    : output.writeFrame(PeerMessageCodec::writeMessage, message);
+                    ? output.writeDeferrableFrame(encoder, message)
+                    : output.writeFrame(encoder, message);
             expectAcknowledgment();
         } else {
             return false;
@@ -153,6 +162,7 @@ final class OutboundConnection implements ByteStream.Listener {
             return;
         }
         closeCause = cause;
+compressor.close();
         input.clear();
         if (heldFrames != null) {
             heldFrames.release();

@@ -1,5 +1,6 @@
 package io.causalkv.server.peer;
 
+import java.util.function.BooleanSupplier;
 import io.causalkv.client.model.Address;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.protocol.message.PeerMessage;
@@ -28,6 +29,7 @@ final class OutboundLink {
     private final Supplier<PeerHello> helloSupplier;
     private final InetSocketAddress address;
     private final Runnable onPeerStarting;
+private final BooleanSupplier mayCompress;
     private final String description;
     private @Nullable OutboundConnection connection;
     /** Selects among the IP addresses of the host. Each failed attempt increments it. */
@@ -43,7 +45,8 @@ final class OutboundLink {
             PeerEnvironment environment,
             Supplier<PeerHello> helloSupplier,
             InetSocketAddress address,
-            Runnable onPeerStarting) {
+            Runnable onPeerStarting, BooleanSupplier mayCompress) {
+this.mayCompress = mayCompress;
         this.onPeerStarting = onPeerStarting;
         this.environment = environment;
         this.helloSupplier = helloSupplier;
@@ -63,7 +66,7 @@ final class OutboundLink {
             }
             long maxHeldBytes =
                     Math.min(environment.bufferBytes(), failing ? MAX_HELD_BYTES_AFTER_FAILURE : Long.MAX_VALUE);
-            connection = new OutboundConnection(environment, helloSupplier.get(), address, addressIndex, maxHeldBytes);
+            connection = new OutboundConnection(environment, helloSupplier.get(), address, addressIndex, maxHeldBytes, mayCompress);
         }
         return connection.sendMessage(message, deferrable);
     }

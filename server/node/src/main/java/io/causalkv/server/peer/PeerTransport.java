@@ -1,5 +1,6 @@
 package io.causalkv.server.peer;
 
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.client.model.Address;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
@@ -47,7 +48,8 @@ public final class PeerTransport implements PeerNetwork {
 
     public PeerTransport(
             PeerEnvironment environment, int nodeId, ClusterMap map, SafetyBounds bounds, Receiver receiver) {
-        this.bounds = bounds;
+        MessageCompressor.loadLibrary();
+this.bounds = bounds;
         this.environment = environment;
         this.receiver = receiver;
         this.map = map;
@@ -208,14 +210,20 @@ public final class PeerTransport implements PeerNetwork {
             InetSocketAddress address = findAddress(nodeId, peer);
             if (address != null) {
                 link = new OutboundLink(
-                        environment, () -> createHello(nodeId, lane), address, () -> markStarting(peer));
+                        environment, () -> createHello(nodeId, lane), address, () -> markStarting(peer), () -> mayCompress(nodeId, lane));
                 peer.outbound.put(lane, link);
             }
         }
         return link;
     }
 
-    private void markStarting(Peer peer) {
+    /** Only traffic between sites costs more than its compression. */
+private boolean mayCompress(int nodeId, Lane lane) {
+Node node = map.findNode(nodeId);
+return lane != Lane.FRONTIER && node != null && node.siteId() != self.siteId() && FeatureLevels.hasLevel5(map);
+}
+
+private void markStarting(Peer peer) {
         peer.startingUntilNanos = environment.loop().getNanos() + environment.silenceTimeoutNanos() * 3 / 2;
     }
 
