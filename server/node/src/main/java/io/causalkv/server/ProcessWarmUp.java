@@ -1,8 +1,8 @@
 package io.causalkv.server;
 
-import io.causalkv.server.peer.MessageCompressor;
 import io.causalkv.client.transport.EventLoops;
 import io.causalkv.server.admin.Json;
+import io.causalkv.server.peer.MessageCompressor;
 import io.causalkv.storage.NodeStorage;
 import io.causalkv.storage.io.NativeMemory;
 import java.io.IOException;
@@ -31,7 +31,7 @@ final class ProcessWarmUp {
         for (Runnable task : List.<Runnable>of(
                 ProcessWarmUp::commitHeap,
                 NodeStorage::loadEngineLibrary,
-MessageCompressor::loadLibrary,
+                MessageCompressor::loadLibrary,
                 EventLoops::createHandlerFactory,
                 () -> Json.decode(Json.encode(new Mapping(0, 0)), Mapping.class))) {
             Thread.ofPlatform().name("warm-up").daemon().start(task);

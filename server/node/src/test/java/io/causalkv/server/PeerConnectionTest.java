@@ -1,6 +1,5 @@
 package io.causalkv.server;
 
-import java.util.concurrent.ThreadLocalRandom;
 import static io.causalkv.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,6 +23,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
@@ -260,9 +260,9 @@ class PeerConnectionTest {
         return resource;
     }
 
-private static byte[] createIncompressibleValue(int byteCount) {
-byte[] value = new byte[byteCount];
-ThreadLocalRandom.current().nextBytes(value);
-return value;
-}
+    private static byte[] createIncompressibleValue(int byteCount) {
+        byte[] value = new byte[byteCount];
+        ThreadLocalRandom.current().nextBytes(value);
+        return value;
+    }
 }

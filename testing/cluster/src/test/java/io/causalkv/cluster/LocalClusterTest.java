@@ -1,6 +1,5 @@
 package io.causalkv.cluster;
 
-import java.util.Random;
 import static io.causalkv.cluster.NodeInfo.State.PAUSED;
 import static io.causalkv.cluster.NodeInfo.State.POWERED_OFF;
 import static io.causalkv.cluster.NodeInfo.State.RUNNING;
@@ -20,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -103,9 +103,9 @@ class LocalClusterTest {
             }
             for (int index = 0; index < 3; index++) {
                 byte[] value = new byte[20_000];
-new Random(index).nextBytes(value);
-long startNanos = System.nanoTime();
-client.openSession().putValue(Key.of("test", action.getName()), value);
+                new Random(index).nextBytes(value);
+                long startNanos = System.nanoTime();
+                client.openSession().putValue(Key.of("test", action.getName()), value);
 
                 assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(390));
             }

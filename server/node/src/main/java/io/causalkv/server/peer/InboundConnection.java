@@ -4,7 +4,6 @@ import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.ReplyCodec;
-import io.causalkv.protocol.message.PeerMessageCodec;
 import io.causalkv.server.metrics.ServerMetrics.Counter;
 import io.causalkv.server.net.ByteStream;
 import io.causalkv.server.net.FrameInput;
@@ -31,7 +30,7 @@ final class InboundConnection implements ByteStream.Listener {
     private final PeerHello hello;
     private final FrameInput input = new FrameInput();
     private final FrameOutput output;
-private final MessageDecompressor decompressor = new MessageDecompressor();
+    private final MessageDecompressor decompressor = new MessageDecompressor();
     private boolean accepted;
     private boolean closed;
     private long lastInputNanos;
@@ -103,7 +102,7 @@ private final MessageDecompressor decompressor = new MessageDecompressor();
     public void handleClose() {
         closed = true;
         input.clear();
-decompressor.close();
+        decompressor.close();
     }
 
     void handleTick() {

@@ -1,7 +1,5 @@
 package io.causalkv.server.peer;
 
-import java.util.function.BooleanSupplier;
-import java.util.function.BiConsumer;
 import io.causalkv.client.transport.HostResolver;
 import io.causalkv.client.transport.Sockets;
 import io.causalkv.core.ErrorCode;
@@ -11,7 +9,6 @@ import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.ReplyCodec;
 import io.causalkv.protocol.host.PeerNetwork;
 import io.causalkv.protocol.message.PeerMessage;
-import io.causalkv.protocol.message.PeerMessageCodec;
 import io.causalkv.server.metrics.ServerMetrics.Counter;
 import io.causalkv.server.net.ByteStream;
 import io.causalkv.server.net.FrameInput;
@@ -27,6 +24,8 @@ import io.netty.channel.ChannelOption;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,8 +51,8 @@ final class OutboundConnection implements ByteStream.Listener {
     private final PeerHello hello;
     private final long maxHeldBytes;
     private final FrameInput input = new FrameInput();
-private final MessageCompressor compressor;
-private final BiConsumer<ByteBuf, PeerMessage> encoder;
+    private final MessageCompressor compressor;
+    private final BiConsumer<ByteBuf, PeerMessage> encoder;
     private @Nullable ByteStream stream;
     private @Nullable FrameOutput output;
     /** The frames that wait for the handshake; null once it has ended. */
@@ -72,9 +71,10 @@ private final BiConsumer<ByteBuf, PeerMessage> encoder;
             PeerHello hello,
             InetSocketAddress unresolvedAddress,
             int addressIndex,
-            long maxHeldBytes, BooleanSupplier mayCompress) {
-this.compressor = new MessageCompressor(mayCompress);
-this.encoder = compressor::writeMessage;
+            long maxHeldBytes,
+            BooleanSupplier mayCompress) {
+        this.compressor = new MessageCompressor(mayCompress);
+        this.encoder = compressor::writeMessage;
         this.maxHeldBytes = maxHeldBytes;
         this.environment = environment;
         this.loop = environment.loop();
@@ -97,16 +97,15 @@ this.encoder = compressor::writeMessage;
 
     /** Returns false if the message was dropped because the buffer is full. */
     boolean sendMessage(PeerMessage message, boolean deferrable) {
-if (closeCause != null) {
-return false;
-}
+        if (closeCause != null) {
+            return false;
+        }
         int byteCount;
         if (heldFrames != null && heldFrames.readableBytes() < maxHeldBytes) {
             byteCount = Frames.writeFrame(heldFrames, encoder, message);
         } else if (heldFrames == null && output != null && output.getUnsentBytes() < environment.bufferBytes()) {
-            byteCount = deferrable
-                    ? output.writeDeferrableFrame(encoder, message)
-                    : output.writeFrame(encoder, message);
+            byteCount =
+                    deferrable ? output.writeDeferrableFrame(encoder, message) : output.writeFrame(encoder, message);
             expectAcknowledgment();
         } else {
             return false;
@@ -162,7 +161,7 @@ return false;
             return;
         }
         closeCause = cause;
-compressor.close();
+        compressor.close();
         input.clear();
         if (heldFrames != null) {
             heldFrames.release();

@@ -1,12 +1,12 @@
 package io.causalkv.server.peer;
 
-import java.util.function.BooleanSupplier;
 import io.causalkv.client.model.Address;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.protocol.message.PeerMessage;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,7 +29,7 @@ final class OutboundLink {
     private final Supplier<PeerHello> helloSupplier;
     private final InetSocketAddress address;
     private final Runnable onPeerStarting;
-private final BooleanSupplier mayCompress;
+    private final BooleanSupplier mayCompress;
     private final String description;
     private @Nullable OutboundConnection connection;
     /** Selects among the IP addresses of the host. Each failed attempt increments it. */
@@ -45,8 +45,9 @@ private final BooleanSupplier mayCompress;
             PeerEnvironment environment,
             Supplier<PeerHello> helloSupplier,
             InetSocketAddress address,
-            Runnable onPeerStarting, BooleanSupplier mayCompress) {
-this.mayCompress = mayCompress;
+            Runnable onPeerStarting,
+            BooleanSupplier mayCompress) {
+        this.mayCompress = mayCompress;
         this.onPeerStarting = onPeerStarting;
         this.environment = environment;
         this.helloSupplier = helloSupplier;
@@ -66,7 +67,8 @@ this.mayCompress = mayCompress;
             }
             long maxHeldBytes =
                     Math.min(environment.bufferBytes(), failing ? MAX_HELD_BYTES_AFTER_FAILURE : Long.MAX_VALUE);
-            connection = new OutboundConnection(environment, helloSupplier.get(), address, addressIndex, maxHeldBytes, mayCompress);
+            connection = new OutboundConnection(
+                    environment, helloSupplier.get(), address, addressIndex, maxHeldBytes, mayCompress);
         }
         return connection.sendMessage(message, deferrable);
     }

@@ -1,11 +1,11 @@
 package io.causalkv.server.peer;
 
-import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.client.model.Address;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.context.NodeSet;
 import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.FeatureLevels;
 import io.causalkv.core.map.Node;
 import io.causalkv.protocol.host.Lane;
 import io.causalkv.protocol.host.PeerNetwork;
@@ -49,7 +49,7 @@ public final class PeerTransport implements PeerNetwork {
     public PeerTransport(
             PeerEnvironment environment, int nodeId, ClusterMap map, SafetyBounds bounds, Receiver receiver) {
         MessageCompressor.loadLibrary();
-this.bounds = bounds;
+        this.bounds = bounds;
         this.environment = environment;
         this.receiver = receiver;
         this.map = map;
@@ -210,7 +210,11 @@ this.bounds = bounds;
             InetSocketAddress address = findAddress(nodeId, peer);
             if (address != null) {
                 link = new OutboundLink(
-                        environment, () -> createHello(nodeId, lane), address, () -> markStarting(peer), () -> mayCompress(nodeId, lane));
+                        environment,
+                        () -> createHello(nodeId, lane),
+                        address,
+                        () -> markStarting(peer),
+                        () -> mayCompress(nodeId, lane));
                 peer.outbound.put(lane, link);
             }
         }
@@ -218,12 +222,12 @@ this.bounds = bounds;
     }
 
     /** Only traffic between sites costs more than its compression. */
-private boolean mayCompress(int nodeId, Lane lane) {
-Node node = map.findNode(nodeId);
-return lane != Lane.FRONTIER && node != null && node.siteId() != self.siteId() && FeatureLevels.hasLevel5(map);
-}
+    private boolean mayCompress(int nodeId, Lane lane) {
+        Node node = map.findNode(nodeId);
+        return lane != Lane.FRONTIER && node != null && node.siteId() != self.siteId() && FeatureLevels.hasLevel5(map);
+    }
 
-private void markStarting(Peer peer) {
+    private void markStarting(Peer peer) {
         peer.startingUntilNanos = environment.loop().getNanos() + environment.silenceTimeoutNanos() * 3 / 2;
     }
 

@@ -82,7 +82,10 @@ final class MessageCompressionTest {
 
     @Test
     void refusesBytesThatAreNotAZstdStream() {
-        ByteBuf invalid = Unpooled.buffer().writeByte(MessageCompressor.TYPE).writeByte(100).writeZero(50);
+        ByteBuf invalid = Unpooled.buffer()
+                .writeByte(MessageCompressor.TYPE)
+                .writeByte(100)
+                .writeZero(50);
         assertThatThrownBy(() -> decompressor.readMessage(invalid)).isInstanceOf(InvalidInputException.class);
     }
 
