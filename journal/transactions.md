@@ -60,3 +60,24 @@ Each rule was removed alone. The tests are in `ResultVersionTest`, `TransactionR
 | 10,000 a second | exact; p99 386 ms |
 | 2,000 a second while the leader is killed | exact, with no error; no reply for 2.1 s |
 | distinct keys: p99 above the fastest reply of the same site | 8, 11, 12, 13, 85 and 242 ms. The last was just after the start, at load 29. The 85 is unexplained |
+
+## Checkout and Cassandra
+
+The machine was shared, with a load average of 50 to 175 on 22 cores, so these are lower bounds on speed.
+
+| `workloads/checkout.yaml` | sales | no reply after the leader's kill | no reply after the heal | convergence |
+| --- | --- | --- | --- | --- |
+| 5,000 a second, twice | 300,000 of 300,000 | 2.0 s; 2.0 s | 9 s; 14 s and another 10 s | 22 s; 37 s |
+| 1,000 a second | 55,000 of 55,000 | 1.8 s | 9 s | 13 s |
+
+The counter loses two replicas in the outage. At 5,000 a second, 20,000 buyers retry against five starting nodes, and some waited 80 s; the cause was not separated from the lack of CPU.
+A purchase on the hot key takes about 400 ms beyond its round trips, because it waits until the frontier covers its cart (C10).
+
+| `compare-peers --conditional-writes --duration 10`: applied writes a second | Cassandra | causalkv |
+| --- | --- | --- |
+| `hot_key` | 130 (46 to 181); 148 in a first run | 49,219 (45,377 to 51,744); 9,138 |
+| `spread_keys_cas` | 2,043 (1,910 to 2,407); 3,227 | 39,759 (38,770 to 59,990); 8,534 |
+| `hot_key_cas` | 117 (53 to 136); 256 | 55 (51 to 67); 7 |
+
+In the first run, other programs saturated the disk during causalkv's part, and a plain put took 100 ms. Compare-and-set on one key has one winner for each cycle, which has four log
+writes in sequence. Batching cannot help it; C11 would.
