@@ -59,9 +59,13 @@ final class ChainHold {
 
     /** Lets the nodes purge all that the successor of a complete backup does not need. */
     void advanceHolds(BackupContents contents, long cutPosition) {
-        long expiryPosition = retention.isZero() ? 0 : cutPosition + toMicros(retention);
-        trySend(nodeId -> new BackupHold(
-                chainId, contents.chain().findHoldPosition(contents.map(), nodeId), expiryPosition, cutPosition));
+        trySend(nodeId -> retention.isZero()
+                ? new BackupHold(chainId, 0, 0, 0)
+                : new BackupHold(
+                        chainId,
+                        contents.chain().findHoldPosition(contents.map(), nodeId),
+                        cutPosition + toMicros(retention),
+                        cutPosition));
     }
 
     void releaseHolds() {

@@ -8,8 +8,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Leaves the expired fields of hashes out of an export, because an import gives them new versions, which no header
- * clears. A header follows its fields, so an export that has found one with an effect needs a second pass.
+ * Leaves the expired fields of hashes out of an export or a restore, because an import gives them new versions, which no header
+ * clears. A header follows its fields, so finding one with an effect requires a second pass. That pass is thread-safe.
  */
 final class ClearedHashes {
     private final long cutPosition;
@@ -22,13 +22,15 @@ final class ClearedHashes {
 
     /** Returns the value to export for {@code key}, or null if there is none. */
     byte @Nullable [] findExportedValue(Key key, Versioned item) {
-        if (!item.isLive(cutPosition)) {
-            return null;
-        }
+        return item.isLive(cutPosition) ? findRestoredValue(key, item) : null;
+    }
+
+    /** As {@link #findExportedValue}, but keeps a value that has expired by itself. */
+    byte @Nullable [] findRestoredValue(Key key, Versioned item) {
         if (PartitionHeader.isHeaderKey(key)) {
             PartitionHeader stored = PartitionHeader.decodeHeader(item.version(), item.value());
             PartitionHeader header = stored.expiry() <= cutPosition ? stored.applyExpiry() : stored;
-            if (header.clearedThrough() > 0) {
+            if (header.clearedThrough() > 0 && !isSecondPass) {
                 headersByKey.put(key, header);
             }
             return PartitionHeader.encodeHeader(0, header.expiry());

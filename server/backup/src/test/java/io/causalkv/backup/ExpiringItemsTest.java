@@ -9,6 +9,8 @@ import io.causalkv.client.Session;
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.cluster.LocalCluster;
 import io.causalkv.core.Key;
+import io.causalkv.core.PartitionHeader;
+import io.causalkv.core.Versioned;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,6 +25,8 @@ class ExpiringItemsTest {
     private static final Key PERMANENT_KEY = Key.of("carts", "permanent");
     private static final Key EXPIRING_KEY = Key.of("carts", "expiring");
     private static final Key EXPIRED_KEY = Key.of("carts", "expired");
+    private static final Key CLEARED_FIELD_KEY = Key.of("carts", null, "hash", "cleared");
+    private static final Key LATER_FIELD_KEY = Key.of("carts", null, "hash", "later");
 
     @Test
     void keepsExpiriesThroughABackupARestoreAnExportAndAnImport(@TempDir Path directory) throws Exception {
@@ -35,13 +39,19 @@ class ExpiringItemsTest {
             session.putText(EXPIRING_KEY, "2", Duration.ofHours(1));
             session.putText(EXPIRED_KEY, "overwritten");
             session.putText(EXPIRED_KEY, "3", Duration.ofMillis(1));
+            // The rows that a hash has after it has expired, been written again and made permanent.
+            long clearedThrough = session.putText(CLEARED_FIELD_KEY, "4").timestamp();
+            session.putText(LATER_FIELD_KEY, "5");
+            session.putValue(
+                    PartitionHeader.createHeaderKey(LATER_FIELD_KEY),
+                    PartitionHeader.encodeHeader(clearedThrough, Versioned.NO_EXPIRY));
             expiryTime = session.getValue(EXPIRING_KEY).getExpiryTime().orElseThrow();
             BackupFixtures.waitUntil(() -> !session.getValue(EXPIRED_KEY).isFound());
             backup = BackupFixtures.takeBackup(cluster, directory.resolve("backup"));
         }
         Path exported = directory.resolve("carts.jsonl");
         assertThat(Exporter.exportItems(backup, Set.of(), Set.of(), exported, directory, Progress.IGNORED))
-                .isEqualTo(2);
+                .isEqualTo(3);
         Files.writeString(
                 exported,
                 Files.readString(exported).replace("carts/", "imported/")
@@ -59,6 +69,8 @@ class ExpiringItemsTest {
                                     PERMANENT_KEY,
                                     EXPIRING_KEY,
                                     EXPIRED_KEY,
+                                    CLEARED_FIELD_KEY,
+                                    LATER_FIELD_KEY,
                                     Key.of("imported", "permanent"),
                                     Key.of("imported", "expiring"),
                                     Key.of("imported", "past"))))
@@ -69,6 +81,8 @@ class ExpiringItemsTest {
                             tuple("1", null),
                             tuple("2", expiryTime),
                             tuple(null, null),
+                            tuple(null, null),
+                            tuple("5", null),
                             tuple("1", null),
                             tuple("2", expiryTime),
                             tuple(null, null));
