@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class BackupDriver {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
     private static final Duration SAVE_INTERVAL = Duration.ofSeconds(10);
+    private static final int SAVE_INTERVAL_RATIO = 30;
 
     /** The time for a task to reach its node. */
     private static final long LEAD_MARGIN_MICROS = 300_000;
@@ -78,7 +79,7 @@ final class BackupDriver {
         var run = new BackupRun(start.chain(), cluster.getMap(), leadMicros, options.scanBytes());
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
         try {
-            long savedNanos = System.nanoTime();
+            long nextSaveNanos = System.nanoTime() + SAVE_INTERVAL.toNanos();
             while (true) {
                 startTasks(run, start.routes(), executor);
                 BackupRun.Cut cut = run.getCut();
@@ -88,10 +89,13 @@ final class BackupDriver {
                 checkProgress(run);
                 waitForCompletions(run);
                 hold.renewIfDue();
-                if (hasUnsavedProgress && System.nanoTime() - savedNanos > SAVE_INTERVAL.toNanos()) {
+                if (hasUnsavedProgress && System.nanoTime() - nextSaveNanos > 0) {
+                    long startNanos = System.nanoTime();
                     destination.saveDraft(collectContents(start, run));
                     hasUnsavedProgress = false;
-                    savedNanos = System.nanoTime();
+                    // No task starts during a save, and a draft of petabytes takes seconds.
+                    long endNanos = System.nanoTime();
+                    nextSaveNanos = endNanos + Math.max(SAVE_INTERVAL.toNanos(), SAVE_INTERVAL_RATIO * (endNanos - startNanos));
                 }
             }
         } catch (IOException e) {

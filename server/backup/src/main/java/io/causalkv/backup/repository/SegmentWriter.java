@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -46,7 +47,9 @@ public final class SegmentWriter implements Closeable {
     private final List<Path> scratchFiles = new ArrayList<>();
     private final ExecutorService uploader = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("backup-upload").daemon().factory());
+    private final Map<String, ObjectSink> sinksByFileName = new LinkedHashMap<>();
     private @Nullable Future<?> upload;
+    private boolean isFinished;
 
     private final class OpenFile {
         private final Path path;
@@ -130,6 +133,7 @@ public final class SegmentWriter implements Closeable {
         environment
                 .openSink(RepositoryAddress.MAIN_REGION)
                 .putObject(Segment.getIndexName(name), BackupJson.encodeObject(new SegmentIndex(files)));
+        isFinished = true;
         return new Segment(
                 name,
                 shardId,
@@ -143,9 +147,19 @@ public final class SegmentWriter implements Closeable {
                 homesByKeyspace);
     }
 
+    /** Deletes the objects of an unfinished segment if it can, since a prune keeps them until the next backup is complete. */
     @Override
     public void close() throws IOException {
-        uploader.shutdownNow();
+        if (!isFinished && upload != null) {
+            upload.cancel(true);
+            // After the upload in flight, and on a thread that no cancellation has interrupted.
+            uploader.execute(this::deleteUploadedFiles);
+        }
+        boolean wasInterrupted = Thread.interrupted();
+        uploader.close();
+        if (wasInterrupted) {
+            Thread.currentThread().interrupt();
+        }
         filesByPolicy.values().forEach(file -> file.writer.close());
         for (Path file : scratchFiles) {
             Files.deleteIfExists(file);
@@ -165,10 +179,21 @@ public final class SegmentWriter implements Closeable {
         files.add(file);
         waitForUpload();
         ObjectSink sink = environment.openSink(open.region);
+        sinksByFileName.put(file.name(), sink);
         upload = uploader.submit(() -> {
             sink.putFile(file.name(), open.path);
             return Files.deleteIfExists(open.path);
         });
+    }
+
+    private void deleteUploadedFiles() {
+        try {
+            for (Map.Entry<String, ObjectSink> file : sinksByFileName.entrySet()) {
+                file.getValue().deleteObject(file.getKey());
+            }
+        } catch (IOException _) {
+            // The export reports its own failure.
+        }
     }
 
     private void waitForUpload() throws IOException {

@@ -21,9 +21,6 @@ public interface ObjectStore extends ObjectSink, AutoCloseable {
     /** Returns all objects below {@code directory}. The stream must be closed, and throws {@link java.io.UncheckedIOException}. */
     Stream<Entry> listObjects(String directory) throws IOException;
 
-    /** Does nothing if the object does not exist. */
-    void deleteObject(String name) throws IOException;
-
     /** Returns the URL of an object, for messages. */
     String describeObject(String name);
 

@@ -54,6 +54,10 @@ final class RunningTask implements ObjectSink {
         }
     }
 
+    /** The command discards the objects of a task that fails. */
+    @Override
+    public void deleteObject(String name) {}
+
     private void sendObject(String name, InputStream input) throws IOException {
         try {
             for (byte[] chunk = input.readNBytes(CHUNK_BYTES);
