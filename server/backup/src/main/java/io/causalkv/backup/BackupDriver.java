@@ -12,7 +12,9 @@ import io.causalkv.protocol.backup.ExportException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
@@ -29,6 +31,7 @@ final class BackupDriver {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
     private static final Duration SAVE_INTERVAL = Duration.ofSeconds(10);
     private static final int SAVE_INTERVAL_RATIO = 30;
+    private static final Duration ABSENCE_TIMEOUT = Duration.ofSeconds(15);
 
     /** The time for a task to reach its node. */
     private static final long LEAD_MARGIN_MICROS = 300_000;
@@ -55,6 +58,10 @@ final class BackupDriver {
     private final Destination destination;
     private final BackupOptions options;
     private final BlockingQueue<Completion> completions = new LinkedBlockingQueue<>();
+
+    /** For each running task, when its node was last live. */
+    private final Map<Completion, Long> liveNanosByCompletion = new HashMap<>();
+
     private final List<Segment> addedSegments = new ArrayList<>();
     private final AtomicLong rowCount = new AtomicLong();
 
@@ -98,7 +105,7 @@ final class BackupDriver {
                     nextSaveNanos = endNanos + Math.max(SAVE_INTERVAL.toNanos(), SAVE_INTERVAL_RATIO * (endNanos - startNanos));
                 }
             }
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) {
             try {
                 if (hasUnsavedProgress) {
                     destination.saveDraft(collectContents(start, run));
@@ -126,6 +133,7 @@ final class BackupDriver {
             viewProblem = e.getMessage();
             return;
         }
+        cancelStalledTasks(view);
         for (BackupRun.Task task : run.startTasks(view)) {
             var spec = new TaskSpec.Export(
                     task.request(),
@@ -141,10 +149,24 @@ final class BackupDriver {
                     count ->
                             options.progress().reportProgress(phase, rowCount.addAndGet(count), Progress.UNKNOWN_TOTAL),
                     destination.getReceiver()));
+            var completion = new Completion(task, result);
+            liveNanosByCompletion.put(completion, System.nanoTime());
             executor.execute(() -> {
                 result.run();
-                completions.add(new Completion(task, result));
+                completions.add(completion);
             });
+        }
+    }
+
+    /** A node whose disk has stalled still answers the polls of its tasks. */
+    private void cancelStalledTasks(BackupRun.ClusterView view) {
+        long nowNanos = System.nanoTime();
+        for (Map.Entry<Completion, Long> running : liveNanosByCompletion.entrySet()) {
+            if (view.liveNodes().contains(running.getKey().task.nodeId())) {
+                running.setValue(nowNanos);
+            } else if (nowNanos - running.getValue() > ABSENCE_TIMEOUT.toNanos()) {
+                running.getKey().result.cancel(true);
+            }
         }
     }
 
@@ -162,7 +184,11 @@ final class BackupDriver {
 
     private void handleCompletion(BackupRun run, Completion completion) throws IOException {
         boolean isCut = completion.task.request().cursor() != null;
+        liveNanosByCompletion.remove(completion);
         try {
+            if (completion.result.isCancelled()) {
+                throw new IOException("node " + completion.task.nodeId() + " has stopped serving");
+            }
             TaskResult result = Futures.waitForResult(completion.result);
             run.handleResult(completion.task, Objects.requireNonNull(result.export()));
             hasUnsavedProgress = true;

@@ -13,6 +13,8 @@ import io.causalkv.backup.file.Item;
 import io.causalkv.backup.file.Manifest;
 import io.causalkv.backup.file.PartBuilder;
 import io.causalkv.backup.hold.ClusterHolds;
+import io.causalkv.backup.repository.BackupSummary;
+import io.causalkv.backup.repository.Repository;
 import io.causalkv.client.CausalKvClient;
 import io.causalkv.client.Session;
 import io.causalkv.client.model.ReadResult;
@@ -228,7 +230,8 @@ class LostShardRestoreTest {
                             client.openSession().putValueAsync(Key.of("carts", "user" + index), new byte[4096]))
                     .toList()
                     .forEach(CompletableFuture::join);
-            BackupDirectory backup = BackupFixtures.takeBackup(cluster, directory.resolve("backup"));
+            Repository repository = BackupFixtures.openRepository(directory.resolve("repository"));
+            BackupSummary backup = BackupFixtures.takeBackup(cluster, repository, 1 << 20, Progress.IGNORED);
             cluster.injectFaults(List.of(Fault.of(FaultAction.WIPE, "site:b"), Fault.of(FaultAction.WIPE, "site:c")));
             cluster.healAll();
             waitUntilAllShardsAreLost(cluster);
@@ -251,7 +254,7 @@ class LostShardRestoreTest {
             };
 
             new LostShardRestorer(BackupFixtures.createTarget(cluster, client, directory, progress))
-                    .restoreShards(backup, true, List.of(), false);
+                    .restoreShards(repository, backup, true, List.of(), false);
 
             for (Node node : cluster.getMap().getNodes()) {
                 try (AdminClient admin = AdminClient.connect(connectToNode(node))) {

@@ -2,9 +2,11 @@ package io.causalkv.backup;
 
 import static io.causalkv.backup.BackupFixtures.TIMEOUT;
 import static io.causalkv.backup.BackupFixtures.connectClient;
+import static io.causalkv.backup.BackupFixtures.takeBackup;
 import static io.causalkv.backup.BackupFixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.causalkv.backup.load.LoadTarget;
 import io.causalkv.backup.repository.BackupSummary;
@@ -62,8 +64,7 @@ class RepositoryBackupTest {
     @Test
     void restoresAChainThatWasTakenUnderLoadAndFaultsIntoAnotherTopology() throws Exception {
         try (var history = new History();
-                var repository = new Repository(RepositoryAddress.of(
-                        directory.resolve("repository").toUri().toString(), Map.of(), S3Credentials.NONE));
+                Repository repository = BackupFixtures.openRepository(directory.resolve("repository"));
                 LocalCluster cluster = BackupFixtures.startCluster(TOPOLOGY);
                 CausalKvClient nearClient = connectClient(cluster, "a");
                 CausalKvClient farClient = connectClient(cluster, "d")) {
@@ -75,16 +76,16 @@ class RepositoryBackupTest {
                 session.putText(DELETED_KEY, "old");
                 session.putText(EXPIRING_KEY, "soon", Duration.ofHours(1));
                 session.addToCounter(COUNTER_KEY, 5);
-                takeBackup(cluster, repository);
+                interruptAndContinueBackup(cluster, repository);
 
                 session.deleteValue(DELETED_KEY);
                 session.addToCounter(COUNTER_KEY, 2);
                 cluster.injectFaults(List.of(Fault.of(FaultAction.KILL, "site:b")));
-                takeBackup(cluster, repository);
+                takeBackup(cluster, repository, SCAN_BYTES, Progress.IGNORED);
 
                 cluster.healAll();
                 session.putText(LAST_KEY, "saved");
-                backup = takeBackup(cluster, repository);
+                backup = takeBackup(cluster, repository, SCAN_BYTES, Progress.IGNORED);
             } finally {
                 load.stopSessions();
             }
@@ -113,6 +114,18 @@ class RepositoryBackupTest {
             load.recordSnapshot(mixture);
             assertThat(HistoryChecker.checkHistory(history).getViolationCount()).isPositive();
         }
+    }
+
+    private static void interruptAndContinueBackup(LocalCluster cluster, Repository repository) throws IOException {
+        Progress interruption = (phase, _, _) -> {
+            if (phase.equals("Changes")) {
+                throw new IllegalStateException("interrupted");
+            }
+        };
+        assertThatIllegalStateException().isThrownBy(() -> takeBackup(cluster, repository, SCAN_BYTES, interruption));
+        assertThat(repository.listNumbers()).isEmpty();
+
+        takeBackup(cluster, repository, SCAN_BYTES, (phase, _, _) -> assertThat(phase).isEqualTo("Changes"));
     }
 
     /** A node loses its disk once during the restore, and once afterwards. */
@@ -185,12 +198,5 @@ class RepositoryBackupTest {
             });
         }
         return versionsByKey;
-    }
-
-    private static BackupSummary takeBackup(LocalCluster cluster, Repository repository) throws IOException {
-        try (var tasks = new ClusterTasks(cluster.getMap(), BackupFixtures::connectToNode)) {
-            var options = new BackupOptions(TIMEOUT, 0, SCAN_BYTES, Progress.IGNORED);
-            return new RepositoryBackup(tasks, repository, options, Duration.ofHours(1), Set.of()).takeBackup(false);
-        }
     }
 }

@@ -1,0 +1,182 @@
+package io.causalkv.backup.repository;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.causalkv.backup.Progress;
+import io.causalkv.backup.repository.BackupContents.UsedSegment;
+import io.causalkv.backup.store.ObjectSink;
+import io.causalkv.backup.store.S3Credentials;
+import io.causalkv.core.Key;
+import io.causalkv.core.Locator;
+import io.causalkv.core.Version;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.LocatorSet;
+import io.causalkv.core.map.Ring;
+import io.causalkv.core.map.Shard;
+import io.causalkv.protocol.backup.BackupChain;
+import io.causalkv.protocol.backup.BackupRun;
+import io.causalkv.protocol.model.Row;
+import io.causalkv.topology.TopologyReader;
+import io.causalkv.topology.placement.NodeAllocator;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RepositoryTest {
+    private static final ClusterMap MAP =
+            NodeAllocator.allocateNodes(TopologyReader.parseText("test", "sites: {a: {}, b: {}, c: {}}"), 3);
+    private static final ClusterMap SPLIT_MAP = splitShard();
+    private static final BackupChain CHAIN = BackupChain.EMPTY.followMap(MAP);
+    private static final BackupRun.Cut CUT = new BackupRun.Cut(1000, List.of());
+
+    @TempDir
+    Path directory;
+
+    private Repository repository;
+
+    @BeforeEach
+    void createRepository() throws IOException {
+        repository = new Repository(
+                RepositoryAddress.of(directory.resolve("repository").toUri().toString(), Map.of(), S3Credentials.NONE));
+        repository.initializeStores(MAP.getClusterId());
+    }
+
+    @Test
+    void prunesNeitherASharedSegmentNorThoseOfARunningBackup() throws IOException {
+        Segment shared = writeSegment(1, true);
+        Segment replaced = writeSegment(1, true);
+        Segment abandoned = writeSegment(2, true);
+        Segment running = writeSegment(3, true);
+        repository.commitBackup(1, createContents(shared, replaced), CUT);
+        repository.commitBackup(2, createContents(shared), CUT);
+
+        new Pruner(repository, Progress.IGNORED).pruneBackups(1, Long.MAX_VALUE, false);
+
+        assertThat(repository.listNumbers()).containsExactly(2L);
+        assertThat(List.of(shared, replaced, abandoned, running))
+                .filteredOn(segment -> Files.exists(directory.resolve("repository/" + segment.name())))
+                .containsExactly(shared, running);
+    }
+
+    @Test
+    void refusesALateCommandWhoseNumberIsTakenOrPruned() throws IOException {
+        BackupContents contents = createContents(writeSegment(1, true));
+        BackupSummary first = repository.commitBackup(1, contents, CUT);
+        assertThatIOException().isThrownBy(() -> repository.commitBackup(1, contents, CUT));
+        assertThat(repository.readSummary(1)).isEqualTo(first);
+        repository.commitBackup(2, createContents(), CUT);
+        new Pruner(repository, Progress.IGNORED).pruneBackups(1, Long.MAX_VALUE, false);
+
+        assertThatIOException()
+                .isThrownBy(() -> repository.commitBackup(1, contents, CUT))
+                .withMessageContaining("another command");
+    }
+
+    /** A prune that took a damaged list for a shorter one would delete rows. */
+    @Test
+    void detectsEachDamagedByteOfTheContents() throws IOException {
+        BackupContents expected = createContents(writeSegment(1, true));
+        BackupSummary backup = repository.commitBackup(1, expected, CUT);
+        Path file = directory.resolve("repository/" + backup.contentsName());
+        byte[] bytes = Files.readAllBytes(file);
+        for (int offset = 0; offset < bytes.length; offset++) {
+            bytes[offset] ^= 0x04;
+            Files.write(file, bytes);
+            bytes[offset] ^= 0x04;
+            try {
+                assertThat(BackupJson.encodeMessage(repository.readContents(backup))).isEqualTo(BackupJson.encodeMessage(expected));
+            } catch (IOException e) {
+                assertThat(e).hasMessageContaining(backup.contentsName() + " is damaged");
+            }
+        }
+    }
+
+    @Test
+    void deletesTheFilesOfAnUnfinishedSegment() throws IOException {
+        writeSegment(1, false);
+
+        assertThat(directory.resolve("repository/data")).isEmptyDirectory();
+    }
+
+    @Test
+    void dropsTheRowsOfAnOldSegmentThatBelongToARescannedChild() throws IOException {
+        Segment segment = writeSegment(1, true);
+        BackupChain chain = CHAIN.followMap(SPLIT_MAP);
+        BackupContents contents = createContents(segment);
+
+        assertThat(contents.advanceTo(SPLIT_MAP, chain, List.of()).listUsedSegments())
+                .extracting(UsedSegment::shardIds, UsedSegment::partial)
+                .containsExactly(tuple(List.of(0, 1), false));
+        assertThat(contents.advanceTo(SPLIT_MAP, chain.restartShard(1), List.of()).listUsedSegments())
+                .extracting(UsedSegment::shardIds, UsedSegment::partial)
+                .containsExactly(tuple(List.of(0), true));
+        assertThat(contents.advanceTo(SPLIT_MAP, chain.restartShard(1).restartShard(0), List.of()).segments())
+                .isEmpty();
+    }
+
+    @Test
+    void tellsWhetherAFileNeedsRewritingForANode() throws IOException {
+        DataFile file = repository.readIndex(writeSegment(1, true)).files().getFirst();
+        LocatorSet child = SPLIT_MAP.getLocators(id -> id == 1);
+
+        assertThat(file.isInsideLocators(SPLIT_MAP.getLocators(_ -> true))).isTrue();
+        assertThat(file.isInsideLocators(child)).isFalse();
+        assertThat(file.overlapsLocators(child)).isTrue();
+        assertThat(file.overlapsLocators(SPLIT_MAP.getLocators(_ -> false))).isFalse();
+    }
+
+    private static BackupContents createContents(Segment... segments) {
+        return new BackupContents(MAP, CHAIN, List.of(segments), Routes.MAIN_STORE, Map.of());
+    }
+
+    /** Writes three files. Returns null unless it {@code finishes}. */
+    private Segment writeSegment(long backupNumber, boolean finishes) throws IOException {
+        var environment = new SegmentWriter.Environment() {
+            @Override
+            public ObjectSink openSink(String region) throws IOException {
+                return repository.getStore(region);
+            }
+
+            @Override
+            public Path createScratchPath() {
+                return directory.resolve(UUID.randomUUID().toString());
+            }
+        };
+        List<Key> keys = IntStream.range(0, 100)
+                .mapToObj(index -> Key.of(index % 2 == 0 ? "carts" : "orders", "key" + index))
+                .sorted()
+                .toList();
+        try (var writer = new SegmentWriter(
+                environment, Segment.createName(backupNumber), Routes.MAIN_STORE, MAP.getLocators(_ -> true))) {
+            for (int fileCount = 0; fileCount < 3; fileCount++) {
+                for (Key key : keys) {
+                    writer.addRow(new Row(key, new Version(1, 1), new byte[1], 1, List.of()));
+                }
+                writer.finishFiles();
+            }
+            return finishes ? writer.finishSegment(0, 1, CHAIN.shards().getFirst().generation(), false) : null;
+        }
+    }
+
+    private static ClusterMap splitShard() {
+        Shard parent = MAP.getShards().getFirst();
+        List<Ring.Slice> slices = List.of(new Ring.Slice(0, 0), new Ring.Slice(Locator.PARTITION_HASH_COUNT / 2, 1));
+        return MAP.createSuccessor(
+                MAP.getSites(),
+                MAP.getNodes(),
+                MAP.getKeyspaces(),
+                List.of(new Shard(0, Shard.NO_PARENT, 1, parent.members()), new Shard(1, 0, 1, parent.members())),
+                MAP.getRings().stream()
+                        .map(ring -> new Ring(ring.keyspaceTag(), ring.homeTag(), slices))
+                        .toList());
+    }
+}
