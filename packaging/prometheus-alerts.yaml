@@ -41,6 +41,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "An unfinished import or restore has written nothing for an hour. No tombstone is purged until it ends."
+      - alert: CausalKvBackupOld
+        # A node that was down has missed the last backup. Set the limit to a few intervals of the schedule.
+        expr: min(causalkv_backup_age_seconds >= 0) > 26 * 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The newest backup is {{ $value | humanizeDuration }} old."
       - alert: CausalKvFrontierLagging
         expr: causalkv_frontier_lag_seconds > 5 and causalkv_available == 1
         for: 1m

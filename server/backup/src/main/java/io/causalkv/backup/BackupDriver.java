@@ -102,7 +102,8 @@ final class BackupDriver {
                     hasUnsavedProgress = false;
                     // No task starts during a save, and a draft of petabytes takes seconds.
                     long endNanos = System.nanoTime();
-                    nextSaveNanos = endNanos + Math.max(SAVE_INTERVAL.toNanos(), SAVE_INTERVAL_RATIO * (endNanos - startNanos));
+                    nextSaveNanos =
+                            endNanos + Math.max(SAVE_INTERVAL.toNanos(), SAVE_INTERVAL_RATIO * (endNanos - startNanos));
                 }
             }
         } catch (IOException | RuntimeException e) {

@@ -12,10 +12,7 @@ import io.causalkv.backup.load.LoadTarget;
 import io.causalkv.backup.repository.BackupSummary;
 import io.causalkv.backup.repository.Pruner;
 import io.causalkv.backup.repository.Repository;
-import io.causalkv.backup.repository.RepositoryAddress;
 import io.causalkv.backup.repository.Segment;
-import io.causalkv.backup.store.S3Credentials;
-import io.causalkv.backup.task.ClusterTasks;
 import io.causalkv.checker.HistoryChecker;
 import io.causalkv.checker.history.History;
 import io.causalkv.client.CausalKvClient;
@@ -125,7 +122,11 @@ class RepositoryBackupTest {
         assertThatIllegalStateException().isThrownBy(() -> takeBackup(cluster, repository, SCAN_BYTES, interruption));
         assertThat(repository.listNumbers()).isEmpty();
 
-        takeBackup(cluster, repository, SCAN_BYTES, (phase, _, _) -> assertThat(phase).isEqualTo("Changes"));
+        takeBackup(
+                cluster,
+                repository,
+                SCAN_BYTES,
+                (phase, _, _) -> assertThat(phase).isEqualTo("Changes"));
     }
 
     /** A node loses its disk once during the restore, and once afterwards. */

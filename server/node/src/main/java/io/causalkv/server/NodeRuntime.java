@@ -183,7 +183,8 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
         target.put("poll_interval_micros", batching.getPollIntervalNanos() / 1000);
         target.put("peer_unsent_bytes", peers.getUnsentBytes());
         target.put("imports_unfinished", protocol.getPurgeHolds().countActiveHolds());
-        protocol.getExports().findBackupAgeMicros().ifPresent(age -> target.put("backup_age_micros", age));
+        target.put(
+                "backup_age_micros", protocol.getExports().findBackupAgeMicros().orElse(-1_000_000));
         target.put("imported_writes_total", protocol.getPurgeHolds().getImportedWriteCount());
         for (TransactionCounter counter : TransactionCounter.values()) {
             target.put("transactions_total{type=\"" + counter + "\"}", protocol.getTransactionCount(counter));

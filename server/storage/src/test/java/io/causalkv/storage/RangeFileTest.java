@@ -96,6 +96,20 @@ final class RangeFileTest {
                 .hasSize(1);
     }
 
+    @Test
+    void purgesNothingAfterAFlushThatBeganUnderARevokedPolicy() {
+        node.store.mergeRow(createRow(getKey(1), 10, null));
+        node.store.setPurgePolicy(_ -> true);
+
+        node.awaitCompletion(onDurable -> {
+            node.store.flush(onDurable);
+            node.storage.getStore().revokePurgePolicy();
+        });
+
+        node.flushStore();
+        assertThat(node.readCursor(LocatorSet.ALL, -1)).hasSize(1);
+    }
+
     /** The count moves index entries from the heap to tables of their own. */
     @Test
     void purgesIngestedTombstonesAndExpiredRows() throws IOException {

@@ -121,7 +121,7 @@ final class IngestTask {
                 throw new IllegalStateException("its map has epoch " + scope.epoch() + "; expected " + spec.epoch());
             }
             // A purge that is already scheduled may not know the restore's hold.
-            node.getStore().setPurgePolicy(_ -> false);
+            node.getStore().revokePurgePolicy();
             if (lastProgress == null
                     || !lastProgress.holdName.equals(spec.holdName())
                     || !scope.hasSameReplicas(lastProgress.scope)) {

@@ -93,7 +93,8 @@ class RepositoryTest {
             Files.write(file, bytes);
             bytes[offset] ^= 0x04;
             try {
-                assertThat(BackupJson.encodeMessage(repository.readContents(backup))).isEqualTo(BackupJson.encodeMessage(expected));
+                assertThat(BackupJson.encodeMessage(repository.readContents(backup)))
+                        .isEqualTo(BackupJson.encodeMessage(expected));
             } catch (IOException e) {
                 assertThat(e).hasMessageContaining(backup.contentsName() + " is damaged");
             }
@@ -116,10 +117,12 @@ class RepositoryTest {
         assertThat(contents.advanceTo(SPLIT_MAP, chain, List.of()).listUsedSegments())
                 .extracting(UsedSegment::shardIds, UsedSegment::partial)
                 .containsExactly(tuple(List.of(0, 1), false));
-        assertThat(contents.advanceTo(SPLIT_MAP, chain.restartShard(1), List.of()).listUsedSegments())
+        assertThat(contents.advanceTo(SPLIT_MAP, chain.restartShard(1), List.of())
+                        .listUsedSegments())
                 .extracting(UsedSegment::shardIds, UsedSegment::partial)
                 .containsExactly(tuple(List.of(0), true));
-        assertThat(contents.advanceTo(SPLIT_MAP, chain.restartShard(1).restartShard(0), List.of()).segments())
+        assertThat(contents.advanceTo(SPLIT_MAP, chain.restartShard(1).restartShard(0), List.of())
+                        .segments())
                 .isEmpty();
     }
 
@@ -163,7 +166,9 @@ class RepositoryTest {
                 }
                 writer.finishFiles();
             }
-            return finishes ? writer.finishSegment(0, 1, CHAIN.shards().getFirst().generation(), false) : null;
+            return finishes
+                    ? writer.finishSegment(0, 1, CHAIN.shards().getFirst().generation(), false)
+                    : null;
         }
     }
 

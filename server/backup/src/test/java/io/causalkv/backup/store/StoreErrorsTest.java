@@ -38,7 +38,8 @@ class StoreErrorsTest {
             }
         });
         server.start();
-        String url = "s3://bucket/shop?endpoint=http://127.0.0.1:" + server.getAddress().getPort();
+        String url = "s3://bucket/shop?endpoint=http://127.0.0.1:"
+                + server.getAddress().getPort();
         try (ObjectStore store = StoreUrl.openStore(url, CREDENTIALS)) {
             assertThatIOException()
                     .isThrownBy(() -> store.putObject("data/1", new byte[100]))
