@@ -214,7 +214,8 @@ final class TransferFiles implements RangeFileStore {
             ingesting = true;
             store.ingestVerifiedFile(Objects.requireNonNull(verification.join()))
                     .thenAccept(file -> {
-                        turn.complete(true);
+                        runtime.getMetrics().addValue(StorageMetric.INGESTED_BYTES, file.rowBytes());
+turn.complete(true);
                         runtime.postCallback(() -> onDurable.accept(file.rowCount()));
                     });
         }

@@ -130,9 +130,13 @@ public final class ChangePlanner {
         return this;
     }
 
-    /** See {@link ReplacementPolicy#copyMegabytesPerSecond()}. */
+    /** See {@link ReplacementPolicy#copyMegabytesPerSecond()}. A change in progress keeps its options. */
     public ChangePlanner setCopyRate(int megabytesPerSecond) {
         copyMegabytesPerSecond = megabytesPerSecond;
+forced |= previous.forced();
+if (maxCopiesPerNode == Target.DEFAULT_MAX_COPIES_PER_NODE) {
+maxCopiesPerNode = previous.maxCopiesPerNode();
+}
         return this;
     }
 
