@@ -57,7 +57,7 @@ final class RebuildTest {
                 assertThat(session.getValue(getKey(0)).isFound()).isFalse();
                 assertThat(session.getValue(getKey(1)).value()).isEqualTo(createValue(1));
                 assertThat(session.getLatest(COUNTER_KEY).getText()).isEqualTo("7");
-assertThat(session.addToCounter(COUNTER_KEY, 5)).isEqualTo(12);
+                assertThat(session.addToCounter(COUNTER_KEY, 5)).isEqualTo(12);
             }
         }
     }

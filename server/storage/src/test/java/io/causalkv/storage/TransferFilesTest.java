@@ -65,7 +65,11 @@ final class TransferFilesTest {
 
         List<RangePiece> pieces = node.awaitResult(callback -> files.splitLocators(rings, callback));
 
-        assertThat(pieces).hasSizeBetween(4, 6).extracting(RangePiece::endLocator).isSorted().endsWith(LocatorSet.NONE);
+        assertThat(pieces)
+                .hasSizeBetween(4, 6)
+                .extracting(RangePiece::endLocator)
+                .isSorted()
+                .endsWith(LocatorSet.NONE);
         long startLocator = 0;
         for (RangePiece piece : pieces) {
             long byteCount = node.readCursor(LocatorRanges.between(startLocator, piece.endLocator() - 1), -1).stream()
@@ -94,7 +98,8 @@ final class TransferFilesTest {
 
         RangeFileStore.IncomingFile intact = files.createFile();
         assertThat(receiveBytes(intact, contents)).isTrue();
-        assertThat(node.<Long>awaitResult(callback -> intact.ingestFile(callback::accept))).isEqualTo(100);
+        assertThat(node.<Long>awaitResult(callback -> intact.ingestFile(callback::accept)))
+                .isEqualTo(100);
         intact.close();
         assertThat(node.readCursor(LocatorSet.ALL, -1)).hasSize(100);
     }

@@ -159,13 +159,8 @@ final class RangeFileTransferTest {
     void sendsOnlyTheRowsThatDifferToAnOldVolumeOrADamagedLog(boolean damagesLog) {
         startCluster(ScriptedCluster.MAP, 1000, 200);
         cluster.getNode(2).takeBackup();
-        Key deletedKey = KEYS.get(100);
-        cluster.openSession(0).deleteValue(deletedKey);
-        versions.remove(deletedKey);
-        cluster.runUntil(
-                () -> IntStream.of(0, 1, 2)
-                        .allMatch(nodeId -> cluster.getNode(nodeId).findRow(deletedKey) == null),
-                120 * SECOND);
+        deleteAndPurge(KEYS.get(100));
+
         putValues(List.of(KEYS.get(300)), 200);
 
         if (damagesLog) {
@@ -180,6 +175,47 @@ final class RangeFileTransferTest {
         assertEveryReplicaServes();
         assertThat(requests).anyMatch(request -> !request.query().groupDigests().isEmpty());
         assertThat(sentKeys).hasSizeLessThan(KEYS.size() / 4);
+    }
+
+    /** A file does not say which of the receiver's rows the source lacks. */
+    @Test
+    void removesADeletedRowOfAnOldVolumeThatReceivesFiles() {
+        cluster = ScriptedCluster.startWithLargeStores(
+                ScriptedCluster.MAP, ScriptedCluster.createConfig(SECOND, 1000, 4), KEYS);
+        Key deletedKey = KEYS.get(100);
+        putValues(List.of(deletedKey), 0);
+        cluster.runFor(20 * SECOND);
+        cluster.getNode(2).takeBackup();
+        putValues(KEYS, 200);
+        deleteAndPurge(deletedKey);
+
+        cluster.injectFault(NodeAction.OLD_DISK, MILLISECOND, 2);
+        cluster.runFor(SECOND);
+
+        assertEveryReplicaServes();
+        assertThat(cluster.getCount(INGESTED_FILES)).isPositive();
+        assertThat(cluster.getCount("store.deleted_rows_removed")).isPositive();
+    }
+
+    @Test
+    void requestsAgainAGroupThatHasChangedSinceItsDigestWasSent() {
+        startCluster(ScriptedCluster.MAP, 1000, 0);
+        Key removedKey = KEYS.get(200);
+        isDropped = message -> {
+            if (message instanceof PeerMessage.RangeRequest request
+                    && !request.query().groupDigests().isEmpty()
+                    && request.missing().ranges().contains(removedKey.getLocator())) {
+                cluster.getNode(2).removeRow(removedKey);
+            }
+            return false;
+        };
+        cluster.getNode(2).killNode();
+        cluster.getNode(2).damageLog(50);
+        cluster.getNode(2).startNode();
+
+        cluster.runUntil(() -> !requests.isEmpty() && cluster.getNode(2).hasRebuiltReplicas(), 30 * SECOND);
+        assertThat(sentKeys).contains(removedKey);
+        assertEveryReplicaServes();
     }
 
     @Test
@@ -230,6 +266,15 @@ final class RangeFileTransferTest {
             assertThat(cluster.sendRequest(0, request)).isNotInstanceOf(Reply.Failure.class);
             versions.put(key, request.version());
         }
+    }
+
+    private void deleteAndPurge(Key key) {
+        cluster.openSession(0).deleteValue(key);
+        versions.remove(key);
+        cluster.runUntil(
+                () -> IntStream.of(0, 1, 2)
+                        .allMatch(nodeId -> cluster.getNode(nodeId).findRow(key) == null),
+                120 * SECOND);
     }
 
     private void wipeNode(int nodeId) {

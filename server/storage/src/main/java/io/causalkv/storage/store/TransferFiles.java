@@ -215,7 +215,7 @@ final class TransferFiles implements RangeFileStore {
             store.ingestVerifiedFile(Objects.requireNonNull(verification.join()))
                     .thenAccept(file -> {
                         runtime.getMetrics().addValue(StorageMetric.INGESTED_BYTES, file.rowBytes());
-turn.complete(true);
+                        turn.complete(true);
                         runtime.postCallback(() -> onDurable.accept(file.rowCount()));
                     });
         }

@@ -133,10 +133,10 @@ public final class ChangePlanner {
     /** See {@link ReplacementPolicy#copyMegabytesPerSecond()}. A change in progress keeps its options. */
     public ChangePlanner setCopyRate(int megabytesPerSecond) {
         copyMegabytesPerSecond = megabytesPerSecond;
-forced |= previous.forced();
-if (maxCopiesPerNode == Target.DEFAULT_MAX_COPIES_PER_NODE) {
-maxCopiesPerNode = previous.maxCopiesPerNode();
-}
+        forced |= previous.forced();
+        if (maxCopiesPerNode == Target.DEFAULT_MAX_COPIES_PER_NODE) {
+            maxCopiesPerNode = previous.maxCopiesPerNode();
+        }
         return this;
     }
 
