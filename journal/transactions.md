@@ -68,9 +68,12 @@ The machine was shared, with a load average of 50 to 175 on 22 cores, so these a
 | `workloads/checkout.yaml` | sales | no reply after the leader's kill | no reply after the heal | convergence |
 | --- | --- | --- | --- | --- |
 | 5,000 a second, twice | 300,000 of 300,000 | 2.0 s; 2.0 s | 9 s; 14 s and another 10 s | 22 s; 37 s |
+| the same, once the warm-up no longer sold the stock | 224,187 sold and 25,813 left of 250,000 | 1.9 s | 11 s and another 7 s | 33 s |
 | 1,000 a second | 55,000 of 55,000 | 1.8 s | 9 s | 13 s |
 
 The counter loses two replicas in the outage. At 5,000 a second, 20,000 buyers retry against five starting nodes, and some waited 80 s; the cause was not separated from the lack of CPU.
+With one replica down the rate fell to about 3,000 a second, and most retries were `OVERLOADED`.
+On 20,000 counters at 200 a second, a transaction exceeded its round trips by 7 ms at the median and 27.5 ms at p99; by 12 and 82 ms at a higher load average.
 A purchase on the hot key takes about 400 ms beyond its round trips, because it waits until the frontier covers its cart (C10).
 
 | `compare-peers --conditional-writes --duration 10`: applied writes a second | Cassandra | causalkv |
