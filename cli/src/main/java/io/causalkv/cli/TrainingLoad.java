@@ -32,7 +32,13 @@ final class TrainingLoad implements AutoCloseable {
     private static final int MULTI_GET_KEY_COUNT = 20;
     private static final int MAX_VALUE_BYTES = 1024;
 
+    /** A node sends a message of this size in slices, as it does the chunks of a catch-up. They are another class of buffer. */
+    private static final int LARGE_VALUE_BYTES = 900 << 10;
+
+    private static final int LARGE_VALUE_INTERVAL = 10_000;
+
     private final Node seed;
+    private final Key largeKey = Key.of("training", "large");
     private final List<Key> keys = IntStream.range(0, KEY_COUNT)
             .mapToObj(index -> Key.of("training", null, "partition-" + index, index % 2 == 0 ? "" : "item"))
             .toList();
@@ -100,6 +106,9 @@ final class TrainingLoad implements AutoCloseable {
     private CompletableFuture<?> sendRequest(Session session) {
         // The inner bound skews the keys, so that reads meet unsettled versions.
         Key key = keys.get(random.nextInt(1 + random.nextInt(KEY_COUNT)));
+        if (random.nextInt(LARGE_VALUE_INTERVAL) == 0) {
+            return session.putValueAsync(largeKey, new byte[LARGE_VALUE_BYTES]);
+        }
         int percentile = random.nextInt(100);
         if (percentile < 80) {
             return session.getValueAsync(key);

@@ -248,6 +248,12 @@ public final class ClusterMap {
             }
 
             @Override
+            public boolean contains(long locator) {
+                Shard shard = findShard(locator);
+                return shard != null && shardFilter.test(shard.id());
+            }
+
+            @Override
             public long findRunEnd(long locator) {
                 Ring ring = Objects.requireNonNull(findRing(locator));
                 int nextIndex = ring.findSliceIndex(Locator.getPartitionHash(locator)) + 1;

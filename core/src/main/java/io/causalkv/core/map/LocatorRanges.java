@@ -91,6 +91,12 @@ public final class LocatorRanges implements LocatorSet {
     /** Returns the partitions of {@code locators} that are in these ranges. */
     public LocatorSet restrictLocators(LocatorSet locators) {
         return new LocatorSet() {
+            /** A catch-up tests every cached row, and most are in other shards, which needs no search of the ranges. */
+            @Override
+            public boolean contains(long locator) {
+                return locators.contains(locator) && LocatorRanges.this.contains(locator);
+            }
+
             @Override
             public long findCeiling(long locator) {
                 return Math.max(LocatorRanges.this.findCeiling(locator), locators.findCeiling(locator));

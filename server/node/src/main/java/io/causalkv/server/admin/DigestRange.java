@@ -1,5 +1,6 @@
 package io.causalkv.server.admin;
 
+import org.jspecify.annotations.Nullable;
 import io.causalkv.core.Locator;
 import io.causalkv.core.wire.Fields;
 import io.netty.buffer.ByteBuf;
@@ -17,6 +18,20 @@ public record DigestRange(int shardId, long firstLocator, int hashBitCount) {
 
     public static DigestRange ofLocator(int shardId, long locator, int hashBitCount) {
         return new DigestRange(shardId, locator & -countLocators(hashBitCount), hashBitCount);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof DigestRange range
+                && shardId == range.shardId
+                && firstLocator == range.firstLocator
+                && hashBitCount == range.hashBitCount;
+    }
+
+    /** The low bits of {@code firstLocator} are zero, so the generated hash code would put most ranges into a few buckets. */
+    @Override
+    public int hashCode() {
+        return Long.hashCode((firstLocator + shardId) * 0x9E3779B97F4A7C15L >>> Integer.SIZE);
     }
 
     long getLastLocator() {
