@@ -11,6 +11,9 @@ final class ClusterView {
     /** How long a node that has returned may still refuse requests that it will soon serve. */
     static final long RETURN_MICROS = 3_000_000;
 
+    /** How long after a node's return its catch-up and its cold code can overload it and its peers. */
+    private static final long WARM_UP_MICROS = 10_000_000;
+
     /** How long the live set must be unconfirmed before that of a node outside the bound site replaces it. */
     private static final long REPLACEABLE_MICROS = 500_000;
 
@@ -33,6 +36,7 @@ final class ClusterView {
     private @Nullable NodeSet liveNodes;
     private boolean expired;
     private long reportMicros = LONG_AGO;
+    private long lastReturnMicros = LONG_AGO;
 
     /** The map epoch in the latest report of an available node, and when that report was requested. */
     private int reportedEpoch;
@@ -81,6 +85,16 @@ final class ClusterView {
         return isLive(nodeId) ? 0 : nowMicros - changeMicrosByNode.getOrDefault(nodeId, LONG_AGO);
     }
 
+    /** Records that a node which was down or outside the live set answers again. */
+    void recordReturn(long nowMicros) {
+        lastReturnMicros = nowMicros;
+    }
+
+    /** Returns whether some node has returned so recently that the cluster's capacity is still rising. */
+    boolean isWarmingUp(long nowMicros) {
+        return nowMicros - lastReturnMicros < WARM_UP_MICROS;
+    }
+
     boolean hasJustReturned(int nodeId, long nowMicros) {
         return hasLiveNodes()
                 && isLive(nodeId)
@@ -125,6 +139,9 @@ final class ClusterView {
         NodeSet reported = state.liveNodes();
         if (liveNodes != null && !liveNodes.equals(reported)) {
             reported.subtract(liveNodes).stream().forEach(nodeId -> changeMicrosByNode.put(nodeId, nowMicros));
+            if (!liveNodes.containsAll(reported)) {
+                recordReturn(nowMicros);
+            }
             // A node may have left just after the previous report, which for an idle client is long ago.
             liveNodes.subtract(reported).stream().forEach(nodeId -> changeMicrosByNode.put(nodeId, reportMicros));
         }

@@ -11,6 +11,8 @@ final class LinkQueue {
     /** A full queue refuses operations, so any replica whose queue has room must be cheaper. */
     private static final long FULL_QUEUE_PENALTY_MICROS = 1_500_000;
 
+    private static final long LASTING_OVERLOAD_MICROS = 5_000_000;
+
     private final ConcurrencyLimit concurrency;
     private final QueueLimit queueLimit = new QueueLimit();
     private final LinkedHashSet<Operation> queue = new LinkedHashSet<>();
@@ -37,14 +39,20 @@ final class LinkQueue {
 
     /** Returns what the queue adds to the cost of its link. */
     long computeCost(long nowMicros) {
+        return queue.isEmpty()
+                ? 0
+                : estimateWaitMicros(nowMicros) + (isQueueFull(nowMicros) ? FULL_QUEUE_PENALTY_MICROS : 0);
+    }
+
+    /** Returns how long an operation that is queued now would wait. */
+    long estimateWaitMicros(long nowMicros) {
         if (queue.isEmpty()) {
             return 0;
         }
         // The wait of the head alone lags: a whole burst would join the queue that happens to be youngest.
         long drainMicros =
                 queue.size() * 1_000_000L / Math.max(concurrency.getRepliesPerSecond(), 10L * concurrency.getLimit());
-        return Math.max(getQueueWaitMicros(nowMicros), drainMicros)
-                + (isQueueFull(nowMicros) ? FULL_QUEUE_PENALTY_MICROS : 0);
+        return Math.max(getQueueWaitMicros(nowMicros), drainMicros);
     }
 
     /** Returns whether the queue is above its limit, other than in a short burst. */
@@ -60,6 +68,11 @@ final class LinkQueue {
     /** Returns whether the queue has overflowed by much recently. */
     boolean isOverloaded() {
         return queueLimit.isReduced();
+    }
+
+    /** Returns whether the queue has overflowed for longer than a returning node needs to warm up. */
+    boolean hasLastingOverload() {
+        return queueLimit.getReducedMicros() >= LASTING_OVERLOAD_MICROS;
     }
 
     long getMaxQueueWaitMicros(long timeoutMicros) {

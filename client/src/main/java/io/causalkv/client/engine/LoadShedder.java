@@ -18,7 +18,7 @@ final class LoadShedder {
             return;
         }
         NodeLink next = Router.selectReplica(operation, shard, Objects.requireNonNull(operation.binding), nowMicros);
-        if (next != null && !next.isCongested()) {
+        if (link.isOverloadTransient(nowMicros) || (next != null && !next.isCongested())) {
             Router.routeAttempt(operation, nowMicros);
         } else if (link.queue.isOverloaded()) {
             // A retry would only displace another operation.

@@ -36,6 +36,8 @@ final class NodeLink {
     private static final long MAX_RECONNECT_MICROS = 500_000;
     private static final long REFUSED_RECONNECT_MICROS = 5_000_000;
 
+    private static final int RESERVE_FACTOR = 3;
+
     final int clientSiteId;
     final Node node;
     private final Dispatcher dispatcher;
@@ -172,8 +174,21 @@ final class NodeLink {
         return concurrency.isCongested();
     }
 
+    /**
+     * Returns whether an overload of the node will probably end within seconds, so that operations wait instead of failing. That
+     * holds after any node's return, unless the queue has been overflowing for seconds. See journal/heal.md.
+     */
+    boolean isOverloadTransient(long nowMicros) {
+        return dispatcher.view.isWarmingUp(nowMicros) && !queue.hasLastingOverload();
+    }
+
     boolean isSaturated() {
         return inFlightCount >= concurrency.getLimit() || !queue.isEmpty();
+    }
+
+    /** Returns whether a request may exceed the concurrency limit. The queue then waits until those requests have ended. */
+    boolean hasReserveCapacity() {
+        return inFlightCount < RESERVE_FACTOR * concurrency.getLimit();
     }
 
     /** Returns the time that a request sent now needs for the handshake. */
@@ -390,6 +405,7 @@ final class NodeLink {
 
     private void markReturning(long nowMicros) {
         returnDeadlineMicros = nowMicros + ClusterView.RETURN_MICROS;
+        dispatcher.view.recordReturn(nowMicros);
     }
 
     private void removeAttempt(Attempt attempt) {

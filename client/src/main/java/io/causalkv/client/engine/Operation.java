@@ -62,6 +62,10 @@ abstract class Operation {
 
     /** The replicas whose last answer was a refusal that lasts for the outage, by the same index. */
     int lastingRefusalMask;
+
+    /** The replicas whose last answer was that they are overloaded, by the same index. */
+    int shedMask;
+
     /** The replica to try first. After a success, it is the one that answered. */
     int preferredNodeId = NO_NODE;
 
@@ -80,6 +84,9 @@ abstract class Operation {
     private int slot = INACTIVE;
     private long startMicros;
     private @Nullable Attempt latestAttempt;
+    /** The link to the last node that has shed an attempt. */
+    private @Nullable NodeLink shedLink;
+
     private boolean refusedPermanently;
     private long backoffMicros = MIN_BACKOFF_MICROS;
 
@@ -203,7 +210,10 @@ abstract class Operation {
                 setTimer(nowMicros + RECHECK_MICROS);
             }
             link.refreshState(nowMicros);
-        } else if (!budgetRequired || dispatcher.retryBudget.tryAcquire()) {
+        } else if (!budgetRequired
+                // The concurrency limits protect the nodes, and the budget would not suffice for the backlog of a heal.
+                || (shedLink != null && shedLink.isOverloadTransient(nowMicros))
+                || dispatcher.retryBudget.tryAcquire()) {
             budgetRequired = false;
             Router.routeAttempt(this, nowMicros);
         } else if (lastFailure != null
@@ -286,6 +296,8 @@ abstract class Operation {
         lastingRefusalMask = attempt.lastingRefusal && !needsLastResort
                 ? lastingRefusalMask | memberBit
                 : lastingRefusalMask & ~memberBit;
+        shedMask = code == ErrorCode.OVERLOADED ? shedMask | memberBit : shedMask & ~memberBit;
+        shedLink = code == ErrorCode.OVERLOADED ? attempt.link : shedLink;
         // A pass that began while this attempt was in flight need not repeat it.
         triedMask |= lastingRefusalMask & memberBit;
         refusedPermanently |= !code.isRetryable() || (mayHaveRun && !isIdempotent());

@@ -13,6 +13,7 @@ final class QueueLimit {
 
     private long limitMicros = MAX_LIMIT_MICROS;
     private long windowMicros;
+    private long reducedMicros;
     private int overflowCount;
 
     long getLimitMicros() {
@@ -22,6 +23,11 @@ final class QueueLimit {
     /** Returns whether the queue has recently refused over a quarter as many operations as the node served. */
     boolean isReduced() {
         return limitMicros < MAX_LIMIT_MICROS;
+    }
+
+    /** Returns for how long {@link #isReduced} has been true. */
+    long getReducedMicros() {
+        return reducedMicros;
     }
 
     /** Returns {@code maxWaitMicros}, reduced in proportion to the limit. */
@@ -40,6 +46,7 @@ final class QueueLimit {
             limitMicros = overflowCount > replyCount / 4
                     ? Math.max(MIN_LIMIT_MICROS, limitMicros - limitMicros / 8)
                     : Math.min(MAX_LIMIT_MICROS, limitMicros + limitMicros / 8);
+            reducedMicros = isReduced() ? reducedMicros + windowMicros : 0;
             windowMicros = 0;
             overflowCount = 0;
         }

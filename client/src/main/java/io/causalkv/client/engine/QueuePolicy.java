@@ -2,6 +2,9 @@ package io.causalkv.client.engine;
 
 /** Decides when an operation enters and leaves the client's queue for a saturated node. */
 final class QueuePolicy {
+    /** A queued operation fails when only this fraction of its timeout is left, which a reply would need. */
+    private static final int REPLY_SHARE_DIVISOR = 10;
+
     private QueuePolicy() {}
 
     /**
@@ -11,8 +14,8 @@ final class QueuePolicy {
     static void waitForCapacity(Operation operation, NodeLink link, long nowMicros) {
         if (link.isAvailable()
                 && !operation.hasAttemptInFlight()
-                && (operation.queueLink == null || !operation.queueLink.isUsable())) {
-            if (link.queue.isQueueFull(nowMicros)) {
+                && (operation.queueLink == null || shouldMove(operation, operation.queueLink, link, nowMicros))) {
+            if (link.queue.isQueueFull(nowMicros) && !link.isOverloadTransient(nowMicros)) {
                 LoadShedder.failOverloaded(operation, link);
                 return;
             }
@@ -24,11 +27,24 @@ final class QueuePolicy {
         operation.setTimer(nowMicros + 2 * Operation.RECHECK_MICROS);
     }
 
+    /** An operation that was shed or refused returns to the end of a queue, so during a transient overload old ones go first. */
+    static boolean mayBypassQueue(Operation operation, NodeLink link, long nowMicros) {
+        return operation.getAgeMicros(nowMicros) > operation.dispatcher.config.timeoutMicros() / 2
+                && !operation.hasAttemptInFlight()
+                && link.isOverloadTransient(nowMicros)
+                && link.hasReserveCapacity();
+    }
+
     /** Fails an operation that has waited too long in the queue of {@code link}, and otherwise routes it again. */
     static void handleTimer(Operation operation, NodeLink link, long nowMicros) {
-        if (nowMicros >= operation.deadlineMicros
-                || nowMicros - operation.queuedMicros
-                        > link.queue.getMaxQueueWaitMicros(operation.dispatcher.config.timeoutMicros())) {
+        long timeoutMicros = operation.dispatcher.config.timeoutMicros();
+        if (link.isOverloadTransient(nowMicros)
+                && operation.deadlineMicros - nowMicros > timeoutMicros / REPLY_SHARE_DIVISOR) {
+            // A replica that has shed the operation may have recovered before this one.
+            operation.triedMask &= ~operation.shedMask;
+            Router.routeAttempt(operation, nowMicros);
+        } else if (nowMicros >= operation.deadlineMicros
+                || nowMicros - operation.queuedMicros > link.queue.getMaxQueueWaitMicros(timeoutMicros)) {
             LoadShedder.failOverloaded(operation, link);
         } else {
             Router.routeAttempt(operation, nowMicros);
@@ -40,5 +56,12 @@ final class QueuePolicy {
             operation.queueLink.queue.dequeueOperation(operation);
             operation.queueLink = null;
         }
+    }
+
+    /** A move loses the operation's position, so it takes a much shorter queue, as a warm node has beside a cold one. */
+    private static boolean shouldMove(Operation operation, NodeLink current, NodeLink other, long nowMicros) {
+        return !current.isUsable()
+                || (current.isOverloadTransient(nowMicros)
+                        && 2 * other.queue.estimateWaitMicros(nowMicros) < nowMicros - operation.queuedMicros);
     }
 }

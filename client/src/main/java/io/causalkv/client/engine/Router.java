@@ -45,6 +45,7 @@ final class Router {
             operation.shard = target;
             operation.binding = route;
             operation.lastingRefusalMask = 0;
+            operation.shedMask = 0;
             operation.triedMask = 0;
         }
         NodeLink link = selectReplica(operation, target, route, nowMicros);
@@ -58,7 +59,7 @@ final class Router {
         } else if (!link.isAvailable() && operation.isAwaitingResponsiveNode()) {
             // A node that is catching up would refuse the hedge.
             operation.setTimer(nowMicros + 2 * Operation.RECHECK_MICROS);
-        } else if (link.isSaturated()) {
+        } else if (link.isSaturated() && !QueuePolicy.mayBypassQueue(operation, link, nowMicros)) {
             QueuePolicy.waitForCapacity(operation, link, nowMicros);
         } else if (!OutagePolicy.isSoleSurvivor(operation, target, route, link, nowMicros)) {
             operation.sendAttempt(link, nowMicros);

@@ -60,6 +60,35 @@ class OverloadTest extends EngineFixture {
         assertThat(maxLatencyMicros).isLessThan(1_000_000);
     }
 
+    @Test
+    void refusesNothingDuringTheOverloadAfterANodeReturns() {
+        returnNodeToSlowReplicas();
+
+        offerReads(2 * CAPACITY_PER_SECOND, 3);
+        cluster.nodes.forEach(node -> node.serviceMicros = 100);
+        offerReads(2 * CAPACITY_PER_SECOND, 3);
+        cluster.runFor(1_000_000);
+
+        assertThat(successCount).isEqualTo(12 * CAPACITY_PER_SECOND);
+    }
+
+    @Test
+    void shortensItsQueuesIfOverloadLastsWhileANodeKeepsReturning() {
+        returnNodeToSlowReplicas();
+        offerReads(3 * CAPACITY_PER_SECOND, 9);
+        cluster.liveNodes = NodeSet.of(0, 1, 2);
+        offerReads(3 * CAPACITY_PER_SECOND, 3);
+        cluster.liveNodes = NodeSet.of(0, 1, 2, 3);
+        offerReads(3 * CAPACITY_PER_SECOND, 2);
+
+        successCount = 0;
+        maxLatencyMicros = 0;
+        offerReads(3 * CAPACITY_PER_SECOND, 5);
+
+        assertThat(successCount).isGreaterThan(5 * CAPACITY_PER_SECOND * 9 / 10);
+        assertThat(maxLatencyMicros).isLessThan(1_000_000);
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"OFF", "HOT_KEYS"})
     void refusesNothingWhenAllReplicasShedBriefly(CacheMode cacheMode) {
@@ -198,6 +227,19 @@ class OverloadTest extends EngineFixture {
         offerReads(10_000, 5);
 
         assertThat(engine.getCounters().getAttemptCount()).isBetween(50_000L, 65_000L);
+    }
+
+    private void returnNodeToSlowReplicas() {
+        cluster.liveNodes = NodeSet.of(0, 1, 2);
+        offerReads(1000, 2);
+        cluster.liveNodes = NodeSet.of(0, 1, 2, 3);
+        offerReads(1000, 1);
+        cluster.runFor(100_000);
+        successCount = 0;
+        for (FakeCluster.FakeNode node : cluster.nodes) {
+            node.serviceMicros = 500;
+            node.maxQueueMicros = 100_000;
+        }
     }
 
     private void offerReads(int ratePerSecond, int seconds) {

@@ -1,12 +1,12 @@
 package io.causalkv.server.admin;
 
-import org.jspecify.annotations.Nullable;
 import io.causalkv.core.Locator;
 import io.causalkv.core.wire.Fields;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of a shard that have one keyspace, one home, and the same leading bits of the partition hash.
