@@ -91,7 +91,7 @@ public final class LocatorRanges implements LocatorSet {
     /** Returns the partitions of {@code locators} that are in these ranges. */
     public LocatorSet restrictLocators(LocatorSet locators) {
         return new LocatorSet() {
-            /** A catch-up tests every cached row, and most are in other shards, which needs no search of the ranges. */
+            // A catch-up tests every cached row, and most are in other shards, which needs no search of the ranges.
             @Override
             public boolean contains(long locator) {
                 return locators.contains(locator) && LocatorRanges.this.contains(locator);

@@ -90,10 +90,10 @@ public final class Fields {
         int index = output.writerIndex();
         if (value >>> 56 == 0 && output.capacity() - index >= Long.BYTES) {
             int byteCount = (Long.SIZE + 6 - Long.numberOfLeadingZeros(value)) / 7;
-            long groups = (value & 0xFFFFFFFL) | (value << 4 & 0x0FFFFFFF00000000L);
-            groups = (groups & 0x00003FFF00003FFFL) | (groups << 2 & 0x3FFF00003FFF0000L);
-            groups = (groups & 0x007F007F007F007FL) | (groups << 1 & 0x7F007F007F007F00L);
-            output.setLongLE(index, groups | 0x0080808080808080L >>> Byte.SIZE * (Long.BYTES - byteCount));
+            long groups = (value & 0xFFFFFFFL) | ((value << 4) & 0x0FFFFFFF00000000L);
+            groups = (groups & 0x00003FFF00003FFFL) | ((groups << 2) & 0x3FFF00003FFF0000L);
+            groups = (groups & 0x007F007F007F007FL) | ((groups << 1) & 0x7F007F007F007F00L);
+            output.setLongLE(index, groups | (0x0080808080808080L >>> (Byte.SIZE * (Long.BYTES - byteCount))));
             output.writerIndex(index + byteCount);
             return;
         }

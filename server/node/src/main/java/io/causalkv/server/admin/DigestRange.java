@@ -31,7 +31,7 @@ public record DigestRange(int shardId, long firstLocator, int hashBitCount) {
     /** The low bits of {@code firstLocator} are zero, so the generated hash code would put most ranges into a few buckets. */
     @Override
     public int hashCode() {
-        return Long.hashCode((firstLocator + shardId) * 0x9E3779B97F4A7C15L >>> Integer.SIZE);
+        return Long.hashCode(((firstLocator + shardId) * 0x9E3779B97F4A7C15L) >>> Integer.SIZE);
     }
 
     long getLastLocator() {
