@@ -13,14 +13,13 @@ import io.causalkv.core.map.ReplacementPolicy;
 import io.causalkv.core.map.Shard;
 import io.causalkv.core.wire.Reply;
 import io.causalkv.core.wire.Request;
+import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.protocol.message.PeerMessage;
 import io.causalkv.protocol.message.RangeQuery;
 import io.causalkv.protocol.model.Row;
 import io.causalkv.simulator.host.MessageFilter;
 import io.causalkv.simulator.host.SimulatedNode;
-import io.causalkv.simulator.scenario.Fault;
 import io.causalkv.simulator.scenario.Fault.NodeAction;
-import io.causalkv.simulator.scenario.Scope;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -48,6 +47,7 @@ final class RangeFileTransferTest {
     private final Set<Integer> fileSourceIds = new HashSet<>();
     private final Set<Key> sentKeys = new HashSet<>();
     private Predicate<PeerMessage> isDropped = _ -> false;
+    private boolean dropsFrontierToReceiver;
     private ScriptedCluster cluster;
     private long sentBytes;
 
@@ -106,11 +106,7 @@ final class RangeFileTransferTest {
         isDropped = message -> message instanceof PeerMessage.RangeRequest;
         wipeNode(2);
         cluster.runUntil(() -> !requests.isEmpty(), 10 * SECOND);
-        cluster.injectFault(
-                Fault.LinkAction.dropMessages(Scope.EVERYTHING, Fault.Direction.INBOUND)
-                        .restrictToType(PeerMessage.SiteReport.class),
-                30 * SECOND,
-                2);
+        dropsFrontierToReceiver = true;
         putValues(KEYS.subList(0, 20), 0);
         cluster.runFor(3 * SECOND);
         isDropped = _ -> false;
@@ -129,7 +125,11 @@ final class RangeFileTransferTest {
     /** A replay of the map that dropped the shard clears its rows again, and no record has those of a file. */
     @Test
     void keepsIngestedRowsOfAShardThatWasDroppedBefore() {
-        startCluster(ScriptedCluster.MAP, 256 << 10, 0);
+        // The removal of more rows would start a checkpoint by itself.
+        List<Key> keys = KEYS.subList(0, 20);
+        cluster = ScriptedCluster.startWithLargeStores(ScriptedCluster.MAP, ProtocolConfig.DEFAULT, keys);
+        putValues(keys, 0);
+        cluster.runFor(8 * SECOND);
         SimulatedNode joiner = cluster.getNode(5);
         for (int round = 0; round < 5; round++) {
             cluster.changeMember(
@@ -139,10 +139,10 @@ final class RangeFileTransferTest {
                             cluster.getCluster().getMap().getEpoch() + 1,
                             0),
                     5);
-            cluster.runUntil(() -> joiner.getRows().size() == KEYS.size() && joiner.hasRebuiltReplicas(), 20 * SECOND);
+            cluster.runUntil(() -> joiner.getRows().size() == keys.size() && joiner.hasRebuiltReplicas(), 20 * SECOND);
             joiner.cutPower();
             joiner.startNode();
-            assertThat(joiner.getRows()).hasSameSizeAs(KEYS);
+            assertThat(joiner.getRows()).hasSameSizeAs(keys);
             cluster.runFor(3 * SECOND);
 
             ClusterMap map = cluster.getCluster().getMap();
@@ -242,7 +242,10 @@ final class RangeFileTransferTest {
             @Override
             public @Nullable PeerMessage filterPeerMessage(int senderId, int receiverId, PeerMessage message) {
                 recordMessage(senderId, message.unwrapContent());
-                return isDropped.test(message.unwrapContent()) ? null : message;
+                boolean isFrontier = receiverId == 2 && message.unwrapContent() instanceof PeerMessage.FrontierMessage;
+                return isDropped.test(message.unwrapContent()) || (isFrontier && dropsFrontierToReceiver)
+                        ? null
+                        : message;
             }
         });
     }
