@@ -1,26 +1,64 @@
 # The overload after a heal
 
-*Problem.* At high rates, the seconds after the main job's heal are worse than its outage.
+*Problem.* At high rates, the seconds after the main job's heal were worse than its outage: nothing inside the budget, and hundreds of thousands of avoidable refusals.
 
-## Evidence
+## Test setups
 
-One run had 12 nodes and the generator on 10 cores: 110,000 operations a second, `--key-scale 0.3`, and an outage of 23 s. It had no violation and 225,970 avoidable
-refusals, nearly all `OVERLOADED`. The replicas converged after 9.2 s. The threads' times are from `/proc/PID/task/TID/schedstat`, in cores.
+| name | setup | what it reproduces |
+| --- | --- | --- |
+| full | the main job at 400,000 ops/s on 32 cores, with half of its keys and an outage of 25 s | |
+| five sites | two of five nodes fail, at 160,000 ops/s on 10 cores | the load and the keys of each node of the full job |
+| starved | 12 nodes and the generator on 10 cores, at 100,000 to 125,000 ops/s | a shortage of CPU time: the compilers need 55 CPU seconds at any rate |
 
-| second after the heal | -1 | 1 | 3 | 5 | 7 | 11 | 14 |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| inside the budget, % | 96 | 23 | 2 | 0 | 0 | 15 | 96 |
-| compilers of the 5 returning nodes | | 3.5 | 2.5 | 1.9 | 2.7 | 5.3 | 1.2 |
-| optimizing compilers of the 7 survivors | 0.3 | 0.2 | 0.5 | 2.9 | 1.8 | 0.3 | under 0.1 |
-| survivors' loops: running | 1.7 | 1.7 | 1.7 | 1.7 | 1.4 | 1.0 | 1.2 |
-| survivors' loops: waiting for a CPU | 0.03 | 2.0 | 3.3 | 3.8 | 3.6 | 2.0 | 0.1 |
-| generator's loops: running | 1.5 | 1.0 | 1.1 | 0.6 | 0.9 | 0.8 | 1.5 |
-| generator's loops: waiting for a CPU | 0.04 | 1.9 | 1.8 | 2.3 | 1.9 | 2.1 | 0.3 |
+The last two ran on a busy host, and most of them on tmpfs. No run had a violation.
 
-- The compilers take the CPU from the loops, although they run at nice 5. The misses begin before any catch-up, and end when the compilers finish.
-- The survivors compile again from second 4, for about 10 CPU seconds. Which methods are deoptimized is not known.
-- The first refusals, in seconds 3 and 4, are all at returning nodes, although those have answered almost no request yet. By reading, `Operation` keeps such a node's `OVERLOADED`
-  as its cause, and `LoadShedder` can fail the operation while a survivor is only congested.
-- One node left the frontier as a laggard, 8 s after the heal, with the minimum backoff of 2 s.
+## Causes
 
-The overload after a pause, with warm JVMs, was not examined.
+1. **The client gave up early.** The overload lasts about 4 s, and an operation has 5 s. But the queues shrank as for a lasting overload, to 100 ms within two seconds.
+2. **A reboot changes the path of every request at every node.** Each returning stream opens a gap, which outdates the stamps of all sessions. Checking a stamp built trees and streams for
+   each open range. Stamps with two fields, and the administrative commands of the convergence probe, brought new classes of lists and buffers to the codecs, which were deoptimized. Both began 3 s after the heal.
+   A request then cost the survivors and the generator about three times as much. A pause opens no gap.
+3. **The compilers of the returning nodes slow everything else on the host.** Each needs 8 CPU seconds in the optimizing compiler and 1.7 in the first. On 32 virtual cores the busiest survivor, which
+   is near saturation during the outage, misses most budgets from the first second, before any node listens. Shared physical cores are the probable cause.
+4. **Catch-up** takes a fifth of a survivor's loop in the worst two seconds: 10% to read cached rows, and 7% to list the changed partitions.
+
+## Changes
+
+| change | own gain |
+| --- | --- |
+| cheap checks of outdated stamps, one class of buffer in the codecs, and a training run with a reboot | avoidable refusals, five sites: 179,611 before; 0, 3,937 and 42,950 after. **Full: none** (314,000 to 459,000, against 212,000 to 461,000 for 0.3.0) |
+| operations wait until their timeout for 10 s after any node's return | starved, 100,000 ops/s: 18,696 to 2,319 |
+| that also holds for a queue that has begun to overflow, for 5 s | starved, 125,000 ops/s: 1,216 |
+| operations past half of their timeout bypass the queue | the same: 2 |
+| `ChangeListBuilder` computes each dot once, in a hash table | none: the scan still took 5% of a survivor's loop |
+| and merges two sorted lists instead | not measured alone |
+
+The rows with waiting have one run each. Waiting does not shorten the overload: it turns refusals into latency, and the backlog takes a further second or two to drain.
+
+The wait is tied to a return because a lasting overload needs short queues ([client-overload.md](client-overload.md)). In a large cluster some node has usually just returned, so a queue that has
+overflowed for 5 s ends it.
+
+The work of a tick in `ChangeRecorder` is still proportional to the undecided writes, since each part of a list replaces them all. That is now a comparison and the encoding for each. Sending only differences needs a new format.
+
+## Without effect
+
+| attempt | result |
+| --- | --- |
+| all nodes in the generator's session, so that the kernel's autogroups do not cancel the compilers' nice value; optimizing compilers at `SCHED_IDLE`; six compiler threads | five sites: 17,674 and 4,782 refusals, against 3,937 and 42,950. The loops were as late |
+| a scheduler slice of 0.3 ms for the loops | five sites: 2,605 and 10,450 |
+| `-XX:+AOTCompileEagerly` with six threads | starved: 89,110 against 75,380. The first compiler's work grows by two thirds |
+| only the first compiler | starved: 12,024 against 102,988, but the loops take nearly twice the CPU time for ever |
+| no loop optimizations | 14% less time in the optimizing compiler, and 1% more in the loop |
+| and much smaller inlining limits | 37% less, and 9% more in the loop |
+| the JVM's default inlining limits | 50% more, and no gain in the loop |
+| Netty's buffers without the check for use after release | under 1% of the loop |
+| 16 times the calls before a trained method is optimized (`Tier2InvokeNotifyFreqLog=15`) | at 48,000 ops/s a returning node's optimizing compiler took 2.0 s instead of 4.3 in its first 8 s, but the other nodes took 11% more in a minute |
+
+The compiler options were compared on different nodes of one cluster, which repeats to about 2%.
+
+Pacing the catch-up by the loop's idle time was not built. The row cache is already read in one short step for each iteration, and until the rows have arrived, remote reads miss their budget
+and load the survivors.
+
+## A mere pause
+
+Five sites had no avoidable refusal after a pause of 22 s, and was back at 99% in the fourth second (one run, with the first change).
