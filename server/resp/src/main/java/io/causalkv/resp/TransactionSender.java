@@ -93,13 +93,11 @@ final class TransactionSender {
         sendAttempt(new Transaction(conditions, transaction.steps()));
     }
 
-    /** Returns false if the steps only add, or write absent items, as a late command may in Redis too. */
+    /** Returns false if the steps only add, as a late command may in Redis too. A write of an absent item overwrites its delete. */
     private boolean overwritesItems() {
         return !transaction.steps().stream()
                 .allMatch(step -> step instanceof Step.Try attempt
-                        && (attempt.step() instanceof Step.Add
-                                || attempt.step() instanceof Step.AddDecimal
-                                || attempt.conditions().contains(new Condition.Absent(step.key()))));
+                        && (attempt.step() instanceof Step.Add || attempt.step() instanceof Step.AddDecimal));
     }
 
     private void sendAttempt(Transaction attempt) {

@@ -96,6 +96,20 @@ class CallTimeTest {
                 .isEqualTo("later");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "SET timed/lock 1, DEL timed/lock, SETNX timed/lock delayed",
+        "HSET timed/locks a 1, DEL timed/locks, HSETNX timed/locks a delayed"
+    })
+    void refusesALateWriteOfAnItemThatWasDeletedSince(String write, String delete, String delayed) throws IOException {
+        client.runLine(write);
+        assertThat(client.runLine(delete)).isEqualTo(":1");
+
+        assertThat(getReplies(runCall(client, "AT " + (readTime() - 20_000_000), "", delayed)))
+                .startsWith("-VERSION_EXPIRED (retryable) not written");
+        assertThat(client.runLine(delayed)).isEqualTo(":1");
+    }
+
     @Test
     void neverRepeatsATransaction() throws IOException {
         String options = "AT " + readTime();
