@@ -1,5 +1,7 @@
 # A backup at one causal cut
 
+This method now serves only feature level 4. [Backups by the nodes](backup-repositories.md) has its successor.
+
 ## Problem
 
 The store keeps only the newest settled version of a key, and a copy takes far longer than versions stay unsettled. A plain
