@@ -17,6 +17,10 @@ import java.util.Locale;
  */
 public final class NativeMemory {
     private static final long HUGE_PAGE_BYTES = 2L << 20;
+    /** A multiple of the base page size of every supported platform. */
+    private static final long MAX_PAGE_BYTES = 64 << 10;
+
+    private static final int MADV_DONTNEED = 4;
     private static final int MADV_HUGEPAGE = 14;
     private static final int MADV_POPULATE_WRITE = 23;
     private static final MethodHandle CALLOC =
@@ -53,6 +57,14 @@ public final class NativeMemory {
                     MemorySegment.ofAddress(address),
                     Math.min(HUGE_PAGE_BYTES, endAddress - address),
                     MADV_POPULATE_WRITE);
+        }
+    }
+
+    /** Returns the pages that are wholly within {@code segment} to the system. Their contents are lost. */
+    public static void releasePages(MemorySegment segment) {
+        long endAddress = (segment.address() + segment.byteSize()) & -MAX_PAGE_BYTES;
+        for (long address = (segment.address() + MAX_PAGE_BYTES - 1) & -MAX_PAGE_BYTES; address < endAddress; address += HUGE_PAGE_BYTES) {
+            callFunction(MADVISE, MemorySegment.ofAddress(address), Math.min(HUGE_PAGE_BYTES, endAddress - address), MADV_DONTNEED);
         }
     }
 

@@ -32,6 +32,8 @@ public final class BatchReader implements AutoCloseable {
         void acceptValue(@Nullable MemorySegment value);
     }
 
+    private final long cacheBytes;
+    private final long maxBorrowedBytes;
     private final Predicate<byte[]> isKeyWithheld;
     /** Also the lock for itself, its tables and their cached partitions. */
     private final OpenTables openTables;
@@ -43,10 +45,13 @@ public final class BatchReader implements AutoCloseable {
     /**
      * The reader takes its resources at the first read, which must follow {@link #refreshTables}.
      *
+     * @param maxBorrowedBytes the most by which the cache of indexes and filters may exceed {@code cacheBytes}
      * @param isKeyWithheld is evaluated after the search for a key, and leaves the key to RocksDB
      */
-    public BatchReader(long cacheBytes, int maxOpenTables, Predicate<byte[]> isKeyWithheld) {
-        this.openTables = new OpenTables(Math.max(cacheBytes, AsyncReader.MAX_READ_BYTES), maxOpenTables);
+    public BatchReader(long cacheBytes, long maxBorrowedBytes, int maxOpenTables, Predicate<byte[]> isKeyWithheld) {
+        this.cacheBytes = Math.max(cacheBytes, AsyncReader.MAX_READ_BYTES);
+        this.maxBorrowedBytes = maxBorrowedBytes;
+        this.openTables = new OpenTables(new PartitionCache(this.cacheBytes, this.cacheBytes + maxBorrowedBytes), maxOpenTables);
         this.isKeyWithheld = isKeyWithheld;
     }
 
@@ -64,6 +69,21 @@ public final class BatchReader implements AutoCloseable {
         List<TableSet.FileIdentity> deletedFiles = openTables.getTables().listFilesMissingFrom(current);
         synchronized (openTables) {
             openTables.replaceTables(current, deletedFiles);
+        }
+    }
+
+    /** Returns how much memory the cache should borrow, so that a read of an open table needs only its data block. */
+    public long computeMissingCacheBytes() {
+        synchronized (openTables) {
+            // The entries of deleted tables stay until they are overwritten.
+            return Math.clamp(openTables.getIndexBytes() / 4 * 5 + openTables.getDictionaryBytes() - cacheBytes, 0, maxBorrowedBytes);
+        }
+    }
+
+    /** Adds memory that another cache has given up. {@code borrowedBytes} is the total so far. */
+    public void setBorrowedCacheBytes(long borrowedBytes) {
+        synchronized (openTables) {
+            openTables.getCache().growTo(cacheBytes + borrowedBytes - openTables.getDictionaryBytes());
         }
     }
 

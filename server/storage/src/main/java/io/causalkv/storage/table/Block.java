@@ -34,11 +34,11 @@ final class Block {
     }
 
     /** Returns the contents of the block that precedes the trailer, or null if it is damaged or cannot be decompressed. */
-    static @Nullable MemorySegment verifyBlock(MemorySegment withTrailer) {
-        return verifyBlock(withTrailer, ZstdBlocks::decompressBlock);
+    static @Nullable MemorySegment verifyBlock(MemorySegment withTrailer, ZstdDictionary dictionary) {
+        return verifyBlock(withTrailer, block -> ZstdBlocks.decompressBlock(block, dictionary));
     }
 
-    /** As {@link #verifyBlock(MemorySegment)}, with {@code decompressor} for a compressed block. */
+    /** As {@link #verifyBlock(MemorySegment, ZstdDictionary)}, with {@code decompressor} for a compressed block. */
     static @Nullable MemorySegment verifyBlock(
             MemorySegment withTrailer, Function<MemorySegment, @Nullable MemorySegment> decompressor) {
         long size = withTrailer.byteSize() - TRAILER_BYTES;

@@ -57,13 +57,13 @@ final class BlockFetcher implements AutoCloseable {
 
     /** Returns the contents, which are valid until the next call, or null if the block is damaged or too large. */
     @Nullable
-    MemorySegment decodeBlock(int readIndex) {
+    MemorySegment decodeBlock(int readIndex, ZstdDictionary dictionary) {
         if (readIndex != decodedIndex) {
             decodedIndex = readIndex;
             MemorySegment result = reader.getResult(readIndex);
             decodedBlock = result == null
                     ? null
-                    : Block.verifyBlock(result, block -> ZstdBlocks.decompressBlock(block, zstdContext, contentBuffer));
+                    : Block.verifyBlock(result, block -> ZstdBlocks.decompressBlock(block, dictionary, zstdContext, contentBuffer));
         }
         return decodedBlock;
     }

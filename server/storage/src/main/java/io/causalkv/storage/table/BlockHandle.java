@@ -18,10 +18,16 @@ record BlockHandle(long position, long size) {
     /** Returns the block, or null if it is damaged or outside {@code file}. */
     @Nullable
     Block findBlock(MemorySegment file) {
+        return findBlock(file, ZstdDictionary.NONE);
+    }
+
+    /** As {@link #findBlock(MemorySegment)}, for a data block. */
+    @Nullable
+    Block findBlock(MemorySegment file, ZstdDictionary dictionary) {
         if (size < Integer.BYTES || !isWithin(file.byteSize())) {
             return null;
         }
-        MemorySegment contents = Block.verifyBlock(file.asSlice(position, size + Block.TRAILER_BYTES));
+        MemorySegment contents = Block.verifyBlock(file.asSlice(position, size + Block.TRAILER_BYTES), dictionary);
         return contents == null ? null : new Block(contents);
     }
 }

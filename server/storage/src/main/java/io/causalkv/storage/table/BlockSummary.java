@@ -17,10 +17,10 @@ record BlockSummary(BlockHandle handle, byte[] firstKey, byte[] lastKey, int ent
      * Returns the block that starts at {@code position}, or null if it is damaged. No index is needed: the entries end
      * where the first restart offset, which is 0, reads as an empty key, and a zstd frame shows its own length.
      */
-    static @Nullable BlockSummary parseBlock(MemorySegment file, long position) {
+    static @Nullable BlockSummary parseBlock(MemorySegment file, long position, ZstdDictionary dictionary) {
         try {
             BlockHandle compressed = ZstdBlocks.findHandle(file, position);
-            Block entries = compressed == null ? new Block(file.asSlice(position)) : compressed.findBlock(file);
+            Block entries = compressed == null ? new Block(file.asSlice(position)) : compressed.findBlock(file, dictionary);
             if (entries == null) {
                 return null;
             }
@@ -37,7 +37,7 @@ record BlockSummary(BlockHandle handle, byte[] firstKey, byte[] lastKey, int ent
             BlockHandle handle = compressed != null
                     ? compressed
                     : new BlockHandle(position, entries.getOffset() + (entryCount + 1L) * Integer.BYTES);
-            return firstKey == null || lastKey == null || handle.findBlock(file) == null
+            return firstKey == null || lastKey == null || (compressed == null && handle.findBlock(file) == null)
                     ? null
                     : new BlockSummary(
                             handle,

@@ -77,7 +77,7 @@ final class KeySearch {
     /** Examines the result of the read. After an error RocksDB repeats the read, and reports it. */
     void handleRead(BlockFetcher fetcher) {
         neededBlock = null;
-        MemorySegment block = fetcher.decodeBlock(readIndex);
+        MemorySegment block = fetcher.decodeBlock(readIndex, Objects.requireNonNull(table).getDictionary());
         if (block == null) {
             step = Step.FINISHED;
         } else if (step == Step.DATA) {

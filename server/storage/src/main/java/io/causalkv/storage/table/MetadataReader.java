@@ -30,7 +30,7 @@ record MetadataReader(AsyncReader reader, int descriptor) {
     MemorySegment readBlock(BlockHandle handle) throws UnsupportedTableException {
         checkSupported(handle.size() >= Integer.BYTES && handle.size() <= MAX_METADATA_BYTES);
         MemorySegment block =
-                Block.verifyBlock(readRange(handle.position(), (int) handle.size() + Block.TRAILER_BYTES));
+                Block.verifyBlock(readRange(handle.position(), (int) handle.size() + Block.TRAILER_BYTES), ZstdDictionary.NONE);
         if (block == null) {
             throw new UnsupportedTableException();
         }

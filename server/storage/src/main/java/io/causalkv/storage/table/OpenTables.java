@@ -18,11 +18,22 @@ final class OpenTables implements AutoCloseable {
     private final SequencedMap<FileIdentity, Optional<TableFile>> tablesByIdentity =
             new LinkedHashMap<>(16, 0.75f, true);
 
+    private long indexBytes;
+    private long dictionaryBytes;
     private TableSet tables = TableSet.EMPTY;
 
-    OpenTables(long cacheBytes, int maxOpenCount) {
-        this.cache = new PartitionCache(cacheBytes);
+    OpenTables(PartitionCache cache, int maxOpenCount) {
+        this.cache = cache;
         this.maxOpenCount = maxOpenCount;
+    }
+
+    /** Returns the size of the indexes and filters of the open tables. */
+    long getIndexBytes() {
+        return indexBytes;
+    }
+
+    long getDictionaryBytes() {
+        return dictionaryBytes;
     }
 
     TableSet getTables() {
@@ -55,6 +66,7 @@ final class OpenTables implements AutoCloseable {
                 return table.orElse(null);
             }
             tablesByIdentity.put(member.identity(), table);
+            table.ifPresent(opened -> countBytes(opened, 1));
         }
         table.ifPresent(TableFile::addReference);
         return table.orElse(null);
@@ -62,7 +74,10 @@ final class OpenTables implements AutoCloseable {
 
     /** The searches that use the table keep it open until they leave it. */
     private void closeTable(FileIdentity identity) {
-        tablesByIdentity.getOrDefault(identity, Optional.empty()).ifPresent(TableFile::releaseReference);
+        tablesByIdentity.getOrDefault(identity, Optional.empty()).ifPresent(table -> {
+            countBytes(table, -1);
+            table.releaseReference();
+        });
         tablesByIdentity.remove(identity);
     }
 
@@ -82,6 +97,11 @@ final class OpenTables implements AutoCloseable {
     public void close() {
         closeTablesAbove(0);
         cache.close();
+    }
+
+    private void countBytes(TableFile table, int sign) {
+        indexBytes += sign * table.getIndexBytes();
+        dictionaryBytes += sign * table.getDictionary().getByteCount();
     }
 
     private void closeTablesAbove(int maxCount) {

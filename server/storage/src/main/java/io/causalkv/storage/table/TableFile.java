@@ -32,6 +32,8 @@ final class TableFile {
     private final int keySuffixBytes;
     private final PartitionIndex index;
     private final @Nullable PartitionIndex filter;
+    private final ZstdDictionary dictionary;
+    private final long indexBytes;
     private int referenceCount = 1;
 
     private TableFile(MetadataReader file, TableId expectedId, long fileBytes) throws UnsupportedTableException {
@@ -51,6 +53,7 @@ final class TableFile {
             checkSupported(getEntry(properties, name).readVarint() == 1);
         }
         checkSupported(properties.containsKey("rocksdb.index.partitions"));
+        indexBytes = TableTail.readNumber(properties, "rocksdb.index.size", 0) + TableTail.readNumber(properties, "rocksdb.filter.size", 0);
         opener = file.reader();
         descriptor = file.descriptor();
         alignment = file.detectAlignment();
@@ -59,6 +62,8 @@ final class TableFile {
         index = new PartitionIndex(descriptor, handles.readHandle(), keySuffixBytes);
         Block filterEntry = metadata.get(FILTER_BLOCK);
         filter = filterEntry == null ? null : new PartitionIndex(descriptor, filterEntry.readHandle(), keySuffixBytes);
+        Block dictionaryEntry = metadata.get(TableFormat.DICTIONARY_BLOCK);
+        dictionary = dictionaryEntry == null ? ZstdDictionary.NONE : ZstdDictionary.createDictionary(file.readBlock(dictionaryEntry.readHandle()));
     }
 
     /** Returns the table with one reference, or null if RocksDB has to read it. {@code reader} must have no read in progress. */
@@ -89,6 +94,15 @@ final class TableFile {
         return keySuffixBytes;
     }
 
+    /** Returns the size of the index and the filter, or 0 for a salvaged table. */
+    long getIndexBytes() {
+        return indexBytes;
+    }
+
+    ZstdDictionary getDictionary() {
+        return dictionary;
+    }
+
     PartitionIndex getIndex() {
         return index;
     }
@@ -106,6 +120,7 @@ final class TableFile {
     void releaseReference() {
         if (--referenceCount == 0) {
             opener.closeFile(descriptor);
+            dictionary.close();
         }
     }
 

@@ -16,7 +16,25 @@ public final class TableFormat {
     static final int FOOTER_VERSION_OFFSET = 41;
     static final long MAGIC_NUMBER = 0x88E241B785F4CFF7L;
 
+    static final String DICTIONARY_BLOCK = "rocksdb.compression_dict";
+
+    public static final int MAX_DICTIONARY_BYTES = 64 << 10;
+
     private TableFormat() {}
+
+    /** Returns {@link #createTableConfig} in RocksDB's option syntax, which has settings that its Java classes lack. */
+    public static String formatTableOptions() {
+        BlockBasedTableConfig config = createTableConfig();
+        return String.join(
+                ";",
+                "format_version=" + config.formatVersion(),
+                "checksum=" + config.checksumType(),
+                "block_restart_interval=" + config.blockRestartInterval(),
+                "index_block_restart_interval=" + config.indexBlockRestartInterval(),
+                "index_type=" + config.indexType(),
+                "enable_index_compression=" + config.enableIndexCompression(),
+                "partition_filters=" + config.partitionFilters());
+    }
 
     /** Returns settings with partitioned indexes and filters, which fit in a cache of any size. */
     public static BlockBasedTableConfig createTableConfig() {

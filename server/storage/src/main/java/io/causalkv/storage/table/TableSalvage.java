@@ -108,7 +108,9 @@ public final class TableSalvage {
     private void rewriteTail(
             FileChannel channel, MemorySegment file, long copiedBytes, TableTail tail, @Nullable TableId sourceId)
             throws IOException {
-        collectBlocks(file.asSlice(0, copiedBytes), tail);
+        try (ZstdDictionary dictionary = ZstdDictionary.createDictionary(MemorySegment.ofArray(tail.getDictionary()))) {
+            collectBlocks(file.asSlice(0, copiedBytes), tail, dictionary);
+        }
         if (sourceId != null && sourceId.equals(description.id())) {
             writeTail(channel, file, tail);
             return;
@@ -125,7 +127,7 @@ public final class TableSalvage {
         channel.truncate(file.byteSize());
         // A later salvage would otherwise find the other table's blocks, under the expected id.
         file.fill((byte) 0).force();
-        new TailWriter(List.of(), description.id()).writeTail(channel, file.byteSize(), new byte[0], 0, false);
+        new TailWriter(List.of(), new byte[0], description.id()).writeTail(channel, file.byteSize(), new byte[0], 0, false);
     }
 
     private boolean areBlocksInKeyRange() {
@@ -147,7 +149,7 @@ public final class TableSalvage {
                                 rangeDeletions.handle().position(),
                                 rangeDeletions.handle().size())
                         .toArray(JAVA_BYTE);
-        new TailWriter(blocks, description.id())
+        new TailWriter(blocks, tail.getDictionary(), description.id())
                 .writeTail(
                         channel,
                         file.byteSize(),
@@ -160,10 +162,10 @@ public final class TableSalvage {
      * Only the index tells where to continue after a damaged block. A search could mistake a part of a user's value
      * for a block.
      */
-    private void collectBlocks(MemorySegment file, TableTail tail) throws IOException {
+    private void collectBlocks(MemorySegment file, TableTail tail, ZstdDictionary dictionary) throws IOException {
         long intactEnd = 0;
         for (Long position = 0L; position != null && position != tail.getDataBytes(); ) {
-            BlockSummary block = BlockSummary.parseBlock(file, position);
+            BlockSummary block = BlockSummary.parseBlock(file, position, dictionary);
             if (block == null) {
                 position = tail.findNextBlockPosition(position);
                 continue;

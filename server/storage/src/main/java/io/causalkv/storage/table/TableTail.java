@@ -1,5 +1,6 @@
 package io.causalkv.storage.table;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
 import java.util.Map;
@@ -9,8 +10,8 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What can still be read of the blocks that follow the data of a damaged table: index, range deletions, properties,
- * metaindex and footer. The last four are adjacent, so each can be found without the one that points to it.
+ * What can still be read of the blocks that follow the data of a damaged table: index, dictionary, range deletions, properties,
+ * metaindex and footer. The last five are adjacent, so each can be found without the one that points to it.
  */
 final class TableTail {
     static final long UNKNOWN = -1;
@@ -22,6 +23,7 @@ final class TableTail {
     private final @Nullable TableId id;
     private final boolean indexHasUserKeys;
     private final @Nullable BlockHandle rangeDeletions;
+    private final byte[] dictionary;
     private long dataBytes = UNKNOWN;
     private long rangeDeletionCount = UNKNOWN;
 
@@ -54,6 +56,17 @@ final class TableTail {
                     ? findHandleByEnd(propertiesHandle.position())
                     : null;
         }
+        Block dictionaryEntry = metaindex.get(TableFormat.DICTIONARY_BLOCK);
+        BlockHandle successor = rangeDeletions != null ? rangeDeletions : propertiesHandle;
+        Block dictionaryBlock = dictionaryEntry != null
+                ? dictionaryEntry.readHandle().findBlock(file)
+                : successor == null ? null : findDictionaryByEnd(successor.position());
+        dictionary = dictionaryBlock == null ? new byte[0] : dictionaryBlock.copyBytes();
+    }
+
+    /** Returns no bytes if the table has no dictionary, or it is damaged. Its compressed blocks are then lost. */
+    byte[] getDictionary() {
+        return dictionary;
     }
 
     /** Returns the position at which the data blocks end, or {@link #UNKNOWN}. */
@@ -89,7 +102,7 @@ final class TableTail {
     /** Returns null if the table has none, or they are damaged.  */
     @Nullable
     BlockSummary readRangeDeletions() {
-        return rangeDeletions == null ? null : BlockSummary.parseBlock(file, rangeDeletions.position());
+        return rangeDeletions == null ? null : BlockSummary.parseBlock(file, rangeDeletions.position(), ZstdDictionary.NONE);
     }
 
     private void readIndex(BlockHandle topLevelHandle) {
@@ -118,12 +131,24 @@ final class TableTail {
         return null;
     }
 
+    private @Nullable Block findDictionaryByEnd(long end) {
+        for (int size = Integer.BYTES; size <= TableFormat.MAX_DICTIONARY_BYTES; size++) {
+            var handle = new BlockHandle(end - Block.TRAILER_BYTES - size, size);
+            if (handle.isWithin(file.byteSize())
+                    && file.get(JAVA_INT_UNALIGNED, handle.position()) == ZstdDictionary.MAGIC_NUMBER
+                    && handle.findBlock(file) instanceof Block block) {
+                return block;
+            }
+        }
+        return null;
+    }
+
     private Map<String, Block> readNamedEntries(@Nullable BlockHandle handle) {
         Block block = handle == null ? null : handle.findBlock(file);
         return block == null ? Map.of() : block.readNamedEntries();
     }
 
-    private static long readNumber(Map<String, Block> properties, String name, long defaultValue) {
+    static long readNumber(Map<String, Block> properties, String name, long defaultValue) {
         Block value = properties.get(name);
         return value == null ? defaultValue : value.readVarint();
     }

@@ -34,6 +34,7 @@ final class TailWriter {
     private final ByteBuf output = Unpooled.buffer();
     private final long startPosition;
     private final List<BlockSummary> blocks;
+    private final byte[] dictionary;
     private final @Nullable TableId id;
     private final boolean indexHasUserKeys;
 
@@ -47,7 +48,8 @@ final class TailWriter {
     private int partitionCount;
 
     /** {@code id} is null for a table that no manifest lists. */
-    TailWriter(List<BlockSummary> blocks, @Nullable TableId id) {
+    TailWriter(List<BlockSummary> blocks, byte[] dictionary, @Nullable TableId id) {
+        this.dictionary = dictionary;
         this.blocks = blocks;
         this.id = id;
         startPosition = blocks.isEmpty() ? 0 : blocks.getLast().handle().getEnd();
@@ -82,9 +84,13 @@ final class TailWriter {
         blockOffset = 0;
     }
 
-    /** Writes the range deletions, properties, metaindex and footer. */
+    /** Writes the dictionary, range deletions, properties, metaindex and footer. */
     private void writeMetadata(BlockHandle index, byte[] rangeDeletions, int rangeDeletionCount, boolean ingested) {
         var metaindex = new TreeMap<String, ByteBuf>();
+        if (dictionary.length > 0) {
+            output.writeBytes(dictionary);
+            metaindex.put(TableFormat.DICTIONARY_BLOCK, encodePaddedHandle(writeTrailer()));
+        }
         if (rangeDeletionCount > 0) {
             output.writeBytes(rangeDeletions);
             metaindex.put("rocksdb.range_del", encodePaddedHandle(writeTrailer()));

@@ -19,14 +19,14 @@ final class ZstdBlocks {
     private static final @Nullable MethodHandle INITIALIZE_CONTEXT =
             NativeHashes.findFunction("ZSTD_initStaticDCtx", FunctionDescriptor.of(ADDRESS, ADDRESS, JAVA_LONG));
     private static final @Nullable MethodHandle DECOMPRESS = NativeHashes.findFunction(
-            "ZSTD_decompressDCtx", FunctionDescriptor.of(JAVA_LONG, ADDRESS, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG));
+            "ZSTD_decompress_usingDDict", FunctionDescriptor.of(JAVA_LONG, ADDRESS, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS));
     private static final @Nullable MethodHandle FIND_FRAME_SIZE = NativeHashes.findFunction(
             "ZSTD_findFrameCompressedSize", FunctionDescriptor.of(JAVA_LONG, ADDRESS, JAVA_LONG));
 
     private ZstdBlocks() {}
 
     static boolean isAvailable() {
-        return CONTEXT_SIZE != null && INITIALIZE_CONTEXT != null && DECOMPRESS != null && FIND_FRAME_SIZE != null;
+        return CONTEXT_SIZE != null && INITIALIZE_CONTEXT != null && DECOMPRESS != null && FIND_FRAME_SIZE != null && ZstdDictionary.isAvailable();
     }
 
     /** Returns the working memory for the decompressions of one thread. */
@@ -42,24 +42,24 @@ final class ZstdBlocks {
     }
 
     /** Returns the contents of {@code block}, whose checksum must be verified, or null if its frame is invalid. */
-    static @Nullable MemorySegment decompressBlock(MemorySegment block) {
+    static @Nullable MemorySegment decompressBlock(MemorySegment block, ZstdDictionary dictionary) {
         try (Arena arena = Arena.ofConfined()) {
             var buffer = MemorySegment.ofArray(new byte[Math.toIntExact(new Block(block).readVarint())]);
-            return decompressBlock(block, createContext(arena), buffer);
+            return decompressBlock(block, dictionary, createContext(arena), buffer);
         }
     }
 
-    /** As {@link #decompressBlock(MemorySegment)}, but returns a prefix of {@code buffer}, or null if that is too small. */
-    static @Nullable MemorySegment decompressBlock(MemorySegment block, MemorySegment context, MemorySegment buffer) {
+    /** As {@link #decompressBlock(MemorySegment, ZstdDictionary)}, but returns a prefix of {@code buffer}, or null if that is too small. */
+    static @Nullable MemorySegment decompressBlock(MemorySegment block, ZstdDictionary dictionary, MemorySegment context, MemorySegment buffer) {
         var header = new Block(block);
         long expectedBytes = header.readVarint();
         MemorySegment frame = block.asSlice(header.getOffset());
         try {
             long byteCount = (long) Objects.requireNonNull(DECOMPRESS)
-                    .invokeExact(context, buffer, buffer.byteSize(), frame, frame.byteSize());
+                    .invokeExact(context, buffer, buffer.byteSize(), frame, frame.byteSize(), dictionary.getPointer());
             return byteCount == expectedBytes ? buffer.asSlice(0, byteCount) : null;
         } catch (Throwable e) {
-            throw new IllegalStateException("cannot call ZSTD_decompressDCtx", e);
+            throw new IllegalStateException("cannot call ZSTD_decompress_usingDDict", e);
         }
     }
 

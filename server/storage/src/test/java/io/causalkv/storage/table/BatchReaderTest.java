@@ -324,7 +324,7 @@ final class BatchReaderTest {
                 .setTargetFileSizeBase(100 << 10)
                 .setMaxBytesForLevelBase(200 << 10);
         database = RocksDB.open(options, directory.toString());
-        reader = new BatchReader(0, MAX_OPEN_TABLES, key -> Arrays.equals(key, withheldKey));
+        reader = new BatchReader(0, 0, MAX_OPEN_TABLES, key -> Arrays.equals(key, withheldKey));
         manifest = new ManifestReader(directory);
         refreshTables();
         while (keys.size() < KEY_COUNT) {
