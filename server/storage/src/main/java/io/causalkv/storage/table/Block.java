@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A cursor in an uncompressed block: sorted entries, the offsets of those whose key shares no prefix with its
- * predecessor, and the number of these. In data and index blocks every entry is such a restart point.
+ * predecessor, and the number of these. In data blocks every entry is such a restart point. See also {@link IndexBlock}.
  */
 final class Block {
     /** The compression type and the checksum. */
@@ -53,24 +53,30 @@ final class Block {
         };
     }
 
+    MemorySegment getMemory() {
+        return memory;
+    }
+
+    /** Returns the number of restart points. */
     int getEntryCount() {
         return memory.get(JAVA_INT_UNALIGNED, memory.byteSize() - Integer.BYTES) & RESTART_COUNT_MASK;
     }
 
-    /** Returns the index of the first entry of an index block that is not below {@code key}, or the entry count. */
-    int findIndexEntry(byte[] key, int keySuffixBytes) {
+    /** Returns the first restart point of an index block whose key is not below {@code key}, or their count. */
+    int findIndexRestart(byte[] key, int keySuffixBytes) {
         return findCeiling(key, keySuffixBytes, false);
     }
 
-    BlockHandle readIndexEntry(int index) {
-        seekToKey(index, false);
-        offset += keyLength;
-        return readHandle();
+    long getRestartOffset(int restartIndex) {
+        return memory.get(JAVA_INT_UNALIGNED, getRestartsOffset() + (long) restartIndex * Integer.BYTES);
     }
 
-    byte[] readIndexKey(int index) {
-        seekToKey(index, false);
-        return memory.asSlice(offset, keyLength).toArray(JAVA_BYTE);
+    void seekToRestart(int restartIndex) {
+        offset = getRestartOffset(restartIndex);
+    }
+
+    void skipBytes(int byteCount) {
+        offset += byteCount;
     }
 
     /** Moves to the newest entry of {@code key} in a data block, and returns whether there is one. */
@@ -171,13 +177,13 @@ final class Block {
         return low;
     }
 
-    private long getRestartsOffset() {
+    long getRestartsOffset() {
         return memory.byteSize() - (getEntryCount() + 1L) * Integer.BYTES;
     }
 
     private void seekToKey(int index, boolean hasValueLength) {
         // The entry's first byte is the length of the shared prefix, which is 0.
-        offset = memory.get(JAVA_INT_UNALIGNED, getRestartsOffset() + (long) index * Integer.BYTES) + 1L;
+        offset = getRestartOffset(index) + 1;
         keyLength = (int) readVarint();
         valueLength = hasValueLength ? (int) readVarint() : 0;
     }

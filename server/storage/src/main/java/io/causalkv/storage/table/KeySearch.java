@@ -133,9 +133,8 @@ final class KeySearch {
             step = BloomFilters.mayContainKey(partition, hash) ? Step.INDEX : Step.NEXT_RUN;
             return;
         }
-        var index = new Block(partition);
-        int entryIndex = index.findIndexEntry(key, Objects.requireNonNull(table).getKeySuffixBytes());
-        neededBlock = entryIndex == index.getEntryCount() ? null : index.readIndexEntry(entryIndex);
+        var index = new IndexBlock(partition);
+        neededBlock = index.seekToCeiling(key, Objects.requireNonNull(table).getKeySuffixBytes()) ? index.getHandle() : null;
         step = neededBlock == null ? Step.NEXT_RUN : Step.DATA;
     }
 

@@ -19,10 +19,12 @@ final class PartitionIndex {
     private final int descriptor;
     private final BlockHandle topLevelHandle;
     private final int keySuffixBytes;
+    private final int restartInterval;
     private long entryAddress = PartitionCache.NO_ADDRESS;
     private long entryBytes;
 
-    PartitionIndex(int descriptor, BlockHandle topLevelHandle, int keySuffixBytes) {
+    PartitionIndex(int descriptor, BlockHandle topLevelHandle, int keySuffixBytes, int restartInterval) {
+        this.restartInterval = restartInterval;
         this.descriptor = descriptor;
         this.topLevelHandle = topLevelHandle;
         this.keySuffixBytes = keySuffixBytes;
@@ -38,12 +40,12 @@ final class PartitionIndex {
             // Its eviction would make all its partitions unreachable.
             entry = cacheEntry(cache, entry);
         }
-        var topLevel = new Block(entry.asSlice(0, topLevelHandle.size()));
-        int index = topLevel.findIndexEntry(key, keySuffixBytes);
-        if (index == topLevel.getEntryCount()) {
+        var topLevel = new IndexBlock(entry.asSlice(0, topLevelHandle.size()));
+        if (!topLevel.seekToCeiling(key, keySuffixBytes)) {
             return null;
         }
-        BlockHandle handle = topLevel.readIndexEntry(index);
+        int index = topLevel.getEntryIndex(restartInterval);
+        BlockHandle handle = topLevel.getHandle();
         return new Partition(
                 index, handle, cache.findEntry(entry.get(JAVA_LONG_UNALIGNED, getAddressOffset(index)), handle.size()));
     }
@@ -63,7 +65,7 @@ final class PartitionIndex {
     private MemorySegment readEntry(AsyncReader reader) throws UnsupportedTableException {
         MemorySegment block = new MetadataReader(reader, descriptor).readBlock(topLevelHandle);
         MetadataReader.checkSupported(block.byteSize() == topLevelHandle.size());
-        entryBytes = getAddressOffset(new Block(block).getEntryCount());
+        entryBytes = getAddressOffset(new Block(block).getEntryCount() * restartInterval);
         return MemorySegment.ofArray(new byte[Math.toIntExact(entryBytes)]).copyFrom(block);
     }
 

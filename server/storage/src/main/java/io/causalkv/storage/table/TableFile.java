@@ -21,8 +21,7 @@ final class TableFile {
     private static final String FILTER_BLOCK = "partitionedfilter.rocksdb.BuiltinBloomFilter";
     private static final List<String> PROPERTIES_EQUAL_TO_ONE = List.of(
             "rocksdb.index.value.is.delta.encoded",
-            "rocksdb.data.block.restart.interval",
-            "rocksdb.index.block.restart.interval");
+            "rocksdb.data.block.restart.interval");
 
     /** Any reader can close the descriptor, also while another thread uses that reader. */
     private final AsyncReader opener;
@@ -54,14 +53,15 @@ final class TableFile {
         }
         checkSupported(properties.containsKey("rocksdb.index.partitions"));
         indexBytes = TableTail.readNumber(properties, "rocksdb.index.size", 0) + TableTail.readNumber(properties, "rocksdb.filter.size", 0);
+        int restartInterval = (int) getEntry(properties, "rocksdb.index.block.restart.interval").readVarint();
         opener = file.reader();
         descriptor = file.descriptor();
         alignment = file.detectAlignment();
         keySuffixBytes =
                 getEntry(properties, "rocksdb.index.key.is.user.key").readVarint() == 1 ? 0 : Block.KEY_SUFFIX_BYTES;
-        index = new PartitionIndex(descriptor, handles.readHandle(), keySuffixBytes);
+        index = new PartitionIndex(descriptor, handles.readHandle(), keySuffixBytes, restartInterval);
         Block filterEntry = metadata.get(FILTER_BLOCK);
-        filter = filterEntry == null ? null : new PartitionIndex(descriptor, filterEntry.readHandle(), keySuffixBytes);
+        filter = filterEntry == null ? null : new PartitionIndex(descriptor, filterEntry.readHandle(), keySuffixBytes, restartInterval);
         Block dictionaryEntry = metadata.get(TableFormat.DICTIONARY_BLOCK);
         dictionary = dictionaryEntry == null ? ZstdDictionary.NONE : ZstdDictionary.createDictionary(file.readBlock(dictionaryEntry.readHandle()));
     }

@@ -12,6 +12,9 @@ public final class TableFormat {
     /** The library is built without the CRC instruction, so CRC32C would more than double the cost of compaction. */
     static final ChecksumType CHECKSUM = ChecksumType.kXXH3;
 
+    /** An entry between two restart points takes a third of the space of one at a restart point. */
+    static final int INDEX_RESTART_INTERVAL = 16;
+
     static final int FOOTER_BYTES = 53;
     static final int FOOTER_VERSION_OFFSET = 41;
     static final long MAGIC_NUMBER = 0x88E241B785F4CFF7L;
@@ -42,7 +45,7 @@ public final class TableFormat {
                 .setFormatVersion(VERSION)
                 .setChecksumType(CHECKSUM)
                 .setBlockRestartInterval(1)
-                .setIndexBlockRestartInterval(1)
+                .setIndexBlockRestartInterval(INDEX_RESTART_INTERVAL)
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setEnableIndexCompression(false)
                 .setPartitionFilters(true);

@@ -106,16 +106,20 @@ final class TableTail {
     }
 
     private void readIndex(BlockHandle topLevelHandle) {
-        // An empty block has one restart offset and the count.
-        Block topLevel = topLevelHandle.size() > 2 * Integer.BYTES ? topLevelHandle.findBlock(file) : null;
-        for (int partitionIndex = 0; topLevel != null && partitionIndex < topLevel.getEntryCount(); partitionIndex++) {
-            Block partition = topLevel.readIndexEntry(partitionIndex).findBlock(file);
+        Block topLevel = topLevelHandle.findBlock(file);
+        if (topLevel == null) {
+            return;
+        }
+        for (var partitions = new IndexBlock(topLevel.getMemory()); partitions.advanceToNext(); ) {
+            Block partition = partitions.getHandle().findBlock(file);
             dataBytes = UNKNOWN;
-            for (int index = 0; partition != null && index < partition.getEntryCount(); index++) {
-                BlockHandle handle = partition.readIndexEntry(index);
-                blockPositions.add(handle.position());
-                indexKeysByEnd.put(handle.getEnd(), partition.readIndexKey(index));
-                dataBytes = handle.getEnd();
+            if (partition != null) {
+                for (var entries = new IndexBlock(partition.getMemory()); entries.advanceToNext(); ) {
+                    BlockHandle handle = entries.getHandle();
+                    blockPositions.add(handle.position());
+                    indexKeysByEnd.put(handle.getEnd(), entries.copyKey());
+                    dataBytes = handle.getEnd();
+                }
             }
         }
     }

@@ -47,6 +47,12 @@ final class TailWriter {
     private int blockOffset;
     private int partitionCount;
 
+    /** The entries so far of the index block that is being written, and the last of them. */
+    private int indexEntryCount;
+
+    private byte[] lastIndexKey = new byte[0];
+    private BlockHandle lastIndexHandle = new BlockHandle(0, 0);
+
     /** {@code id} is null for a table that no manifest lists. */
     TailWriter(List<BlockSummary> blocks, byte[] dictionary, @Nullable TableId id) {
         this.dictionary = dictionary;
@@ -117,7 +123,7 @@ final class TailWriter {
         properties.put("rocksdb.data.block.restart.interval", encodeNumber(1));
         properties.put("rocksdb.data.size", encodeNumber(startPosition));
         properties.put("rocksdb.format.version", encodeNumber(TableFormat.VERSION));
-        properties.put("rocksdb.index.block.restart.interval", encodeNumber(1));
+        properties.put("rocksdb.index.block.restart.interval", encodeNumber(TableFormat.INDEX_RESTART_INTERVAL));
         properties.put("rocksdb.index.key.is.user.key", encodeNumber(indexHasUserKeys ? 1 : 0));
         properties.put("rocksdb.index.value.is.delta.encoded", encodeNumber(1));
         properties.put("rocksdb.num.data.blocks", encodeNumber(blocks.size()));
@@ -178,7 +184,24 @@ final class TailWriter {
     }
 
     private void writeIndexEntry(byte[] key, BlockHandle handle) {
-        beginEntry(key.length).writeBytes(key).writeBytes(encodeHandle(handle));
+        boolean isRestart = indexEntryCount++ % TableFormat.INDEX_RESTART_INTERVAL == 0;
+        if (isRestart) {
+            restartOffsets.add(output.writerIndex() - blockOffset);
+        }
+        // See IndexBlock. The entry that follows a lost block shares nothing, so that it has a position.
+        int sharedLength = isRestart || handle.position() != lastIndexHandle.getEnd()
+                ? 0
+                : Math.max(0, Arrays.mismatch(lastIndexKey, key));
+        long sizeDifference = handle.size() - lastIndexHandle.size();
+        output.writeBytes(encodeNumber(sharedLength))
+                .writeBytes(encodeNumber(key.length - sharedLength))
+                .writeBytes(key, sharedLength, key.length - sharedLength)
+                .writeBytes(
+                        sharedLength == 0
+                                ? encodeHandle(handle)
+                                : encodeNumber((sizeDifference << 1) ^ (sizeDifference >> (Long.SIZE - 1))));
+        lastIndexKey = key;
+        lastIndexHandle = handle;
     }
 
     private BlockHandle writeNamedEntries(SortedMap<String, ByteBuf> entries) {
@@ -201,6 +224,7 @@ final class TailWriter {
         restartOffsets.forEach(output::writeIntLE);
         output.writeIntLE(restartOffsets.size());
         restartOffsets.clear();
+        indexEntryCount = 0;
         return writeTrailer();
     }
 

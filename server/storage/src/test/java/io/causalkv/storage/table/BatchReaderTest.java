@@ -1,5 +1,7 @@
 package io.causalkv.storage.table;
 
+import java.nio.ByteBuffer;
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -224,6 +226,16 @@ final class BatchReaderTest {
         assertThat(reader.readValues(List.of(new TestRequest(new byte[] {1})))).isGreaterThan(1);
         assertThat(reader.readValues(List.of(new TestRequest(new byte[] {1}), new TestRequest(new byte[] {2}))))
                 .isEqualTo(1);
+    }
+
+    /** Release 0.3.0 has a restart point at every entry of an index. */
+    @ParameterizedTest(name = "restartInterval={0}")
+    @ValueSource(ints = {1, 16})
+    void readsIndexesOfKeysWithALongCommonPrefix(int restartInterval) throws RocksDBException {
+        openDatabase(TableFormat.createTableConfig().setIndexBlockRestartInterval(restartInterval), CompactionStyle.LEVEL);
+        keys.replaceAll(key -> ByteBuffer.allocate(100 + key.length).put(100, key).array());
+        putAllKeys();
+        assertThat(countCompletedReads()).isEqualTo(KEY_COUNT);
     }
 
     @Test
