@@ -64,8 +64,10 @@ final class LargeStoreTest {
             node.waitUntil(() -> {
                 long readCount = node.storage.getMetric(StorageMetric.BATCHED_DISK_READS);
                 long lookupCount = node.storage.getMetric(StorageMetric.BATCHED_LOOKUPS);
-                random.ints(300, 0, KEY_COUNT).forEach(index -> assertThat(node.readRow(KEYS.get(index)).value())
-                        .isEqualTo(createRow(index).value()));
+                random.ints(300, 0, KEY_COUNT)
+                        .forEach(index -> assertThat(
+                                        node.readRow(KEYS.get(index)).value())
+                                .isEqualTo(createRow(index).value()));
                 node.runReadyCallbacks();
                 return node.storage.getMetric(StorageMetric.LENT_CACHE_BYTES) > 0
                         && node.storage.getMetric(StorageMetric.BATCHED_DISK_READS) - readCount

@@ -59,7 +59,8 @@ public final class TableScrubber {
                 metrics.addValue(StorageMetric.SCRUBBED_BYTES, table.size());
             } catch (CorruptStorageException e) {
                 // Compaction may have deleted the table since it was listed.
-                if (current.listTables().stream().anyMatch(live -> live.fileName().equals(table.fileName()))) {
+                if (current.listTables().stream()
+                        .anyMatch(live -> live.fileName().equals(table.fileName()))) {
                     throw new CorruptStorageException(table.fileName() + " failed its scrub: " + e.getMessage(), e);
                 }
             }

@@ -63,8 +63,14 @@ public final class NativeMemory {
     /** Returns the pages that are wholly within {@code segment} to the system. Their contents are lost. */
     public static void releasePages(MemorySegment segment) {
         long endAddress = (segment.address() + segment.byteSize()) & -MAX_PAGE_BYTES;
-        for (long address = (segment.address() + MAX_PAGE_BYTES - 1) & -MAX_PAGE_BYTES; address < endAddress; address += HUGE_PAGE_BYTES) {
-            callFunction(MADVISE, MemorySegment.ofAddress(address), Math.min(HUGE_PAGE_BYTES, endAddress - address), MADV_DONTNEED);
+        for (long address = (segment.address() + MAX_PAGE_BYTES - 1) & -MAX_PAGE_BYTES;
+                address < endAddress;
+                address += HUGE_PAGE_BYTES) {
+            callFunction(
+                    MADVISE,
+                    MemorySegment.ofAddress(address),
+                    Math.min(HUGE_PAGE_BYTES, endAddress - address),
+                    MADV_DONTNEED);
         }
     }
 

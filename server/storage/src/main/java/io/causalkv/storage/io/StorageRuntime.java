@@ -31,6 +31,7 @@ public final class StorageRuntime implements AutoCloseable {
     private final Metrics metrics = new Metrics();
     private final List<ExecutorService> executors = new ArrayList<>();
     private final AtomicBoolean stopped = new AtomicBoolean();
+    private volatile Runnable loopWaker = () -> {};
 
     public StorageRuntime(Disk disk, Executor loop, Consumer<Throwable> failureHandler) {
         this.disk = disk;
@@ -72,6 +73,17 @@ public final class StorageRuntime implements AutoCloseable {
         if (!stopped.get()) {
             loop.execute(() -> runTask(callback::run));
         }
+    }
+
+    /** As {@link #postCallback}, for a result that a client waits for. It then also wakes a loop that polls. */
+    public void postUrgentCallback(Runnable callback) {
+        postCallback(callback);
+        loopWaker.run();
+    }
+
+    /** Any thread may run {@code waker}. */
+    public void setLoopWaker(Runnable waker) {
+        loopWaker = waker;
     }
 
     /** Waits for the tasks that have started, and discards the others. */

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Runs engine reads on the reader threads. Waking a thread costs as much as a read, so the reads of one iteration of
  * the event loop travel in batches, in both directions.
  *
- * <p>Point reads go to one thread, which submits each batch to the disk at once. Scans, and the point reads that this
- * thread leaves unexecuted, go to a pool whose threads call RocksDB and block.
+ * <p>Point reads go to a few threads, which submit each batch to the disk at once. Scans, and the point reads that these
+ * leave unexecuted, go to a pool whose threads call RocksDB and block.
  *
  * <p>Only a read in a batch holds rows, and the batches are bounded in number and in bytes. A backlog behind a slow
  * disk therefore takes no more heap than its keys.
@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class ReadScheduler {
     /** The blocking reads of a batch run one after another, so this bounds the latency that batching adds. */
     private static final int MAX_BLOCKING_BATCH_SIZE = 8;
+    /** With two, one slow read does not delay the next batch. */
+    private static final int ASYNC_READER_COUNT = 2;
     /** A batch ends with the read that takes its rows past this size. */
     private static final int MAX_BATCH_BYTES = 1 << 20;
     /** A reader finds its next batch without waiting for the event loop. */
@@ -91,7 +93,8 @@ final class ReadScheduler {
         this.runtime = runtime;
         this.engine = engine;
         this.buffer = buffer;
-        this.asyncReads = new ReadQueue<>("store-aio", 1, BatchReader.MAX_BATCH_SIZE, this::executeAsyncReads);
+        this.asyncReads =
+                new ReadQueue<>("store-aio", ASYNC_READER_COUNT, BatchReader.MAX_BATCH_SIZE, this::executeAsyncReads);
         this.blockingReads = new ReadQueue<>(
                 "store-read", readerCount, MAX_BLOCKING_BATCH_SIZE, ReadScheduler::executeBlockingReads);
     }
@@ -228,7 +231,7 @@ final class ReadScheduler {
             runningBatchCount++;
             readers.submitTask(() -> {
                 executor.executeReads(batch);
-                runtime.postCallback(() -> {
+                runtime.postUrgentCallback(() -> {
                     completeReads(batch, bufferVersion, expectedClearCount);
                     runningBatchCount--;
                     passBarrier(batchNumber);

@@ -51,7 +51,8 @@ public final class BatchReader implements AutoCloseable {
     public BatchReader(long cacheBytes, long maxBorrowedBytes, int maxOpenTables, Predicate<byte[]> isKeyWithheld) {
         this.cacheBytes = Math.max(cacheBytes, AsyncReader.MAX_READ_BYTES);
         this.maxBorrowedBytes = maxBorrowedBytes;
-        this.openTables = new OpenTables(new PartitionCache(this.cacheBytes, this.cacheBytes + maxBorrowedBytes), maxOpenTables);
+        this.openTables =
+                new OpenTables(new PartitionCache(this.cacheBytes, this.cacheBytes + maxBorrowedBytes), maxOpenTables);
         this.isKeyWithheld = isKeyWithheld;
     }
 
@@ -76,7 +77,10 @@ public final class BatchReader implements AutoCloseable {
     public long computeMissingCacheBytes() {
         synchronized (openTables) {
             // The entries of deleted tables stay until they are overwritten.
-            return Math.clamp(openTables.getIndexBytes() / 4 * 5 + openTables.getDictionaryBytes() - cacheBytes, 0, maxBorrowedBytes);
+            return Math.clamp(
+                    openTables.getIndexBytes() / 4 * 5 + openTables.getDictionaryBytes() - cacheBytes,
+                    0,
+                    maxBorrowedBytes);
         }
     }
 

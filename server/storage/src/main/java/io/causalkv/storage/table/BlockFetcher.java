@@ -63,7 +63,8 @@ final class BlockFetcher implements AutoCloseable {
             MemorySegment result = reader.getResult(readIndex);
             decodedBlock = result == null
                     ? null
-                    : Block.verifyBlock(result, block -> ZstdBlocks.decompressBlock(block, dictionary, zstdContext, contentBuffer));
+                    : Block.verifyBlock(
+                            result, block -> ZstdBlocks.decompressBlock(block, dictionary, zstdContext, contentBuffer));
         }
         return decodedBlock;
     }

@@ -20,7 +20,8 @@ record BlockSummary(BlockHandle handle, byte[] firstKey, byte[] lastKey, int ent
     static @Nullable BlockSummary parseBlock(MemorySegment file, long position, ZstdDictionary dictionary) {
         try {
             BlockHandle compressed = ZstdBlocks.findHandle(file, position);
-            Block entries = compressed == null ? new Block(file.asSlice(position)) : compressed.findBlock(file, dictionary);
+            Block entries =
+                    compressed == null ? new Block(file.asSlice(position)) : compressed.findBlock(file, dictionary);
             if (entries == null) {
                 return null;
             }

@@ -77,7 +77,8 @@ final class KeySearch {
     /** Examines the result of the read. After an error RocksDB repeats the read, and reports it. */
     void handleRead(BlockFetcher fetcher) {
         neededBlock = null;
-        MemorySegment block = fetcher.decodeBlock(readIndex, Objects.requireNonNull(table).getDictionary());
+        MemorySegment block =
+                fetcher.decodeBlock(readIndex, Objects.requireNonNull(table).getDictionary());
         if (block == null) {
             step = Step.FINISHED;
         } else if (step == Step.DATA) {
@@ -134,7 +135,8 @@ final class KeySearch {
             return;
         }
         var index = new IndexBlock(partition);
-        neededBlock = index.seekToCeiling(key, Objects.requireNonNull(table).getKeySuffixBytes()) ? index.getHandle() : null;
+        neededBlock =
+                index.seekToCeiling(key, Objects.requireNonNull(table).getKeySuffixBytes()) ? index.getHandle() : null;
         step = neededBlock == null ? Step.NEXT_RUN : Step.DATA;
     }
 

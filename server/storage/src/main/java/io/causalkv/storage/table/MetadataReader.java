@@ -29,8 +29,8 @@ record MetadataReader(AsyncReader reader, int descriptor) {
     /** Returns the verified contents of a block, on the heap. */
     MemorySegment readBlock(BlockHandle handle) throws UnsupportedTableException {
         checkSupported(handle.size() >= Integer.BYTES && handle.size() <= MAX_METADATA_BYTES);
-        MemorySegment block =
-                Block.verifyBlock(readRange(handle.position(), (int) handle.size() + Block.TRAILER_BYTES), ZstdDictionary.NONE);
+        MemorySegment block = Block.verifyBlock(
+                readRange(handle.position(), (int) handle.size() + Block.TRAILER_BYTES), ZstdDictionary.NONE);
         if (block == null) {
             throw new UnsupportedTableException();
         }

@@ -19,9 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableFile {
     private static final String FILTER_BLOCK = "partitionedfilter.rocksdb.BuiltinBloomFilter";
-    private static final List<String> PROPERTIES_EQUAL_TO_ONE = List.of(
-            "rocksdb.index.value.is.delta.encoded",
-            "rocksdb.data.block.restart.interval");
+    private static final List<String> PROPERTIES_EQUAL_TO_ONE =
+            List.of("rocksdb.index.value.is.delta.encoded", "rocksdb.data.block.restart.interval");
 
     /** Any reader can close the descriptor, also while another thread uses that reader. */
     private final AsyncReader opener;
@@ -52,8 +51,10 @@ final class TableFile {
             checkSupported(getEntry(properties, name).readVarint() == 1);
         }
         checkSupported(properties.containsKey("rocksdb.index.partitions"));
-        indexBytes = TableTail.readNumber(properties, "rocksdb.index.size", 0) + TableTail.readNumber(properties, "rocksdb.filter.size", 0);
-        int restartInterval = (int) getEntry(properties, "rocksdb.index.block.restart.interval").readVarint();
+        indexBytes = TableTail.readNumber(properties, "rocksdb.index.size", 0)
+                + TableTail.readNumber(properties, "rocksdb.filter.size", 0);
+        int restartInterval = (int)
+                getEntry(properties, "rocksdb.index.block.restart.interval").readVarint();
         opener = file.reader();
         descriptor = file.descriptor();
         alignment = file.detectAlignment();
@@ -61,9 +62,13 @@ final class TableFile {
                 getEntry(properties, "rocksdb.index.key.is.user.key").readVarint() == 1 ? 0 : Block.KEY_SUFFIX_BYTES;
         index = new PartitionIndex(descriptor, handles.readHandle(), keySuffixBytes, restartInterval);
         Block filterEntry = metadata.get(FILTER_BLOCK);
-        filter = filterEntry == null ? null : new PartitionIndex(descriptor, filterEntry.readHandle(), keySuffixBytes, restartInterval);
+        filter = filterEntry == null
+                ? null
+                : new PartitionIndex(descriptor, filterEntry.readHandle(), keySuffixBytes, restartInterval);
         Block dictionaryEntry = metadata.get(TableFormat.DICTIONARY_BLOCK);
-        dictionary = dictionaryEntry == null ? ZstdDictionary.NONE : ZstdDictionary.createDictionary(file.readBlock(dictionaryEntry.readHandle()));
+        dictionary = dictionaryEntry == null
+                ? ZstdDictionary.NONE
+                : ZstdDictionary.createDictionary(file.readBlock(dictionaryEntry.readHandle()));
     }
 
     /** Returns the table with one reference, or null if RocksDB has to read it. {@code reader} must have no read in progress. */

@@ -127,7 +127,8 @@ public final class TableSalvage {
         channel.truncate(file.byteSize());
         // A later salvage would otherwise find the other table's blocks, under the expected id.
         file.fill((byte) 0).force();
-        new TailWriter(List.of(), new byte[0], description.id()).writeTail(channel, file.byteSize(), new byte[0], 0, false);
+        new TailWriter(List.of(), new byte[0], description.id())
+                .writeTail(channel, file.byteSize(), new byte[0], 0, false);
     }
 
     private boolean areBlocksInKeyRange() {

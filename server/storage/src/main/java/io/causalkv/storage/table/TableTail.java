@@ -1,6 +1,7 @@
 package io.causalkv.storage.table;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+
 import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
 import java.util.Map;
@@ -102,7 +103,9 @@ final class TableTail {
     /** Returns null if the table has none, or they are damaged.  */
     @Nullable
     BlockSummary readRangeDeletions() {
-        return rangeDeletions == null ? null : BlockSummary.parseBlock(file, rangeDeletions.position(), ZstdDictionary.NONE);
+        return rangeDeletions == null
+                ? null
+                : BlockSummary.parseBlock(file, rangeDeletions.position(), ZstdDictionary.NONE);
     }
 
     private void readIndex(BlockHandle topLevelHandle) {
@@ -140,8 +143,8 @@ final class TableTail {
             var handle = new BlockHandle(end - Block.TRAILER_BYTES - size, size);
             if (handle.isWithin(file.byteSize())
                     && file.get(JAVA_INT_UNALIGNED, handle.position()) == ZstdDictionary.MAGIC_NUMBER
-                    && handle.findBlock(file) instanceof Block block) {
-                return block;
+                    && handle.findBlock(file) != null) {
+                return handle.findBlock(file);
             }
         }
         return null;

@@ -19,14 +19,19 @@ final class ZstdBlocks {
     private static final @Nullable MethodHandle INITIALIZE_CONTEXT =
             NativeHashes.findFunction("ZSTD_initStaticDCtx", FunctionDescriptor.of(ADDRESS, ADDRESS, JAVA_LONG));
     private static final @Nullable MethodHandle DECOMPRESS = NativeHashes.findFunction(
-            "ZSTD_decompress_usingDDict", FunctionDescriptor.of(JAVA_LONG, ADDRESS, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS));
+            "ZSTD_decompress_usingDDict",
+            FunctionDescriptor.of(JAVA_LONG, ADDRESS, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS));
     private static final @Nullable MethodHandle FIND_FRAME_SIZE = NativeHashes.findFunction(
             "ZSTD_findFrameCompressedSize", FunctionDescriptor.of(JAVA_LONG, ADDRESS, JAVA_LONG));
 
     private ZstdBlocks() {}
 
     static boolean isAvailable() {
-        return CONTEXT_SIZE != null && INITIALIZE_CONTEXT != null && DECOMPRESS != null && FIND_FRAME_SIZE != null && ZstdDictionary.isAvailable();
+        return CONTEXT_SIZE != null
+                && INITIALIZE_CONTEXT != null
+                && DECOMPRESS != null
+                && FIND_FRAME_SIZE != null
+                && ZstdDictionary.isAvailable();
     }
 
     /** Returns the working memory for the decompressions of one thread. */
@@ -50,7 +55,8 @@ final class ZstdBlocks {
     }
 
     /** As {@link #decompressBlock(MemorySegment, ZstdDictionary)}, but returns a prefix of {@code buffer}, or null if that is too small. */
-    static @Nullable MemorySegment decompressBlock(MemorySegment block, ZstdDictionary dictionary, MemorySegment context, MemorySegment buffer) {
+    static @Nullable MemorySegment decompressBlock(
+            MemorySegment block, ZstdDictionary dictionary, MemorySegment context, MemorySegment buffer) {
         var header = new Block(block);
         long expectedBytes = header.readVarint();
         MemorySegment frame = block.asSlice(header.getOffset());

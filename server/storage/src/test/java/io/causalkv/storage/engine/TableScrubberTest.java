@@ -58,14 +58,16 @@ final class TableScrubberTest {
             assertThat(metrics.getValue(StorageMetric.SCRUBBED_BYTES)).isGreaterThan(500 * 500);
             assertThat(losses).isEmpty();
 
-            try (var table = new RandomAccessFile(StoreRecovery.listTableFiles(store).getFirst().toFile(), "rw")) {
+            try (var table = new RandomAccessFile(
+                    StoreRecovery.listTableFiles(store).getFirst().toFile(), "rw")) {
                 table.seek(200);
                 table.write(1);
             }
             scrubber.scrubDueTables(0, TableScrubber.PERIOD.toMillis());
 
             assertThat(losses).hasSize(1);
-            assertThat(losses.getFirst().ranges().contains(rows.getFirst().key().getLocator())).isTrue();
+            assertThat(losses.getFirst().ranges().contains(rows.getFirst().key().getLocator()))
+                    .isTrue();
             assertThat(engine.readRow(rows.getFirst().key())).isNull();
             assertThat(engine.readRow(rows.getLast().key())).isNotNull();
         }

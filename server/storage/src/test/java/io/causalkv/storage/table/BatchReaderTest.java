@@ -1,13 +1,12 @@
 package io.causalkv.storage.table;
 
-import java.nio.ByteBuffer;
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -23,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompactionStyle;
@@ -232,8 +232,10 @@ final class BatchReaderTest {
     @ParameterizedTest(name = "restartInterval={0}")
     @ValueSource(ints = {1, 16})
     void readsIndexesOfKeysWithALongCommonPrefix(int restartInterval) throws RocksDBException {
-        openDatabase(TableFormat.createTableConfig().setIndexBlockRestartInterval(restartInterval), CompactionStyle.LEVEL);
-        keys.replaceAll(key -> ByteBuffer.allocate(100 + key.length).put(100, key).array());
+        openDatabase(
+                TableFormat.createTableConfig().setIndexBlockRestartInterval(restartInterval), CompactionStyle.LEVEL);
+        keys.replaceAll(
+                key -> ByteBuffer.allocate(100 + key.length).put(100, key).array());
         putAllKeys();
         assertThat(countCompletedReads()).isEqualTo(KEY_COUNT);
     }
