@@ -52,7 +52,8 @@ final class CopyThrottle {
     private void refillCredit() {
         long nowMicros = node.getMonotonicMicros();
         long rate = getBytesPerMicrosecond(node);
-        creditBytes = Math.min(rate * MAX_CREDIT_MICROS, creditBytes + rate * (nowMicros - refilledAtMicros));
+        long elapsedMicros = Math.clamp(nowMicros - refilledAtMicros, 0, Integer.MAX_VALUE); // The product must not overflow.
+creditBytes = Math.min(rate * MAX_CREDIT_MICROS, creditBytes + rate * elapsedMicros);
         refilledAtMicros = nowMicros;
     }
 

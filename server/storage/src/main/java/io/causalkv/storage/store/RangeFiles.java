@@ -1,5 +1,6 @@
 package io.causalkv.storage.store;
 
+import java.nio.file.DirectoryStream;
 import io.causalkv.storage.engine.RangeExport;
 import io.causalkv.storage.engine.RangeExporter;
 import io.causalkv.storage.engine.VerifiedRangeFile;
@@ -34,10 +35,12 @@ final class RangeFiles {
         this.runtime = runtime;
         this.scratchDirectory = scratchDirectory;
         worker = runtime.createWorker("range-file", THREAD_COUNT);
-        if (Files.exists(scratchDirectory)) {
-            Disk.deleteRecursively(scratchDirectory);
-        }
-        Files.createDirectories(scratchDirectory);
+        // The directory itself stays, because a start on a full volume could not create it again.
+try (DirectoryStream<Path> leftovers = Files.newDirectoryStream(Files.createDirectories(scratchDirectory))) {
+for (Path leftover : leftovers) {
+Disk.deleteRecursively(leftover);
+}
+}
     }
 
     Path createScratchPath() {
