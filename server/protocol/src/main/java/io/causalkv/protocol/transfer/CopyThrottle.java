@@ -52,8 +52,9 @@ final class CopyThrottle {
     private void refillCredit() {
         long nowMicros = node.getMonotonicMicros();
         long rate = getBytesPerMicrosecond(node);
-        long elapsedMicros = Math.clamp(nowMicros - refilledAtMicros, 0, Integer.MAX_VALUE); // The product must not overflow.
-creditBytes = Math.min(rate * MAX_CREDIT_MICROS, creditBytes + rate * elapsedMicros);
+        long elapsedMicros =
+                Math.clamp(nowMicros - refilledAtMicros, 0, Integer.MAX_VALUE); // The product must not overflow.
+        creditBytes = Math.min(rate * MAX_CREDIT_MICROS, creditBytes + rate * elapsedMicros);
         refilledAtMicros = nowMicros;
     }
 

@@ -1,6 +1,5 @@
 package io.causalkv.storage.store;
 
-import java.nio.file.DirectoryStream;
 import io.causalkv.storage.engine.RangeExport;
 import io.causalkv.storage.engine.RangeExporter;
 import io.causalkv.storage.engine.VerifiedRangeFile;
@@ -8,6 +7,7 @@ import io.causalkv.storage.io.Disk;
 import io.causalkv.storage.io.IoTask;
 import io.causalkv.storage.io.StorageRuntime;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -36,11 +36,11 @@ final class RangeFiles {
         this.scratchDirectory = scratchDirectory;
         worker = runtime.createWorker("range-file", THREAD_COUNT);
         // The directory itself stays, because a start on a full volume could not create it again.
-try (DirectoryStream<Path> leftovers = Files.newDirectoryStream(Files.createDirectories(scratchDirectory))) {
-for (Path leftover : leftovers) {
-Disk.deleteRecursively(leftover);
-}
-}
+        try (DirectoryStream<Path> leftovers = Files.newDirectoryStream(Files.createDirectories(scratchDirectory))) {
+            for (Path leftover : leftovers) {
+                Disk.deleteRecursively(leftover);
+            }
+        }
     }
 
     Path createScratchPath() {

@@ -1,0 +1,106 @@
+# Rebuilds and moves by range files
+
+## Problem
+
+A rebuild sent rows, uncompressed and from one peer for each shard, through the receiver's log, cache and compactions: 23 to 29 MB/s at a round trip of
+92 ms, or over a day for 7 TB. An old volume or one bad byte in the log sent the whole store again.
+
+All figures below are from three nodes with one shard and generated JSON, at round trips of 92 ms and more, on a host with a load average of 60 to 130.
+Bytes are reliable, CPU times are inflated, and wall times are single runs.
+
+## The file
+
+| option | result |
+| --- | --- |
+| zstd frames of rows, which the receiver writes to its own tables | Not built: the receiver would compress everything again, about 7 CPU s/GB, and so would a restore |
+| the source's own tables | They mix shards and metadata |
+| a table of puts | Correct only in an empty range, which the receiver would have to prove |
+| **a table of merge operands** | Chosen. It is correct in any store, in any order and more than once |
+
+The receiver reads every row before the ingestion. That finds damage, and yields the copies of tombstones and the expiry index, so the file needs no companion.
+
+Roofline of one thread, in CPU s/GB of rows, from two passes over 250 MB:
+
+| | scan and write | read every row | bytes per byte |
+| --- | --- | --- | --- |
+| scan alone | 2.5 to 2.8 | | |
+| zstd level -1 | 6.4 to 7.5 | 1.8 to 2.0 | 0.44 |
+| level 1 | 7.0 to 7.7 | 1.8 to 1.9 | 0.34 |
+| **level 3** | 9.9 | 2.4 to 3.2 | 0.34 |
+
+The nodes' file threads took 10.2 and 2.7, so the work is at this roofline, and a rebuild is bound by the cores of its sources. Level 1 would save a quarter.
+It was not chosen, because the files stay in the last level for months, and should compress as its other tables do. Real records were not compared.
+Checking only the block checksums costs 0.1 s/GB, and would need the indexes from the source.
+
+## Each change by itself
+
+2 GB, 12,000 ops/s where it says under load:
+
+| | sent per byte | written per byte | MB/s |
+| --- | --- | --- | --- |
+| rows from one peer (0.3.0, 1 and 9 GB) | 1.0 | 3.8 to 4.2 | 23 to 29 |
+| files from both peers, idle | 0.36 | 0.42 | 148 |
+| the same under load | 0.41 | 2.50 | 75 |
+| with staged rows, under load | 0.41 | 0.45 | 76, at a higher load average |
+| with 16 pieces at once instead of 8, on six shared cores, idle | 0.36 | 0.39 | 163, 177, 190 |
+| the same under load | 0.37 | 0.42 | 126 |
+
+These rates include the start of the process, about 2 s. The last two rows also compress replication.
+
+## Live rows
+
+RocksDB puts an ingested file above every level that has a key in its range. Under load each range has one in level 0.
+
+| option | result |
+| --- | --- |
+| `ingest_behind` | Not built: it is documented for universal compaction only, and is fixed when the store opens |
+| drop the live rows of ranges that are not copied yet | Not built: they may be one of the two copies of an acknowledged write |
+| hide those rows from reads until the copy ends | Not built: a catch-up and `accept-loss` must see them |
+| a prefix below the rows | Not built: one table of the last level would span all rows |
+| a prefix for the missing ranges only, with tables cut at rings | Not built: the cut multiplies the tables of every store for ever |
+| **all flushes go under a prefix above the metadata, while a store that began empty is filled** | Chosen |
+
+A row is the newer of its two entries, so the rule for staging is only a hint. Above the metadata, the last key of a damaged block tells whether it held staged rows.
+Below it, the block between the rows and the indexes of every table would have meant the loss of all ranges.
+
+An ingestion beside an open cursor gives the file a sequence number, and RocksDB rewrites such a file once the cursor closes. Range files are therefore visible to
+older snapshots. A cursor over the change index then accepts a row whose position differs from the listed one.
+
+Not solved: a store that already has rows, as after `remove-node`. Its tables span the arriving shard in every level, so the files pass through all of them. With 1 GB that
+wrote 1.6 bytes per byte at 70 MB/s, against 0.44 at 145 MB/s into a new node. It was not run with more levels.
+
+## The cache
+
+Evicting a file's range needs a flush, and each eviction lengthens every lookup. Instead the records of the range count as stale, and the list of ranges is merged like a
+binary counter. Wrong guess: that raising the bound on evicted timestamps at the ingestion sufficed. A later write can reuse a stale record, whose removal then let an older
+write pass as the newest. `StoreModelTest` found it in one seed of six.
+
+## Old volumes and damaged logs
+
+| option | result |
+| --- | --- |
+| request only the rows above the last checkpoint | Not built: the lost records may have reported damage or dropped a shard, and an old volume may predate purged deletes |
+| a digest for each partition | Not built: at full size 700 keys share a locator |
+| **digests of groups of about 16 rows, which end where the key's hash says** | Chosen |
+
+With 1,002 changed keys in 2 GB, an old volume received 36 MB instead of 2,000, and a damaged log under 1 MB of 276. **Both ends still read the whole store**, at about 200 MB/s,
+so the time grows with it. The receiver reads twice: the second pass checks each digest that the source has accepted, so the first is only a hint.
+
+## The rate
+
+The receiver withholds acknowledgments, so the limit covers all its sources. A limit at each source would have let 14 peers fill a site's link. At limits of 2, 4 and 15 MB/s
+a node received 2.02, 4.35 and 14.7. At 4 MB/s none of 16 concurrent pieces had finished after 30 s, so their number now follows the rate.
+
+## Hazards
+
+`RangeFileTransferTest` has a test for each, which fails without its rule.
+
+- The frontier must be in the log before the rows are in the store.
+- A replay repeats the removal of a dropped shard, and no record restores a file's rows. An ingestion therefore waits for a checkpoint after any removal. The first test of
+  this passed without the rule, because the removal of 600 rows started a checkpoint by itself.
+- A file does not tell which of the receiver's old rows the source has deleted.
+- The receiver's rows may change between its digests and the source's answer.
+
+## What stays
+
+The transfer of rows remains. It serves feature level 4, small stores, deferred rows after an outage, and every partition that a file or a digest leaves undecided.
