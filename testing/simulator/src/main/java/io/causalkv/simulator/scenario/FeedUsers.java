@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * session, and start again from a full copy after {@code FEED_EXPIRED}.
  */
 public final class FeedUsers {
-    /** No run is this long, so only an accepted loss may expire a cursor. */
+    /** No run is this long, unless wrong clocks step its cluster time. */
     public static final long LONG_RETENTION_SECONDS = 3600;
 
     private static final int GROUP_COUNT = 3;
@@ -41,7 +41,8 @@ public final class FeedUsers {
     private final Environment environment;
     private final WriteLedger ledger;
     private final SeededRandom random;
-    private final boolean mayExpire;
+    private final long retentionSeconds;
+    private final boolean mayAcceptLosses;
     private final List<SimulatedClient> clients;
     private final List<Group> groups = new ArrayList<>();
 
@@ -50,10 +51,11 @@ public final class FeedUsers {
     private long drainPosition;
 
     /** Opens the feeds within {@code durationMicros}. */
-    public FeedUsers(SimulatedCluster cluster, WriteLedger ledger, long durationMicros, boolean mayExpire) {
+    public FeedUsers(SimulatedCluster cluster, WriteLedger ledger, long durationMicros, long retentionSeconds, boolean mayAcceptLosses) {
         this.cluster = cluster;
         this.ledger = ledger;
-        this.mayExpire = mayExpire;
+        this.retentionSeconds = retentionSeconds;
+        this.mayAcceptLosses = mayAcceptLosses;
         environment = cluster.getEnvironment();
         random = environment.random().splitSource();
         clients = cluster.getMap().getSites().stream()
@@ -190,6 +192,11 @@ public final class FeedUsers {
             }
         }
 
+        private boolean hasPassedRetention() {
+            return cursor.partsByShardId().values().stream()
+                    .anyMatch(part -> cluster.hasReachedTime(part.cursor().getOldestPosition() + retentionSeconds * EventQueue.SECOND));
+        }
+
         private void countPhases() {
             for (FeedCursor.Part part : cursor.partsByShardId().values()) {
                 ShardCursor.Scan scan = part.cursor().scan();
@@ -208,7 +215,7 @@ public final class FeedUsers {
                 // A session from before an accepted loss gets DATA_LOST for good.
                 session = failure.code() == ErrorCode.DATA_LOST ? createSession() : session;
                 scheduleRead();
-            } else if (!mayExpire) {
+            } else if (!mayAcceptLosses && !hasPassedRetention()) {
                 throw new Violation(
                         Violation.Kind.UNAVAILABLE, "a cursor within the retention has expired: " + failure);
             } else if (checker.equals(group.checker)) {
