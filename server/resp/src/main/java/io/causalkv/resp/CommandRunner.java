@@ -1,5 +1,7 @@
 package io.causalkv.resp;
 
+import java.util.List;
+
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
@@ -52,6 +54,7 @@ final class CommandRunner {
     void startNextCall() {
         ReplyQueue.Slot slot = replies.addSlot(client.getProtocolVersion());
         Call call = input.removeCall();
+        slot.setReplyListener(client.getServer().getStatistics().startCalls(List.of(call)));
         try {
             prepareConnection(call);
             MultiBlock block = client.findBlock();
@@ -167,6 +170,7 @@ final class CommandRunner {
     private void startInSession(Call call, Command.InSession command, ReplyQueue.Slot slot) {
         ReadGrouper.Group group = command instanceof Command.Read ? readGrouper.collectGroup(call, slot) : null;
         if (group != null) {
+            slot.setReplyListener(client.getServer().getStatistics().startCalls(group.listCalls()));
             for (int index = 1; index < group.getCallCount(); index++) {
                 client.getServer().getScheduler().countUser(client.getPrincipal());
             }

@@ -162,6 +162,12 @@ final class MultiBlock {
         }
     }
 
+    /** Returns the last write to {@code key} of the earlier commands, or null. */
+    @Nullable
+    Mutation findMutation(Key key) {
+        return mutationsByKey.get(key);
+    }
+
     /** Applies a DEL to the writes of the earlier commands, which its scan cannot see. */
     void deleteBufferedItems() {
         mutationsByKey.replaceAll((key, _) -> new Mutation(key, null));

@@ -74,6 +74,10 @@ final class ReadGrouper {
             return members.size();
         }
 
+        List<Call> listCalls() {
+            return members.stream().map(Member::call).toList();
+        }
+
         void startRead(Execution execution) {
             execution.readKeys(keys, this::buildReplies);
         }
@@ -85,7 +89,7 @@ final class ReadGrouper {
             }
             split = true;
             ungroupedCount = members.size();
-            input.restoreCalls(members.stream().map(Member::call).toList());
+            input.restoreCalls(listCalls());
             return new RespValue.Aggregate(RespValue.Kind.REPLIES, List.of());
         }
 

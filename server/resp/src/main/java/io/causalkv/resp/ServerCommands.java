@@ -1,10 +1,14 @@
 package io.causalkv.resp;
 
+import java.lang.management.ManagementFactory;
+import io.causalkv.server.admission.RequestScheduler;
+
 import static io.causalkv.resp.RespValue.ofArray;
 import static io.causalkv.resp.RespValue.ofText;
 
 import io.causalkv.core.wire.Fields;
 import io.causalkv.resp.RespValue.Numeric;
+import io.causalkv.server.metrics.ServerMetrics.Counter;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Collections;
@@ -52,20 +56,55 @@ final class ServerCommands {
         RespServer server = client.getServer();
         Set<String> names = arguments.stream().skip(1).map(Arguments::toName).collect(Collectors.toSet());
         boolean includesAll = names.isEmpty() || !Collections.disjoint(names, ALL_SECTIONS);
-        return new RespValue.Verbatim(Stream.of(
-                        List.of(
-                                "Server",
-                                "redis_version:" + REDIS_VERSION,
-                                "redis_mode:standalone",
-                                "server_name:causalkv",
-                                "site:" + server.getSiteName()),
-                        List.of("Clients", "connected_clients:" + server.getConnectionCount()),
-                        List.of("Persistence", "loading:0"),
-                        List.of("Replication", "role:master"),
-                        List.of("Cluster", "cluster_enabled:0"))
+        return new RespValue.Verbatim(listInfoSections(server).stream()
                 .filter(lines -> includesAll || names.contains(lines.getFirst().toUpperCase(Locale.ROOT)))
                 .map(lines -> "# " + String.join("\r\n", lines) + "\r\n")
                 .collect(Collectors.joining("\r\n")));
+    }
+
+    /** Each section is its name and its lines. The counts of bytes and rejected connections include the native port. */
+    private static List<List<String>> listInfoSections(RespServer server) {
+        CommandStatistics statistics = server.getStatistics();
+        RequestScheduler scheduler = server.getScheduler();
+        Runtime runtime = Runtime.getRuntime();
+        return List.of(
+                List.of(
+                        "Server",
+                        "redis_version:" + REDIS_VERSION,
+                        "redis_mode:standalone",
+                        "server_name:causalkv",
+                        "site:" + server.getSiteName(),
+                        "process_id:" + ProcessHandle.current().pid(),
+                        "uptime_in_seconds:" + ManagementFactory.getRuntimeMXBean().getUptime() / 1000),
+                List.of(
+                        "Clients",
+                        "connected_clients:" + server.getConnectionCount(),
+                        "maxclients:" + server.getMaxConnectionCount(),
+                        "blocked_clients:0"),
+                List.of(
+                        "Memory",
+                        "used_memory:" + (runtime.totalMemory() - runtime.freeMemory()),
+                        "mem_clients_normal:" + server.getMemory().getUsedBytes(),
+                        "maxmemory:0",
+                        "maxmemory_policy:noeviction"),
+                List.of("Persistence", "loading:0"),
+                List.of(
+                        "Stats",
+                        "total_connections_received:" + server.getAcceptedCount(),
+                        "total_commands_processed:" + statistics.getCommandCount(),
+                        "total_net_input_bytes:" + scheduler.getCount(Counter.CLIENT_RECEIVED_BYTES),
+                        "total_net_output_bytes:" + scheduler.getCount(Counter.CLIENT_SENT_BYTES),
+                        "rejected_connections:" + scheduler.getCount(Counter.REJECTED_CONNECTIONS),
+                        "evicted_keys:0",
+                        "total_error_replies:" + statistics.getErrorCount()),
+                List.of("Replication", "role:master"),
+                createSection("Commandstats", statistics.listCommandLines()),
+                createSection("Errorstats", statistics.listErrorLines()),
+                List.of("Cluster", "cluster_enabled:0"));
+    }
+
+    private static List<String> createSection(String name, List<String> lines) {
+        return Stream.concat(Stream.of(name), lines.stream()).toList();
     }
 
     static RespValue runTime(ClientState client, List<byte[]> arguments) {

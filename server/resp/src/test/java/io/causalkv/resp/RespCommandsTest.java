@@ -1,5 +1,8 @@
 package io.causalkv.resp;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causalkv.client.CausalKvClient;
@@ -395,5 +398,21 @@ class RespCommandsTest {
         StockClients.verifyLettuce(
                 RedisURI.create("localhost", port),
                 ClientOptions.builder().protocolVersion(ProtocolVersion.RESP2).build());
+    }
+
+    @Test
+    void countsCommandsAndErrorsInInfo() throws IOException {
+        long before = readInfoCount("cmdstat_hstrlen:calls=");
+
+        client.runPipeline(List.of("HSTRLEN info f", "HSTRLEN info g", "GET info", "HSTRLEN info"));
+
+        assertThat(readInfoCount("cmdstat_hstrlen:calls=")).isEqualTo(before + 2);
+        assertThat(readInfoCount("errorstat_ERR:count=")).isPositive();
+        assertThat(readInfoCount("total_net_input_bytes:")).isPositive();
+    }
+
+    private long readInfoCount(String prefix) throws IOException {
+        Matcher matcher = Pattern.compile(prefix + "([0-9]+)").matcher(client.runLine("INFO"));
+        return matcher.find() ? Long.parseLong(matcher.group(1)) : 0;
     }
 }

@@ -46,6 +46,10 @@ public final class ServerMetrics {
         counts[counter.ordinal()] += amount;
     }
 
+    public long getCount(Counter counter) {
+        return counts[counter.ordinal()];
+    }
+
     public void countRefusal(ErrorCode code) {
         refusalCounts[code.ordinal()]++;
     }

@@ -1,0 +1,82 @@
+package io.causalkv.resp;
+
+import java.util.ArrayList;
+import io.causalkv.client.engine.ClientEngine;
+import io.causalkv.core.ErrorCode;
+import io.causalkv.core.Key;
+import io.causalkv.core.Limits;
+import java.util.List;
+import java.util.function.LongConsumer;
+import io.causalkv.client.model.Mutation;
+import io.causalkv.server.security.Right;
+
+/**
+ * Counts the fields that exist before an HSET or HDEL, as its session sees them. The read adds nothing to the session, and never
+ * fails the write: without an answer, HSET counts a field as new and HDEL as deleted.
+ */
+final class FieldCounter {
+    private static final long TIMEOUT_MILLIS = 1000;
+
+    /** The largest values of this many fields fit a multi-get. */
+    private static final int MIN_CHUNK_SIZE = ClientEngine.MAX_MULTI_GET_BYTES / Limits.MAX_VALUE_BYTES;
+
+    private final Execution execution;
+    private final boolean countsPresent;
+    private final LongConsumer continuation;
+    private final List<Key> keys = new ArrayList<>();
+
+    private int chunkSize = ClientEngine.MAX_MULTI_GET_KEYS;
+    private int readCount;
+    private long matchCount;
+
+    private FieldCounter(Execution execution, boolean countsPresent, LongConsumer continuation) {
+        this.execution = execution;
+        this.countsPresent = countsPresent;
+        this.continuation = continuation;
+    }
+
+    /** Reports how many of the distinct fields of {@code mutations} they add or, if they are deletes, remove. */
+    static void countChangedFields(Execution execution, List<Mutation> mutations, LongConsumer continuation) {
+        execution.checkRight(mutations.getFirst().key(), Right.WRITE);
+        var counter = new FieldCounter(execution, mutations.getFirst().value() == null, continuation);
+        MultiBlock block = execution.findBlock();
+        for (Mutation mutation : mutations) {
+            Mutation buffered = block == null ? null : block.findMutation(mutation.key());
+            if (buffered == null) {
+                counter.keys.add(mutation.key());
+            } else if ((buffered.value() != null) == counter.countsPresent) {
+                counter.matchCount++;
+            }
+        }
+        counter.readNextChunk();
+    }
+
+    private void readNextChunk() {
+        if (readCount == keys.size()) {
+            continuation.accept(matchCount);
+            return;
+        }
+        List<Key> chunk = keys.subList(readCount, Math.min(keys.size(), readCount + chunkSize));
+        Execution reader = execution.createReader(reply -> execution.submitStep(() -> addChunk(chunk.size(), reply)));
+        reader.runStep(() -> FieldReader.readFields(
+                reader,
+                chunk,
+                results -> reader.finishWith(new RespValue.Numeric(results.stream()
+                        .filter(result -> result.isFound() == countsPresent)
+                        .count()))));
+        reader.limitDuration(TIMEOUT_MILLIS);
+    }
+
+    private void addChunk(int keyCount, RespValue reply) {
+        if (reply instanceof RespValue.Numeric(long count)) {
+            matchCount += count;
+            readCount += keyCount;
+        } else if (reply instanceof RespValue.ErrorReply(_, ErrorCode code) && code == ErrorCode.FRAME_TOO_LARGE && chunkSize > MIN_CHUNK_SIZE) {
+            chunkSize = MIN_CHUNK_SIZE;
+        } else {
+            matchCount += keys.size() - readCount;
+            readCount = keys.size();
+        }
+        readNextChunk();
+    }
+}
