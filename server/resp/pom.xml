@@ -16,6 +16,14 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <!-- The reference implementation of Lua 5.1, which Redis uses too. -->
+      <groupId>party.iroiro.luajava</groupId>
+      <artifactId>lua51-platform</artifactId>
+      <version>4.0.2</version>
+      <classifier>natives-desktop</classifier>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>io.causalkv</groupId>
       <artifactId>causalkv-cluster</artifactId>
       <version>${project.version}</version>

@@ -1,5 +1,7 @@
 package io.causalkv.resp;
 
+import java.util.stream.IntStream;
+
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.Key;
 import java.util.Collection;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The supported commands, and the reasons why others are not. */
 final class CommandTable {
-    private static final Set<String> NAMES_WITH_SUBCOMMANDS = Set.of("SESSION", "FEED", "CLIENT", "COMMAND", "CONFIG");
+    private static final Set<String> NAMES_WITH_SUBCOMMANDS = Set.of("SESSION", "FEED", "SCRIPT", "CLIENT", "COMMAND", "CONFIG");
     private static final Map<String, Entry> ENTRIES = new LinkedHashMap<>();
     private static final Map<String, String> REFUSAL_REASONS = new HashMap<>();
 
@@ -35,6 +37,15 @@ final class CommandTable {
             this.firstIndex = firstIndex;
             this.lastIndex = lastIndex;
             this.step = step;
+        }
+
+        List<byte[]> selectKeys(List<byte[]> arguments) {
+            int endIndex = lastIndex < 0 ? arguments.size() - 1 : lastIndex;
+            return this == NONE
+                    ? List.of()
+                    : IntStream.iterate(firstIndex, index -> index <= endIndex, index -> index + step)
+                            .mapToObj(arguments::get)
+                            .toList();
         }
     }
 
@@ -96,6 +107,10 @@ final class CommandTable {
         addCommand(
                 "PERSIST", 2, Keys.FIRST, new Command.Write(ExpiryCommands::runPersist), ExpiryCommands::planPersist);
 
+        addCommand("EVAL", -3, Keys.NONE, new Command.Write(ScriptRun::runEval));
+        addCommand("EVALSHA", -3, Keys.NONE, new Command.Write(ScriptRun::runEvalsha));
+        addCommand("SCRIPT|LOAD", 3, Keys.NONE, new Command.Query(ScriptRun::runLoad));
+        addLocal("SCRIPT|EXISTS", -3, ScriptRun::runExists);
         addCommand("SESSION|RUN", -5, Keys.NONE, new Command.Run());
         addCommand("SESSION|TIME", 2, Keys.NONE, new Command.Time());
         addCommand("SESSION|EXPORT", 2, Keys.NONE, new Command.Query(SessionCommands::runExport));
@@ -138,8 +153,7 @@ final class CommandTable {
         addRefusals(
                 "read the value after WATCH, and write it between MULTI and EXEC", "APPEND SETRANGE SETBIT HGETDEL");
         addRefusals(
-                "there are no scripts; WATCH and MULTI make commands on one key atomic",
-                "EVAL EVALSHA SCRIPT FUNCTION FCALL");
+                "there are only EVAL, EVALSHA, SCRIPT LOAD and SCRIPT EXISTS", "FUNCTION FCALL SCRIPT|FLUSH SCRIPT|KILL");
         addRefusals("only the Java client and the command line set the expiry of a field", "HEXPIRE HSETEX HGETEX");
         addRefusals("keys are spread over many nodes; use SCAN", "DBSIZE RANDOMKEY FLUSHDB FLUSHALL");
         addRefusals(

@@ -202,9 +202,7 @@ final class MultiBlock {
         }
         byte[] expectedKey = redisKey == null ? call.arguments().get(1) : redisKey;
         redisKey = aborted ? null : expectedKey;
-        int lastIndex = keys.lastIndex < 0 ? call.arguments().size() - 1 : keys.lastIndex;
-        for (int index = keys.firstIndex; index <= lastIndex; index += keys.step) {
-            byte[] key = call.arguments().get(index);
+        for (byte[] key : keys.selectKeys(call.arguments())) {
             if (!Arrays.equals(key, expectedKey)) {
                 throw Fields.createMalformed("a transaction can use only one key, but has "
                         + RespErrors.quoteArgument(expectedKey) + " and " + RespErrors.quoteArgument(key)

@@ -1,0 +1,94 @@
+package io.causalkv.resp;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import io.causalkv.core.wire.Fields;
+import io.causalkv.core.InvalidInputException;
+import io.causalkv.core.Key;
+import io.causalkv.core.Limits;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.causalkv.core.PartitionHeader;
+import java.util.SortedMap;
+import io.causalkv.core.transaction.Step;
+import io.causalkv.core.transaction.StepResult;
+import java.util.stream.Stream;
+import io.causalkv.core.transaction.Transaction;
+import io.causalkv.core.transaction.TransactionEvaluator;
+import java.util.TreeMap;
+import io.causalkv.core.Version;
+import io.causalkv.core.Versioned;
+import io.causalkv.core.WriteItem;
+
+/** A copy of the partition of a script, on which its commands run. It collects their steps for the transaction that commits them. */
+final class ScriptPartition {
+    private final byte @Nullable [] redisKey;
+    private final long nowMicros;
+    private final ClusterTime time;
+    private final SortedMap<Key, WriteItem> rows = new TreeMap<>();
+    private final List<Step> writeSteps = new ArrayList<>();
+    private long stepBytes;
+
+    /** {@code snapshot} has the results of {@link #createRead}, or is empty for a script without a key. */
+    ScriptPartition(byte @Nullable [] redisKey, List<StepResult> snapshot, ClusterTime currentTime) {
+        this.redisKey = redisKey;
+        List<WriteItem> items = snapshot.isEmpty() ? List.of() : snapshot.get(1).items();
+        items.forEach(item -> rows.put(item.key(), item));
+        WriteItem first = items.isEmpty() ? null : snapshot.get(2).findItem();
+        if (first != null && PartitionHeader.isFieldKey(first.key()) && first.expiry() != Versioned.NO_EXPIRY) {
+            Key headerKey = PartitionHeader.createHeaderKey(first.key());
+            byte[] header = PartitionHeader.encodeHeader(0, first.expiry());
+            rows.put(headerKey, new WriteItem(headerKey, first.version(), header, Versioned.NO_EXPIRY));
+        }
+        // The leader found these items live, and the commit fails if one has expired since.
+        nowMicros = Stream.concat(items.stream(), Stream.ofNullable(first))
+                .mapToLong(item -> item.expiry() - 1)
+                .reduce(currentTime.clock().getAsLong(), Math::min);
+        time = new ClusterTime(currentTime.wallOffsetMicros(), () -> nowMicros);
+    }
+
+    /** Returns the transaction whose first result is the partition's digest. */
+    static Transaction createRead(Key key) {
+        return Transaction.of(new Step.DigestPartition(key), new Step.ReadPartition(key, true), new Step.DescribePartition(key));
+    }
+
+    List<Step> getWriteSteps() {
+        return writeSteps;
+    }
+
+    /** Returns the reply to a command of the script, or throws {@link InvalidInputException}. */
+    RespValue runCommand(List<byte[]> arguments) {
+        Call call = CommandTable.createCall(arguments);
+        if (call.command() instanceof Command.Refused refused) {
+            return refused.error();
+        }
+        if (call.name().equals("TIME")) {
+            long unixMicros = nowMicros - time.wallOffsetMicros();
+            return RespValue.ofArray(List.of(
+                    RespValue.ofText(Long.toString(unixMicros / 1_000_000)), RespValue.ofText(Long.toString(unixMicros % 1_000_000))));
+        }
+        CommandTable.Entry entry = Objects.requireNonNull(CommandTable.findEntry(call.name()));
+        Plan.Factory factory = entry.planFactory();
+        if (factory == null) {
+            throw Fields.createMalformed(call.name().replace('|', ' ') + " is not supported in a script");
+        }
+        if (!entry.keys().selectKeys(arguments).stream().allMatch(key -> Arrays.equals(key, redisKey))) {
+            throw Fields.createMalformed("a script can use only one key, which must be KEYS[1]; use the fields of one hash");
+        }
+        Plan plan = factory.createPlan(arguments, time);
+        return plan.replyBuilder().apply(plan.steps().isEmpty() ? List.of() : runSteps(new Transaction(List.of(), plan.steps())));
+    }
+
+    private List<StepResult> runSteps(Transaction transaction) {
+        TransactionEvaluator.Evaluation evaluation =
+                TransactionEvaluator.evaluateTransaction(transaction, rows, nowMicros, _ -> new Version(nowMicros, 0));
+        if (!evaluation.writes().isEmpty()) {
+            Limits.checkTransactionSize(writeSteps.size() + transaction.steps().size(), stepBytes + transaction.countBytes());
+            writeSteps.addAll(transaction.steps());
+            stepBytes += transaction.countBytes();
+            evaluation.writes().forEach(item -> rows.put(item.key(), item));
+        }
+        return evaluation.outcome().results();
+    }
+}
