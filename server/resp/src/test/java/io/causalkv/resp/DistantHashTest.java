@@ -99,7 +99,8 @@ class DistantHashTest {
 
             try {
                 for (int index = 0; index < 10; index++) {
-                    assertThat(client.readReply()).as("reply %d", index).isEqualTo(":1");
+                    // The other client may set the field between a DEL and its HSET.
+                    assertThat(client.readReply()).as("reply %d", index).matches(index % 2 == 0 ? ":1" : ":[01]");
                 }
             } finally {
                 finished = true;

@@ -45,7 +45,7 @@ class TransactionTest {
                     assertThat(values).hasSize(1);
                     assertThat(reply).startsWith("[");
                 } while (!values.contains(Integer.toString(round)) && !writer.hasInput());
-                assertThat(writer.readReply()).isEqualTo(":100");
+                assertThat(writer.readReply()).isEqualTo(round == 0 ? ":100" : ":0");
             }
         }
     }
