@@ -1,12 +1,11 @@
 package io.causalkv.resp;
 
-import java.util.List;
-
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.wire.Fields;
 import io.causalkv.protocol.site.SiteSession.Access;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 

@@ -1,13 +1,13 @@
 package io.causalkv.resp;
 
 import java.util.ArrayList;
-import java.util.function.Consumer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.LongSupplier;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** The counts of a node's Redis commands, in the form of the sections of INFO. */
 final class CommandStatistics {
@@ -40,9 +40,10 @@ final class CommandStatistics {
             counts.add(isRefused ? new Counts() : countsByName.computeIfAbsent(call.name(), _ -> new Counts()));
         }
         return reply -> {
-            List<RespValue> replies = reply instanceof RespValue.Aggregate group && group.kind() == RespValue.Kind.REPLIES
-                    ? group.elements()
-                    : List.of(reply);
+            List<RespValue> replies =
+                    reply instanceof RespValue.Aggregate group && group.kind() == RespValue.Kind.REPLIES
+                            ? group.elements()
+                            : List.of(reply);
             for (int index = 0; index < replies.size(); index++) {
                 recordReply(counts.get(index), replies.get(index), clock.getAsLong() - startNanos);
             }
@@ -58,7 +59,8 @@ final class CommandStatistics {
             errorCount++;
             String prefix = error.text().split(" ", 2)[0];
             // A script can return any error.
-            if (prefix.matches("[A-Z_]{1,32}") && (errorCountsByPrefix.size() < MAX_PREFIX_COUNT || errorCountsByPrefix.containsKey(prefix))) {
+            if (prefix.matches("[A-Z_]{1,32}")
+                    && (errorCountsByPrefix.size() < MAX_PREFIX_COUNT || errorCountsByPrefix.containsKey(prefix))) {
                 errorCountsByPrefix.merge(prefix, 1L, Long::sum);
             }
         }
@@ -73,17 +75,18 @@ final class CommandStatistics {
     }
 
     List<String> listCommandLines() {
-        return new TreeMap<>(countsByName).entrySet().stream()
-                .filter(entry -> entry.getValue().callCount > 0)
-                .map(entry -> String.format(
-                        Locale.ROOT,
-                        "cmdstat_%s:calls=%d,usec=%d,usec_per_call=%.2f,rejected_calls=0,failed_calls=%d",
-                        entry.getKey().toLowerCase(Locale.ROOT),
-                        entry.getValue().callCount,
-                        entry.getValue().totalNanos / 1000,
-                        entry.getValue().totalNanos / 1000.0 / entry.getValue().callCount,
-                        entry.getValue().failedCount))
-                .toList();
+        return new TreeMap<>(countsByName)
+                .entrySet().stream()
+                        .filter(entry -> entry.getValue().callCount > 0)
+                        .map(entry -> String.format(
+                                Locale.ROOT,
+                                "cmdstat_%s:calls=%d,usec=%d,usec_per_call=%.2f,rejected_calls=0,failed_calls=%d",
+                                entry.getKey().toLowerCase(Locale.ROOT),
+                                entry.getValue().callCount,
+                                entry.getValue().totalNanos / 1000,
+                                entry.getValue().totalNanos / 1000.0 / entry.getValue().callCount,
+                                entry.getValue().failedCount))
+                        .toList();
     }
 
     List<String> listErrorLines() {

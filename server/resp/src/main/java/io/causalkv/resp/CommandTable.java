@@ -1,7 +1,5 @@
 package io.causalkv.resp;
 
-import java.util.stream.IntStream;
-
 import io.causalkv.client.model.ReadResult;
 import io.causalkv.core.Key;
 import java.util.Collection;
@@ -13,12 +11,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The supported commands, and the reasons why others are not. */
 final class CommandTable {
-    private static final Set<String> NAMES_WITH_SUBCOMMANDS = Set.of("SESSION", "FEED", "SCRIPT", "CLIENT", "COMMAND", "CONFIG");
+    private static final Set<String> NAMES_WITH_SUBCOMMANDS =
+            Set.of("SESSION", "FEED", "SCRIPT", "CLIENT", "COMMAND", "CONFIG");
     private static final Map<String, Entry> ENTRIES = new LinkedHashMap<>();
     private static final Map<String, String> REFUSAL_REASONS = new HashMap<>();
 
@@ -153,7 +153,8 @@ final class CommandTable {
         addRefusals(
                 "read the value after WATCH, and write it between MULTI and EXEC", "APPEND SETRANGE SETBIT HGETDEL");
         addRefusals(
-                "there are only EVAL, EVALSHA, SCRIPT LOAD and SCRIPT EXISTS", "FUNCTION FCALL SCRIPT|FLUSH SCRIPT|KILL");
+                "there are only EVAL, EVALSHA, SCRIPT LOAD and SCRIPT EXISTS",
+                "FUNCTION FCALL SCRIPT|FLUSH SCRIPT|KILL");
         addRefusals("only the Java client and the command line set the expiry of a field", "HEXPIRE HSETEX HGETEX");
         addRefusals("keys are spread over many nodes; use SCAN", "DBSIZE RANDOMKEY FLUSHDB FLUSHALL");
         addRefusals(

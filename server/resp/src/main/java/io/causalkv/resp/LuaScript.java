@@ -1,20 +1,20 @@
 package io.causalkv.resp;
 
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import io.causalkv.core.wire.Fields;
-import java.util.function.Function;
-import java.io.IOException;
-import java.io.InputStream;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Limits;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.charset.StandardCharsets;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
+import io.causalkv.core.wire.Fields;
+import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a Redis script in a new {@link LuaState}, and the conversions between replies and Lua values. */
 final class LuaScript {
@@ -39,7 +39,10 @@ final class LuaScript {
      * @throws InvalidInputException if the script exceeds a limit
      */
     static RespValue runScript(
-            byte[] source, @Nullable List<byte[]> keys, List<byte[]> arguments, Function<List<byte[]>, RespValue> runCommand) {
+            byte[] source,
+            @Nullable List<byte[]> keys,
+            List<byte[]> arguments,
+            Function<List<byte[]>, RespValue> runCommand) {
         long[] deadlineNanos = {0};
         BooleanSupplier isLate = () -> System.nanoTime() - deadlineNanos[0] > 0;
         try (var lua = new LuaState(MAX_MEMORY_BYTES, isLate)) {
@@ -57,7 +60,9 @@ final class LuaScript {
             deadlineNanos[0] = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(MAX_DURATION_MILLIS);
             if (!lua.callProtected(5) || lua.hasRefusedAllocation() || isLate.getAsBoolean()) {
                 throw Fields.createMalformed("the script has written nothing, because it exceeds "
-                        + (isLate.getAsBoolean() ? MAX_DURATION_MILLIS + " ms" : MAX_MEMORY_BYTES + " bytes of memory"));
+                        + (isLate.getAsBoolean()
+                                ? MAX_DURATION_MILLIS + " ms"
+                                : MAX_MEMORY_BYTES + " bytes of memory"));
             }
             return script.readReply(0);
         }
@@ -143,7 +148,8 @@ final class LuaScript {
     private void countReplyBytes(int byteCount) {
         replyBytes += RespValue.OVERHEAD_BYTES + byteCount;
         if (replyBytes > Limits.MAX_FRAME_BYTES) {
-            throw Fields.createMalformed("a command or the reply of the script exceeds " + Limits.MAX_FRAME_BYTES + " bytes");
+            throw Fields.createMalformed(
+                    "a command or the reply of the script exceeds " + Limits.MAX_FRAME_BYTES + " bytes");
         }
     }
 

@@ -1,37 +1,36 @@
 package io.causalkv.resp;
 
-import java.lang.foreign.Arena;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.io.InputStream;
-import io.causalkv.core.Invariants;
-import java.util.List;
-import java.util.Map;
-import java.lang.foreign.MemorySegment;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
-import java.io.UncheckedIOException;
-
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.causalkv.core.Invariants;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A state of the native Lua 5.1 library, with a limit on its memory. One thread may use it.
@@ -59,7 +58,8 @@ final class LuaState implements AutoCloseable {
 
     private static final MemorySegment ALLOCATOR =
             createUpcall("allocateBlock", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
-    private static final MemorySegment CALLBACK = createUpcall("runCallback", FunctionDescriptor.of(JAVA_INT, JAVA_LONG));
+    private static final MemorySegment CALLBACK =
+            createUpcall("runCallback", FunctionDescriptor.of(JAVA_INT, JAVA_LONG));
 
     /** The index of the first upvalue of a C function. */
     private static final int FIRST_UPVALUE_INDEX = -10_003;
@@ -86,7 +86,11 @@ final class LuaState implements AutoCloseable {
     /** Pushes the function of trusted source text. */
     void loadChunk(byte[] source) {
         try (Arena arena = Arena.ofConfined()) {
-            int status = callInt("luaL_loadbuffer", arena.allocateFrom(JAVA_BYTE, source), (long) source.length, arena.allocateFrom("=sandbox"));
+            int status = callInt(
+                    "luaL_loadbuffer",
+                    arena.allocateFrom(JAVA_BYTE, source),
+                    (long) source.length,
+                    arena.allocateFrom("=sandbox"));
             Invariants.checkInvariant(status == 0, "the sandbox does not compile");
         }
     }
@@ -231,7 +235,9 @@ final class LuaState implements AutoCloseable {
         if (block == 0 && newSize == 0) {
             return 0;
         }
-        if (current.isLimited && newSize > oldSize && (current.byteCount + newSize - oldSize > current.maxBytes || current.isLate.getAsBoolean())) {
+        if (current.isLimited
+                && newSize > oldSize
+                && (current.byteCount + newSize - oldSize > current.maxBytes || current.isLate.getAsBoolean())) {
             current.hasRefusedAllocation = true;
             return 0;
         }
@@ -266,7 +272,8 @@ final class LuaState implements AutoCloseable {
 
     private static MemorySegment createUpcall(String methodName, FunctionDescriptor descriptor) {
         try {
-            MethodHandle method = MethodHandles.lookup().findStatic(LuaState.class, methodName, descriptor.toMethodType());
+            MethodHandle method =
+                    MethodHandles.lookup().findStatic(LuaState.class, methodName, descriptor.toMethodType());
             return LINKER.upcallStub(method, descriptor, Arena.global());
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("LuaState has no method " + methodName, e);

@@ -1,25 +1,25 @@
 package io.causalkv.resp;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.causalkv.core.wire.Fields;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.causalkv.core.PartitionHeader;
-import java.util.SortedMap;
-import io.causalkv.core.transaction.Step;
-import io.causalkv.core.transaction.StepResult;
-import java.util.stream.Stream;
-import io.causalkv.core.transaction.Transaction;
-import io.causalkv.core.transaction.TransactionEvaluator;
-import java.util.TreeMap;
 import io.causalkv.core.Version;
 import io.causalkv.core.Versioned;
 import io.causalkv.core.WriteItem;
+import io.causalkv.core.transaction.Step;
+import io.causalkv.core.transaction.StepResult;
+import io.causalkv.core.transaction.Transaction;
+import io.causalkv.core.transaction.TransactionEvaluator;
+import io.causalkv.core.wire.Fields;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A copy of the partition of a script, on which its commands run. It collects their steps for the transaction that commits them. */
 final class ScriptPartition {
@@ -50,7 +50,8 @@ final class ScriptPartition {
 
     /** Returns the transaction whose first result is the partition's digest. */
     static Transaction createRead(Key key) {
-        return Transaction.of(new Step.DigestPartition(key), new Step.ReadPartition(key, true), new Step.DescribePartition(key));
+        return Transaction.of(
+                new Step.DigestPartition(key), new Step.ReadPartition(key, true), new Step.DescribePartition(key));
     }
 
     List<Step> getWriteSteps() {
@@ -66,7 +67,8 @@ final class ScriptPartition {
         if (call.name().equals("TIME")) {
             long unixMicros = nowMicros - time.wallOffsetMicros();
             return RespValue.ofArray(List.of(
-                    RespValue.ofText(Long.toString(unixMicros / 1_000_000)), RespValue.ofText(Long.toString(unixMicros % 1_000_000))));
+                    RespValue.ofText(Long.toString(unixMicros / 1_000_000)),
+                    RespValue.ofText(Long.toString(unixMicros % 1_000_000))));
         }
         CommandTable.Entry entry = Objects.requireNonNull(CommandTable.findEntry(call.name()));
         Plan.Factory factory = entry.planFactory();
@@ -74,17 +76,20 @@ final class ScriptPartition {
             throw Fields.createMalformed(call.name().replace('|', ' ') + " is not supported in a script");
         }
         if (!entry.keys().selectKeys(arguments).stream().allMatch(key -> Arrays.equals(key, redisKey))) {
-            throw Fields.createMalformed("a script can use only one key, which must be KEYS[1]; use the fields of one hash");
+            throw Fields.createMalformed(
+                    "a script can use only one key, which must be KEYS[1]; use the fields of one hash");
         }
         Plan plan = factory.createPlan(arguments, time);
-        return plan.replyBuilder().apply(plan.steps().isEmpty() ? List.of() : runSteps(new Transaction(List.of(), plan.steps())));
+        return plan.replyBuilder()
+                .apply(plan.steps().isEmpty() ? List.of() : runSteps(new Transaction(List.of(), plan.steps())));
     }
 
     private List<StepResult> runSteps(Transaction transaction) {
         TransactionEvaluator.Evaluation evaluation =
                 TransactionEvaluator.evaluateTransaction(transaction, rows, nowMicros, _ -> new Version(nowMicros, 0));
         if (!evaluation.writes().isEmpty()) {
-            Limits.checkTransactionSize(writeSteps.size() + transaction.steps().size(), stepBytes + transaction.countBytes());
+            Limits.checkTransactionSize(
+                    writeSteps.size() + transaction.steps().size(), stepBytes + transaction.countBytes());
             writeSteps.addAll(transaction.steps());
             stepBytes += transaction.countBytes();
             evaluation.writes().forEach(item -> rows.put(item.key(), item));

@@ -1,19 +1,19 @@
 package io.causalkv.resp;
 
-import java.util.Arrays;
-import io.causalkv.core.transaction.Condition;
 import io.causalkv.core.ErrorCode;
-import io.causalkv.core.wire.Fields;
 import io.causalkv.core.InvalidInputException;
 import io.causalkv.core.Key;
-import java.util.List;
-import io.causalkv.server.security.Right;
+import io.causalkv.core.WriteItem;
+import io.causalkv.core.transaction.Condition;
 import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.StepResult;
-import java.util.function.Supplier;
-import java.util.concurrent.ThreadLocalRandom;
 import io.causalkv.core.transaction.Transaction;
-import io.causalkv.core.WriteItem;
+import io.causalkv.core.wire.Fields;
+import io.causalkv.server.security.Right;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 
 /**
  * One EVAL or EVALSHA. A transaction reads the key's partition, the script runs on that copy, and a second transaction repeats its
@@ -31,7 +31,8 @@ final class ScriptRun {
     private final long deadlineNanos;
     private long backoffMillis = 5;
 
-    private ScriptRun(Execution execution, byte[] source, List<byte[]> keys, List<byte[]> arguments, long deadlineNanos) {
+    private ScriptRun(
+            Execution execution, byte[] source, List<byte[]> keys, List<byte[]> arguments, long deadlineNanos) {
         this.execution = execution;
         scripts = execution.getServer().getScripts();
         this.source = source;
@@ -64,14 +65,16 @@ final class ScriptRun {
         scripts.runScript(
                 execution,
                 () -> LuaScript.runScript(arguments.get(2), null, List.of(), _ -> RespValue.Status.OK),
-                reply -> execution.finishWith(reply instanceof RespValue.ErrorReply ? reply : RespValue.ofText(digest)));
+                reply ->
+                        execution.finishWith(reply instanceof RespValue.ErrorReply ? reply : RespValue.ofText(digest)));
     }
 
     /** Runs SCRIPT EXISTS. */
     static RespValue runExists(ClientState client, List<byte[]> arguments) {
         return RespValue.ofArray(arguments.stream()
                 .skip(2)
-                .<RespValue>map(digest -> new RespValue.Numeric(client.getServer().getScripts().findSource(digest) == null ? 0 : 1))
+                .<RespValue>map(digest ->
+                        new RespValue.Numeric(client.getServer().getScripts().findSource(digest) == null ? 0 : 1))
                 .toList());
     }
 
@@ -79,7 +82,9 @@ final class ScriptRun {
         long keyCount = Arguments.parseInteger(arguments.get(2));
         if (keyCount < 0 || keyCount > arguments.size() - 3) {
             throw Fields.createMalformed(
-                    keyCount < 0 ? "Number of keys can't be negative" : "Number of keys can't be greater than number of args");
+                    keyCount < 0
+                            ? "Number of keys can't be negative"
+                            : "Number of keys can't be greater than number of args");
         }
         List<byte[]> keys = arguments.subList(3, 3 + (int) keyCount);
         List<byte[]> values = arguments.subList(3 + keys.size(), arguments.size());
@@ -142,7 +147,8 @@ final class ScriptRun {
                     if (outcome.isApplied()) {
                         execution.finishWith(reply);
                     } else {
-                        execution.scheduleStep(this::readPartition, ThreadLocalRandom.current().nextLong(backoffMillis));
+                        execution.scheduleStep(
+                                this::readPartition, ThreadLocalRandom.current().nextLong(backoffMillis));
                         backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
                     }
                 },
@@ -152,7 +158,8 @@ final class ScriptRun {
     private void checkDeadline() {
         if (System.nanoTime() - deadlineNanos > 0) {
             throw new InvalidInputException(
-                    ErrorCode.SNAPSHOT_CONTENDED, "the script has written nothing, because other scripts or writes of its key held it up for 5 s");
+                    ErrorCode.SNAPSHOT_CONTENDED,
+                    "the script has written nothing, because other scripts or writes of its key held it up for 5 s");
         }
     }
 }

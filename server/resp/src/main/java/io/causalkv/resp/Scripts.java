@@ -1,25 +1,25 @@
 package io.causalkv.resp;
 
-import java.util.ArrayDeque;
+import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
-import java.util.function.Consumer;
-import java.util.concurrent.Executor;
 import io.causalkv.core.wire.Fields;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HexFormat;
-import io.causalkv.core.Key;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.function.Supplier;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The script cache of a node, the thread that runs its scripts, and the order of the scripts of each key. */
 final class Scripts {
@@ -42,7 +42,11 @@ final class Scripts {
             1,
             TimeUnit.MINUTES,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("redis-script").daemon().stackSize(STACK_BYTES).factory());
+            Thread.ofPlatform()
+                    .name("redis-script")
+                    .daemon()
+                    .stackSize(STACK_BYTES)
+                    .factory());
 
     private long cachedBytes;
 
@@ -53,14 +57,16 @@ final class Scripts {
     /** Returns the SHA-1 digest under which {@code source} is cached until others displace it. */
     String cacheSource(byte[] source) {
         if (source.length > MAX_SOURCE_BYTES) {
-            throw Fields.createMalformed("the script has " + source.length + " bytes; the limit is " + MAX_SOURCE_BYTES);
+            throw Fields.createMalformed(
+                    "the script has " + source.length + " bytes; the limit is " + MAX_SOURCE_BYTES);
         }
         String digest = computeDigest(source);
         if (sourcesByDigest.put(digest, source) == null) {
             cachedBytes += ENTRY_OVERHEAD_BYTES + source.length;
         }
         while (cachedBytes > MAX_CACHED_BYTES) {
-            cachedBytes -= ENTRY_OVERHEAD_BYTES + sourcesByDigest.pollFirstEntry().getValue().length;
+            cachedBytes -=
+                    ENTRY_OVERHEAD_BYTES + sourcesByDigest.pollFirstEntry().getValue().length;
         }
         return digest;
     }
@@ -79,7 +85,9 @@ final class Scripts {
                 execution.submitStep(() -> step.accept(reply));
             } catch (RuntimeException | Error e) {
                 execution.submitStep(() -> {
-                    throw e instanceof RuntimeException exception ? exception : new IllegalStateException("the script has failed", e);
+                    throw e instanceof RuntimeException exception
+                            ? exception
+                            : new IllegalStateException("the script has failed", e);
                 });
             }
         });

@@ -1,14 +1,13 @@
 package io.causalkv.resp;
 
-import java.lang.management.ManagementFactory;
-import io.causalkv.server.admission.RequestScheduler;
-
 import static io.causalkv.resp.RespValue.ofArray;
 import static io.causalkv.resp.RespValue.ofText;
 
 import io.causalkv.core.wire.Fields;
 import io.causalkv.resp.RespValue.Numeric;
+import io.causalkv.server.admission.RequestScheduler;
 import io.causalkv.server.metrics.ServerMetrics.Counter;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Collections;
@@ -75,7 +74,8 @@ final class ServerCommands {
                         "server_name:causalkv",
                         "site:" + server.getSiteName(),
                         "process_id:" + ProcessHandle.current().pid(),
-                        "uptime_in_seconds:" + ManagementFactory.getRuntimeMXBean().getUptime() / 1000),
+                        "uptime_in_seconds:"
+                                + ManagementFactory.getRuntimeMXBean().getUptime() / 1000),
                 List.of(
                         "Clients",
                         "connected_clients:" + server.getConnectionCount(),

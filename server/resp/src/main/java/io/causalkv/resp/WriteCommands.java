@@ -56,16 +56,22 @@ final class WriteCommands {
 
     static void runHset(Execution execution, List<byte[]> arguments) {
         List<Mutation> puts = listFieldPuts(arguments);
-        FieldCounter.countChangedFields(execution, puts, count -> writeFields(execution, puts, () -> execution.finishWith(new RespValue.Numeric(count))));
+        FieldCounter.countChangedFields(
+                execution,
+                puts,
+                count -> writeFields(execution, puts, () -> execution.finishWith(new RespValue.Numeric(count))));
     }
 
     static void runHdel(Execution execution, List<byte[]> arguments) {
         List<Mutation> deletes = listFieldDeletes(arguments);
-        FieldCounter.countChangedFields(execution, deletes, count -> ExpiryCommands.deleteFields(
+        FieldCounter.countChangedFields(
                 execution,
-                deletes.getFirst().key(),
-                onDone -> writeFields(execution, deletes, onDone),
-                () -> execution.finishWith(new RespValue.Numeric(count))));
+                deletes,
+                count -> ExpiryCommands.deleteFields(
+                        execution,
+                        deletes.getFirst().key(),
+                        onDone -> writeFields(execution, deletes, onDone),
+                        () -> execution.finishWith(new RespValue.Numeric(count))));
     }
 
     /** Writes the fields independently if no batch can hold them, or if the cluster is below feature level 5. */

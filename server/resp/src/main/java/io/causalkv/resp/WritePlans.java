@@ -3,10 +3,10 @@ package io.causalkv.resp;
 import io.causalkv.client.model.Mutation;
 import io.causalkv.core.Expiration;
 import io.causalkv.core.Key;
+import io.causalkv.core.PartitionTombstoneKeys;
 import io.causalkv.core.transaction.Condition;
 import io.causalkv.core.transaction.Step;
 import io.causalkv.core.transaction.StepResult;
-import io.causalkv.protocol.write.PartitionTombstones;
 import java.util.List;
 import java.util.function.Function;
 
@@ -76,7 +76,7 @@ final class WritePlans {
     static Plan planDel(List<byte[]> arguments) {
         Key key = RedisKeys.toStringKey(arguments.get(1));
         return new Plan(
-                List.of(new Step.DeletePartition(key), createTombstoneStep(PartitionTombstones.createKey(key))),
+                List.of(new Step.DeletePartition(key), createTombstoneStep(PartitionTombstoneKeys.createKey(key))),
                 results -> Plan.toPresence(results.getFirst()));
     }
 

@@ -46,6 +46,9 @@ class FeedCommandsTest {
 
             waitUntilMirrored(writer, divided, expected);
             assertThat(divided).hasSize(3);
+            assertThat(expiries.keySet())
+                    .filteredOn(name -> !expected.containsKey(name))
+                    .isSubsetOf("catalog/0", "catalog@b/hash deleted");
             assertThat(expiries.get("catalog/2")).isEqualTo(-1L);
             assertThat((Long) expiries.get("catalog/1") - System.currentTimeMillis())
                     .isBetween(800_000L, 1_010_000L);

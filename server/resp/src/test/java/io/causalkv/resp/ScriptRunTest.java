@@ -1,17 +1,17 @@
 package io.causalkv.resp;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.io.IOException;
 import java.util.stream.IntStream;
-import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 class ScriptRunTest {
@@ -45,14 +45,19 @@ class ScriptRunTest {
             }
         }
 
-        assertThat(replies).containsExactlyInAnyOrderElementsOf(IntStream.rangeClosed(1, 40).mapToObj(number -> ":" + number).toList());
+        assertThat(replies)
+                .containsExactlyInAnyOrderElementsOf(IntStream.rangeClosed(1, 40)
+                        .mapToObj(number -> ":" + number)
+                        .toList());
     }
 
     @Test
     void refusesASecondKeyAndWritesNothingPastALimit() throws IOException {
         try (var client = new RawClient(CLUSTER.getPort("a"))) {
-            assertThat(client.runCommand("EVAL", "return 1", "2", "script-a", "script-b")).contains("only one key");
-            assertThat(client.runCommand("EVAL", "return redis.call('SET', 'script-b', 1)", "1", "script-a")).contains("only one key");
+            assertThat(client.runCommand("EVAL", "return 1", "2", "script-a", "script-b"))
+                    .contains("only one key");
+            assertThat(client.runCommand("EVAL", "return redis.call('SET', 'script-b', 1)", "1", "script-a"))
+                    .contains("only one key");
             assertThat(client.runCommand("EVAL", "redis.call('SET', KEYS[1], 1) while true do end", "1", "script-a"))
                     .contains("has written nothing");
 

@@ -4,6 +4,7 @@ import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
 import io.causalkv.core.Locator;
 import io.causalkv.core.PartitionHeader;
+import io.causalkv.core.PartitionTombstoneKeys;
 import io.causalkv.core.context.Context;
 import io.causalkv.core.map.FeedRetention;
 import io.causalkv.core.map.LocatorRanges;
@@ -189,7 +190,9 @@ final class ChangedKeyLister {
     }
 
     private void addKey(Key key, Supplier<ShardCursor> precedingCursor) {
-        if (key.getKeyspace().equals(keyspace) && !PartitionHeader.isReservedKey(key)) {
+        if (key.getKeyspace().equals(keyspace)
+                && !PartitionHeader.isReservedKey(key)
+                && !PartitionTombstoneKeys.isTombstoneKey(key)) {
             listedKeys.putLast(key, new ChangedKey(key, precedingCursor));
         }
     }

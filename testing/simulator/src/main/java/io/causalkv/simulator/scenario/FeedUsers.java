@@ -51,7 +51,12 @@ public final class FeedUsers {
     private long drainPosition;
 
     /** Opens the feeds within {@code durationMicros}. */
-    public FeedUsers(SimulatedCluster cluster, WriteLedger ledger, long durationMicros, long retentionSeconds, boolean mayAcceptLosses) {
+    public FeedUsers(
+            SimulatedCluster cluster,
+            WriteLedger ledger,
+            long durationMicros,
+            long retentionSeconds,
+            boolean mayAcceptLosses) {
         this.cluster = cluster;
         this.ledger = ledger;
         this.retentionSeconds = retentionSeconds;
@@ -194,7 +199,8 @@ public final class FeedUsers {
 
         private boolean hasPassedRetention() {
             return cursor.partsByShardId().values().stream()
-                    .anyMatch(part -> cluster.hasReachedTime(part.cursor().getOldestPosition() + retentionSeconds * EventQueue.SECOND));
+                    .anyMatch(part -> cluster.hasReachedTime(
+                            part.cursor().getOldestPosition() + retentionSeconds * EventQueue.SECOND));
         }
 
         private void countPhases() {
