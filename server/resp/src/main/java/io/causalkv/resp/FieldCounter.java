@@ -1,14 +1,14 @@
 package io.causalkv.resp;
 
-import java.util.ArrayList;
 import io.causalkv.client.engine.ClientEngine;
+import io.causalkv.client.model.Mutation;
 import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.Limits;
+import io.causalkv.server.security.Right;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
-import io.causalkv.client.model.Mutation;
-import io.causalkv.server.security.Right;
 
 /**
  * Counts the fields that exist before an HSET or HDEL, as its session sees them. The read adds nothing to the session, and never
@@ -71,7 +71,9 @@ final class FieldCounter {
         if (reply instanceof RespValue.Numeric(long count)) {
             matchCount += count;
             readCount += keyCount;
-        } else if (reply instanceof RespValue.ErrorReply(_, ErrorCode code) && code == ErrorCode.FRAME_TOO_LARGE && chunkSize > MIN_CHUNK_SIZE) {
+        } else if (reply instanceof RespValue.ErrorReply error
+                && error.code() == ErrorCode.FRAME_TOO_LARGE
+                && chunkSize > MIN_CHUNK_SIZE) {
             chunkSize = MIN_CHUNK_SIZE;
         } else {
             matchCount += keys.size() - readCount;
