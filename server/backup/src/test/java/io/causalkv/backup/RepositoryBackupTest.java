@@ -83,6 +83,8 @@ class RepositoryBackupTest {
                 cluster.healAll();
                 session.putText(LAST_KEY, "saved");
                 backup = takeBackup(cluster, repository, SCAN_BYTES, Progress.IGNORED);
+                int writeCount = load.getWriteCount();
+                waitUntil(() -> load.getWriteCount() > writeCount + ChainLoad.KEY_COUNT);
             } finally {
                 load.stopSessions();
             }
@@ -161,7 +163,10 @@ class RepositoryBackupTest {
                     .isThrownBy(() -> restorer.restoreBackup(false))
                     .withMessageContaining("has finished");
 
-            Session session = client.openSession();
+            // The first token has only the position of a row, which is before the creation of this cluster.
+            Session firstSession = client.openSession();
+            assertThat(firstSession.getText(LAST_KEY)).hasValue("saved");
+            Session session = client.resumeSession(firstSession.exportToken());
             List<ReadResult> results = session.getValues(CHAIN_KEYS);
             assertThat(session.getValues(List.of(EXPIRING_KEY, COUNTER_KEY, LAST_KEY)))
                     .usingRecursiveComparison()
