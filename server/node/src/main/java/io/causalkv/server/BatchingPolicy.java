@@ -14,10 +14,17 @@ import java.util.concurrent.TimeUnit;
  * arrivals changes.
  */
 final class BatchingPolicy {
-    /** Below this rate a poll would find at most one arrival, and batching would save nothing. */
-    private static final double MIN_ARRIVALS_PER_SECOND = 700;
+    /** Heartbeats, acknowledgments and the log wake a node more often than its arrivals do, so polls save time from this rate on. */
+    private static final double MIN_ARRIVALS_PER_SECOND = 350;
+
+    /** The commit intervals after the last batch for which records that no client waits for may wait for an urgent one. */
+    private static final int DEFERRAL_INTERVAL_COUNT = 4;
 
     private static final long MEASUREMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** With fewer arrivals, the rate would often seem to fall by chance, so the measurement continues, for up to three times as long. */
+    private static final int MIN_MEASURED_ARRIVAL_COUNT = 150;
+
     private static final long PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
     private static final long MAX_PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long RETRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
@@ -73,7 +80,9 @@ final class BatchingPolicy {
         iterationArrivalCount = 0;
         long periodNanos = nowNanos - periodStartNanos;
         boolean probing = state == State.PROBING_BATCHES || state == State.PROBING_IMMEDIATE;
-        if (periodNanos < (probing ? PROBE_NANOS : MEASUREMENT_NANOS)) {
+        long measurementNanos =
+                periodArrivalCount < MIN_MEASURED_ARRIVAL_COUNT ? 3 * MEASUREMENT_NANOS : MEASUREMENT_NANOS;
+        if (periodNanos < (probing ? PROBE_NANOS : measurementNanos)) {
             return;
         }
         if (probing) {
@@ -90,8 +99,8 @@ final class BatchingPolicy {
         return state.batches ? pollIntervalNanos : 0;
     }
 
-    long getNextBatchNanos() {
-        return lastBatchNanos + (state.batches ? commitIntervalNanos : 0);
+    long getNextBatchNanos(boolean isUrgent) {
+        return lastBatchNanos + (state.batches ? (isUrgent ? 1 : DEFERRAL_INTERVAL_COUNT) * commitIntervalNanos : 0);
     }
 
     void recordBatch(long nowNanos) {
@@ -106,12 +115,15 @@ final class BatchingPolicy {
             state = State.IMMEDIATE;
             probeIntervalNanos = MAX_PROBE_INTERVAL_NANOS;
             nextProbeNanos = nowNanos + RETRY_INTERVAL_NANOS;
-        } else if (rateHasFallen && state.batches) {
+            return;
+        }
+        if (rateHasFallen && state.batches) {
             nextProbeNanos = nowNanos;
         }
         if (!concurrent || measuredRate * 1e9 < MIN_ARRIVALS_PER_SECOND) {
+            // Near the minimum, single measurements miss it by chance, which must not end the wait for a retry.
+            nextProbeNanos = state.batches ? nowNanos : nextProbeNanos;
             state = State.IMMEDIATE;
-            nextProbeNanos = nowNanos;
         } else if (nowNanos >= nextProbeNanos) {
             state = state.batches ? State.PROBING_IMMEDIATE : State.PROBING_BATCHES;
         } else if (state == State.UNCONFIRMED) {

@@ -137,14 +137,14 @@ final class NodeRuntime implements NodeLoop.Stage, HostClock {
         admission.scheduler().serveRequests();
         log.setPolled(batching.getPollIntervalNanos() > 0);
         long deadlineNanos = nextTickNanos;
-        if (loop.getNanos() >= batching.getNextBatchNanos()) {
+        if (loop.getNanos() >= batching.getNextBatchNanos(protocol.hasUrgentWork())) {
             if (protocol.hasPendingWork()) {
                 batching.recordBatch(iterationStartNanos);
             }
             protocol.flush();
         }
         if (protocol.hasPendingWork()) {
-            deadlineNanos = Math.min(deadlineNanos, batching.getNextBatchNanos());
+            deadlineNanos = Math.min(deadlineNanos, batching.getNextBatchNanos(protocol.hasUrgentWork()));
         }
         if (log.hasSubmittedBatch()) {
             deadlineNanos = Math.min(deadlineNanos, loop.getNanos() + BATCH_CHECK_NANOS);

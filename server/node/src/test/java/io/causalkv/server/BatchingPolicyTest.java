@@ -28,6 +28,20 @@ class BatchingPolicyTest {
     }
 
     @Test
+    void mostlyBatchesTheArrivalsOfAQuietNode() {
+        assertThat(measureBatchedFraction(600, 0, 60)).isGreaterThan(0.8);
+    }
+
+    @Test
+    void defersABatchThatIsNotUrgentOnlyUnderLoad() {
+        assertThat(policy.getNextBatchNanos(false)).isEqualTo(policy.getNextBatchNanos(true));
+
+        measureBatchedFraction(6_000, 0, 10);
+
+        assertThat(policy.getNextBatchNanos(false)).isGreaterThan(policy.getNextBatchNanos(true));
+    }
+
+    @Test
     void doesNotBatchSparseArrivals() {
         assertThat(measureBatchedFraction(200, 0, 30)).isZero();
     }

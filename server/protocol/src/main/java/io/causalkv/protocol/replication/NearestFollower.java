@@ -1,8 +1,12 @@
 package io.causalkv.protocol.replication;
 
 import io.causalkv.core.context.NodeSet;
+import io.causalkv.core.map.ClusterMap;
+import io.causalkv.core.map.Member;
 import io.causalkv.protocol.node.LocalNode;
+import io.causalkv.protocol.state.Replica;
 import java.util.Comparator;
+import java.util.List;
 
 /** Predicts whose acknowledgment will commit a stream's next write. Only the append to that follower is urgent. */
 final class NearestFollower {
@@ -28,6 +32,18 @@ final class NearestFollower {
     NearestFollower(LocalNode node) {
         this.node = node;
         maxLagMicros = node.getTimeoutMicros() / 4;
+    }
+
+    /** Returns the other second copies of {@code origin} that are nearer to it than {@code node}, a follower. */
+    static NodeSet listNearerPeerIds(LocalNode node, Replica replica, int origin) {
+        ClusterMap map = node.getMap();
+        List<Integer> roundTripMicros = map.getSiteOf(origin).roundTripMicros();
+        int ownMicros = roundTripMicros.get(map.getNode(node.id()).siteId());
+        return NodeSet.of(replica.listPeers().stream()
+                .filter(peer -> peer.nodeId() != origin && peer.isSecondCopyFor(origin, map))
+                .mapToInt(Member::nodeId)
+                .filter(peerId -> roundTripMicros.get(map.getNode(peerId).siteId()) < ownMicros)
+                .toArray());
     }
 
     void setCandidates(NodeSet secondCopies) {

@@ -17,6 +17,7 @@ public final class CommitQueue {
     private List<Runnable> stagedActions = new ArrayList<>();
     private long stagedBytes;
     private boolean flushRequested;
+    private boolean deferrableFlushRequested;
     private boolean batchInFlight;
     private long batchStartMicros;
     private long lastBatchMicros;
@@ -53,8 +54,17 @@ public final class CommitQueue {
         flushRequested = true;
     }
 
+    /** As {@link #requestFlush}, for records that no client waits for. A busy host lets them wait for a batch that it needs anyway. */
+    public void requestDeferrableFlush() {
+        deferrableFlushRequested = true;
+    }
+
+    public boolean isFlushUrgent() {
+        return flushRequested;
+    }
+
     public boolean canFlush() {
-        return flushRequested && !batchInFlight;
+        return (flushRequested || deferrableFlushRequested) && !batchInFlight;
     }
 
     /** Returns the size of the values that wait for the next batch. */
@@ -80,6 +90,7 @@ public final class CommitQueue {
         stagedActions = new ArrayList<>();
         stagedBytes = 0;
         flushRequested = false;
+        deferrableFlushRequested = false;
         batchInFlight = true;
         batchStartMicros = clock.getMonotonicMicros();
         Runnable finishBatch = () -> {
