@@ -29,7 +29,7 @@ Roofline of one thread, in CPU s/GB of rows, from two passes over 250 MB:
 | **level 3** | 9.9 | 2.4 to 3.2 | 0.34 |
 
 The nodes' file threads took 10.2 and 2.7, so the work is at this roofline, and a rebuild is bound by the cores of its sources. Level 1 would save a quarter.
-It was not chosen, because the files stay in the last level for months, and should compress as its other tables do. Real records were not compared.
+It was not chosen, because the files stay in the last level for months, and should compress as its other tables do. 
 Checking only the block checksums costs 0.1 s/GB, and would need the indexes from the source.
 
 ## Each change by itself
@@ -46,6 +46,23 @@ Checking only the block checksums costs 0.1 s/GB, and would need the indexes fro
 | the same under load | 0.37 | 0.42 | 126 |
 
 These rates include the start of the process, about 2 s. The last two rows also compress replication.
+
+## Dictionaries
+
+Tables then got blocks of 8 KiB and trained dictionaries, and range files with them. A rebuild of 2.8 GB sends 0.29 bytes per byte instead of 0.36, but the file threads take 14 to 16 CPU s/GB
+instead of 9 to 10. Six idle runs on the shared cores gave 107, 116, 120, 134, 139 and 175 MB/s, **all below the target of 180**; three runs at a load average of 150 gave 54 to 77. No quiet machine was used.
+
+| writing 43 MB of generated values | CPU s/GB | bytes per byte |
+| --- | --- | --- |
+| no dictionary | 5.9 | 0.377 |
+| **trained, level 3** | 9.3 | 0.278 |
+| trained, level 1 | 8.9 | 0.300 |
+| `use_zstd_dict_trainer=false`, level 3 | 7.5 | 0.284 |
+| the same, level 1 | 6.4 | 0.298 |
+
+Training takes about 0.1 s a file, which matters for pieces of 16 MiB and not for those of 256 MiB. The faster settings cost 5 to 12% more disk on 10 MB of real records, so they were not taken.
+
+Pieces of 256 MiB were run once, by changing the minimum, before the dictionaries. With only five or six of them the copy reached 115 MB/s, and nothing timed out.
 
 ## Live rows
 
