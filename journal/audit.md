@@ -272,3 +272,75 @@ These changes made a check less strict.
 | `FrontierTrafficTest` without its workload | no bound on the lag under load | a further test bounds the mean, but not the maximum |
 | an aborted attempt is no copy for the visibility check | exempts a write whose committed attempt is only at failed nodes | kept |
 | `bench` times convergence by change digests, after a warm-up dump | The time omits class loading. For rows from before the fault it covers only watermarks and a sample | kept; not comparable with the times of 0.1.0 |
+
+## Details: The audit
+
+```sh
+bin/audit --seed 1 --minutes 30 --aot-cache
+bin/audit --seed 2 --minutes 5 --scenarios wipe,disk_rollback --topology testing/audit/six-sites.yaml --nodes-per-site 2
+bin/audit --seed 3 --minutes 15 --secure   # TLS on every port, and signed tokens
+```
+
+It starts the reference topology on this machine and runs 348 sessions in 12 cohorts. Each cohort has its own 1,024 keys,
+of which 24 are hot. A session puts, deletes, gets, scans, multi-gets and writes batches; follows another session's causal
+chain backwards; hands its token to others, who may use it many faults later; and moves
+between sites, and between the Java API and the Redis protocol. Each cohort also has four Redis connections without a token at one
+site. They reconnect to any of its nodes, and are checked as one session. Two more sessions keep a rarely written key in the
+[hot key cache](../docs/hot-keys.md), and come to depend on each change of it before the cache is refreshed.
+
+Meanwhile the seed shuffles 36 scenarios, which `--help` lists: every [fault action](../docs/command-line.md#faults), outages of
+two groups, three groups and all sites, flapping, overlapping and rolling faults, random failed links, missing volumes, damaged tables, a power loss of origins
+whose second copies are wiped, a backup, and topology changes that a fault
+interrupts. A round of all of them takes about 20 minutes. After each heal the audit compares the replicas under load, and then reads
+every key with new sessions. The seed fixes the choices but not the timing, so a run does not repeat exactly.
+
+With `--aot-cache` the audit first creates the [ahead-of-time cache](../docs/deployment.md#faster-starts). Only a node that a topology
+command starts runs without it.
+
+The exit status is 0 if no rule is broken. The directory that it prints holds the history, `violations.txt`,
+`resources.csv` and the nodes' logs; delete it afterwards. Give the audit 8 idle cores for 12 nodes, and more for more nodes
+or TLS: the rules with a time limit fail on a saturated machine, first when all JVMs restart at once.
+
+## Details: Batches and expiry
+
+```sh
+bin/audit batches --cluster /tmp/kv -- bash faults.sh
+```
+
+This runs Java, `SESSION RUN` and tokenless clients on an unused local cluster until the script, which injects and heals faults, ends. After 30 s it reads
+every key from every site. It fails on a partial batch, an early or undone expiry, a stale read, a lost write or divergence. It records refusals, but does not judge them.
+
+## Details: Rules
+
+| rule | broken if | time limit |
+| --- | --- | --- |
+| `UNKNOWN_VALUE` | a read returns bytes that no earlier put wrote under that key, or one put has two versions | |
+| `REJECTED_WRITE_APPEARED` | a read returns a rejected write | |
+| `STALE_READ` | a write in the reader's causal past supersedes the result, by causal order or by version | |
+| `FALSE_NOT_FOUND` | a key is absent, and no delete can supersede the puts in the reader's causal past | |
+| `VERSION_ORDER` | a write has a lower version than one in its causal past | |
+| `WEAK_ACKNOWLEDGMENT` | a write is acknowledged with one replica up, or two replicas share a failure group | |
+| `PERMANENT_ERROR` | a valid request or token gets a permanent error | |
+| `UNEXPECTED_EXIT` | a node exits without a fault that stops it; its heap is 256 MiB | |
+| `WRITE_NOT_VISIBLE` | any session misses an acknowledged write; in an outage, one that was made during it | 3 s after the acknowledgment; none for a backup |
+| `AVOIDABLE_READ_REFUSAL` | a read fails although its site has a link to a live replica. Exempt are partitions that were written as one of their replicas failed, or while each live one was down | from 3 s after the fault |
+| `AVOIDABLE_WRITE_REFUSAL` | a write fails although two replicas are up, and its site has a link to one | from 3 s after the fault |
+| `NO_CONVERGENCE` | replicas differ, or a node is not available | a poll of all nodes must prove it within 30 s of the heal, restart included |
+| `RESOURCE_GROWTH` | in a run of 15 minutes or more, the highest memory, handle count or disk use of any node in the last third is 25% above the earlier peak | |
+
+The two refusal rules together permit 1 in 100,000 operations. They and `WRITE_NOT_VISIBLE` apply while all sites are up or
+up to two groups are down, in any order, and also with wrong clocks, failed links and failed disks. They do not apply to two live
+halves, to the rebuild of a disk, or to topology changes. A restarted node counts as up after 3 s. Other refusals are counted by whether
+they took over 250 ms. Redis replies have no versions, so the order of two concurrent
+Redis writes is checked only if Java sessions have read both.
+
+`AuditTest` runs one episode of each mode in CI, and shows that corrupting its record is detected. `CheckerTest` has a minimal history
+for each rule that is judged from the record.
+
+## Details: What the audit does not show
+
+- **Rare races.** The simulator tries far more orders of events.
+- **A disk's volatile cache, or a torn block.** An emulated power loss keeps whatever the log has submitted to the kernel, and so do most virtual disks.
+- **Damaged logs, an idle cluster, several users, and data larger than memory.** The audit has none of them.
+- **A site without a link to any replica of a key.** Its requests fail although all nodes are up, and the rules exempt that.
+- **Slow leaks.** `RESOURCE_GROWTH` needs runs of 15 minutes or more.

@@ -66,3 +66,41 @@ One lost power for 60 s. One run each; the builds also differ in other commits.
 | all reads after the load | 48 s | 31 s |
 
 The remaining slow second includes the sample, which was not measured apart.
+
+## Details: Convergence
+
+Replicas are read directly. Under load, they agree on a key if each has the newest version that any has from before a
+cutoff, or a newer one. The cutoff is one second before the comparison, and never before the heal. `bench` polls the
+nodes' watermarks, then a sample of 10,000 stored keys, and when both agree compares digests by key range. The keys of ranges that
+differ are compared one by one, and if one differs, the polling resumes. A replica that still lacks rows counts as different.
+
+| run | what the digests cover | cost at a node |
+| --- | --- | --- |
+| usually | The version and value of each key that changed since 3 s before the first fault, as the node passed them to its store | From then on, a checksum for each stored row and about 40 bytes of heap for each changed key. A restarted node reads those rows once |
+| with `wipe` or `disk_rollback`, a change of the map, or more changes than fit in an eighth of a heap | A snapshot of all stored values | One flush, and a scan when the load has ended or after 20 minutes |
+
+The check after the load always reads all keys.
+
+| `convergence_limit` | evidence |
+| --- | --- |
+| `MET` | `convergence_confirmed_s` is at most 30 |
+| `MISSED` | a comparison that began after 30 s found a replica without a version that was at least 10 s old. The run fails |
+| `UNPROVED` | neither: a node did not answer, or only younger versions differed |
+
+## Details: Administrative commands
+
+| command | result |
+| --- | --- |
+| `status` | JSON: identity, CPU time, metrics and the protocol's diagnostics |
+| `dump` | One page of keys with their newest committed version and value checksum, and a cursor for the next |
+| `lookup` | The same for up to 1,024 given keys |
+| `digest` | JSON: for each shard, the count and a hash of what `dump` lists, without tombstones |
+| `token-keys` | The secrets that sign tokens: a count, and each as *bytes*. The first signs |
+| `complete-position` | JSON: the position up to which every replica of the node has all writes, or -1 while one lacks rows |
+| `changes.track` | Starts or renews a table of the versions above a timestamp, within an eighth of the heap. JSON: whether it is complete |
+| `changes.digest` | A hash of that table's versions and values for each range of partition hashes |
+| `changes.list` | The entries of some of those ranges |
+| `snapshot.open` | JSON: the id of a snapshot of the node's contents, which lasts until it is dumped or idle for 30 minutes |
+| `snapshot.digest` | A hash of the snapshot's values for each range of partition hashes |
+| `snapshot.dump` | The first page of a `dump` of some of those ranges |
+| `emulation` | Replaces the [emulated faults](../docs/configuration.md#emulation), if emulation is enabled |

@@ -60,3 +60,14 @@ when the loop next polls, which is after the sleep. epoll stays. Commit 09a2a5f 
 
 A thread that checked the emulation rules file every 20 ms took 1 to 3% of a node's CPU samples. The loop now checks it
 when it is awake anyway.
+
+## Details: Threads of a node
+
+One event loop owns the protocol state, the row cache and every socket, so a request takes no lock and crosses no
+thread. A machine with more cores runs more nodes. TLS handshakes, large log batches, cold reads, flushes and compaction run on I/O threads and
+report back with a task. Each iteration of the loop reads what has arrived, serves it, starts at most one log batch,
+and writes once to each connection.
+
+Under load from independent clients the loop wakes only every 1.7 ms, logs at every second poll (`BatchingPolicy`), and collects the results of the log's
+thread when it polls. Appends that no client waits for share a packet every 20 ms, and wait up to 14 ms for a log batch that one does wait for. Otherwise the loop handles
+each event at once.

@@ -125,3 +125,80 @@ their disks' last position. A fence now continues only if it is above the stream
 A write can still stay hidden if a failed site's frontier had passed the end of every list (45057743).
 
 A list still ends when its sender's replica gets a gap. Continuing it would be safe only if the gap proves that no disk was old.
+
+## Details: Reports
+
+Every tick (40 ms), each node reports to its site's aggregator (`Reporter`). Aggregators exchange site summaries, intersect
+them, and send F to their nodes (`Aggregator`). A node that is silent for the failure timeout (1 s) is left out. A node is
+**live** while it reports, extends all its own streams and has no cap.
+
+Heartbeats and reports run every tick only while some node is **busy**: it has had a write above F, or has not been current, in
+the last 5 s. Otherwise they run every third tick (`RoundSchedule`). A site's F waits for the summary of its farthest site, so
+nearer sites send theirs only every second or third tick.
+
+Each replica counts by itself, so a node that rebuilds one shard serves its others.
+
+| State of a replica or stream | Its effect on F |
+| --- | --- |
+| stream of a live origin | bounds the timestamp |
+| stream of any other origin | bounds that origin's limit, which becomes a cap |
+| live origin's stream, stalled for 1.5 s | is reported as a **lag**; after 2 s it bounds nothing |
+| replica that F has passed, or that is empty | is reported as a lag, and bounds only its own stream until it is within 0.5 s of F |
+
+For each shard the aggregator takes the replica whose lag names the fewest live origins, and stops the limits of those
+(`ShardBounds`). If no replica counts, it stops the limits of all members that are not known to extend their streams. A dead
+node's cap therefore survives a pause of its last peer, or a restart of the whole cluster. While no node reports, those that have yet to verify their
+disks report the time alone, so that F advances and can [verify](../docs/protocol.md#recovery) them.
+
+- A capped origin coordinates no write. It still serves reads and acknowledges. Its cap rises as its peers catch up.
+- Caps within 0.5 s of each other are merged, so sites that fail together cost a token one cap. The timestamp stays at a cap
+  until it can pass it by that much. No cap is lowered below what a hidden write needs.
+  An id that no node has takes the higher limit of its two neighbors.
+- An aggregator leaves others out only while it hears from, and is heard by, three independent failure groups (two, in a
+  cluster of fewer than five; an added site counts once it has a replica). Otherwise its site is **isolated**: F stops, writes are refused, and clients rebind.
+
+## Details: Writes above a cap
+
+A session can be past a cap, for example after it has crossed a partition with two live sides. Its writes are stored and
+acknowledged, but stay **hidden** from sessions that are below the cap. The nodes report the limits that such writes need, and a
+cap rises to them if no reachable replica prevents it. Hidden writes may use a sixteenth of `max_unsettled_bytes` (16 MiB a
+node). Beyond that they fail with `CONTEXT_EXCEEDS_CAP`, and other writes go on.
+
+## Details: Aggregators
+
+The nodes of a site take over in the order of a hash of their ids, the first after 375 ms without a view, and three more each
+second (`TakeoverOrder`). Other sites probe only the first three. An aggregator resigns when it shuts down, when it is a laggard, and when it has been
+isolated for 1.5 s, since the fault may be its own machine's. A node that shuts down withdraws its report at once.
+
+A node measures these times, and a link's silence, without the delays of its own ticks (`TickClock`). A machine that is short
+of CPU time therefore takes over later, instead of adding work.
+
+Summaries are relayed only over silent links. The set of live nodes is sent only when it changes, and to silent nodes.
+
+## Details: Fences
+
+A cap costs every token about 8 bytes, so the cap of a node that stays down is lifted (`StreamFencer`).
+
+1. After 3 s of silence, each other member of the shard durably promises to acknowledge no further write of the origin up to a
+   position slightly in the future, and keeps renewing that.
+2. A member that has every promise, and all that the others have received, knows all that the origin can commit up to there.
+   Reads and reports then pass the stream up to that position, but no further than the shard's other streams.
+3. A received write whose decision is unknown holds the fence back until its resubmission has settled.
+
+Watermarks do not change, so the origin simply continues when it returns. Every start repeats the promises that an old disk may
+have lost, which delays the node's first acknowledgment by about 0.6 s. A member that continues a fence after a restart publishes its downtime as a [gap](../docs/frontier.md#gaps), which travels with its promises.
+
+A cap stays if a second member of the shard is down, if a member has lost its disk, or if one has restarted before the fence
+was in force. With a cap or a fence, a snapshot read states its validity for each stream (`CappedValidity`), so a multi-get still takes one round.
+
+## Details: Witnesses
+
+While a member is down and at most two are up, those send the dots of their writes to a node in another failure group
+(`ChangeRecorder`). If they fail as the first returns, it fetches their lists (`ChangeFetcher`). It then refuses only the reads
+that a listed write can affect, as it does for a dot in a token.
+
+- A list is usable if it starts at or below the replica's watermarks, or the end of another usable list.
+- A list raises a cap only as far as hidden writes need, because the replica must refuse each listed write that F covers.
+- Lists are kept in memory. At 131,072 dots, those of one origin and locator are merged, and a list that stays above half of that ends.
+  A node builds, and keeps, at most one dot for each 128 bytes of `max_unsettled_bytes`, which can end a list sooner.
+  A list also ends at a restart of a member, and at a change of the shard.

@@ -49,3 +49,25 @@ disk, so the cold reads' latency was their number divided by the disk's rate. Wi
 longer than the clients' timeout. Reads are now refused once the oldest has waited for half a second. That was not
 measured again with the cap. With 20,000 sessions and no cap, 1.3% of the operations were then refused and the read p99
 was 1.6 s. The comparison now uses 2,000 sessions, which reach the same throughput with a p99 of about 100 ms.
+
+## Details: Stalled writes
+
+Hidden writes, the undecided writes of failed origins, and the writes inside open [gaps](../docs/frontier.md#gaps) stay in memory until the fault ends
+(`StalledWrites`). Up to half of `max_unsettled_bytes` of them do not count toward the limit for client writes. A node that holds
+1.5 times that size refuses all writes with `OVERLOADED`.
+
+## Details: What bounds memory
+
+| State | Bound |
+| --- | --- |
+| sessions | none is kept, apart from one for each Redis connection and [one for each site](../docs/site-session.md) |
+| unsettled versions | `max_unsettled_bytes`; client writes are refused at the limit |
+| all values on the heap | 2.5 times `max_unsettled_bytes`, for unsettled versions, writes retained for missing rows, a checkpoint, a full store, transfers, appends behind a gap and range snapshots together. Above it, client writes get `OVERLOADED`, appends wait, and one catch-up at a time receives writes. Above 3 times, range snapshots and transfers that hold settled writes are dropped, and that catch-up waits for their memory |
+| transactions in progress, and their rows | a quarter of `max_unsettled_bytes`, and 27 MiB for the rows of one partition |
+| rows | the row cache and the engine's block cache, both of fixed size; there is no index of all keys in memory |
+| partitions that changed while a peer is down | one for each 64 bytes of `max_unsettled_bytes`; a list that passes it is dropped |
+| messages to a slow peer | a buffer per connection; messages past it are dropped, and a transfer repairs the gap |
+| connections, requests and their buffers | [one set of limits](../docs/configuration.md#limits) for all ports, derived from the heap and the file descriptors (`AdmissionControl`) |
+| snapshots of whole ranges, and the reads that build them | half of `max_unsettled_bytes`, and one of 64 MiB; any number of tombstones takes 1/64. A read that has run for 30 s ends once another lacks memory |
+| transfers | half of `max_unsettled_bytes` and one chunk for each peer at the source, and `max_unsettled_bytes` at the receiver |
+| the log | a checkpoint truncates it whether or not peers are up |

@@ -84,3 +84,38 @@ explanation implies it, so it never reports a false violation, but can miss one 
 
 With the chosen one, `bench` on `two-group-outage.yaml` and `scans-and-multi-gets.yaml` with `--rate 8000 --users 1500
 --key-scale 0.005 --duration 45` found no violation in 820,000 operations.
+
+## Details: Rules
+
+An `absent` result names no write. It counts as the newest delete that had begun when the read ended, or else as older
+than every write. A put with `ttl_us` counts as a delete once that time has passed. It inherits a delete's causal past if the key was preloaded, or the session had written or read a value of
+it, and one delete precedes every explanation: it is the only newer one that had begun, or its session wrote the others
+after it. This leaves the checker one blind spot. It misses a violation whose only chain passes through an `absent` result
+that concurrent deletes can explain, or whose session knew the value only through another session. A get returns the
+tombstone's version until the tombstone is purged, so this mainly concerns scans.
+
+| violation | rule |
+| --- | --- |
+| `THIN_AIR_READ` | a read or a replica has a version that nobody wrote to that key |
+| `REJECTED_WRITE_READ` | it has the version of a rejected write |
+| `WRONG_VALUE` | its value, or its being a tombstone, differs from the write's |
+| `DUPLICATE_VERSION` | two writes of a key have the same version |
+| `CAUSAL_CYCLE` | an operation is in its own causal past |
+| `VERSION_ORDER` | a write's timestamp is not above those of the writes in its causal past and of its session's indeterminate writes, or its version is below its key's preload |
+| `STALE_READ` | a newer write of the key is in the read's causal past |
+| `EARLY_EXPIRY` | a read found a put expired less than `ttl_us` after the put began |
+| `EXPIRED_VALUE_READ` | a read in the causal past found the returned value expired |
+| `LOST_WRITE` | no replica ends with a version as new as the newest that was acknowledged or read |
+| `DIVERGENT_REPLICAS` | a key's replicas end with different values; a tombstone equals no version |
+
+## Details: Avoidable refusals
+
+`bench` also gives the checker the fault timeline and the versions that reachable replicas held. A refused read is
+necessary if no replica was reachable, or if returning the newest reachable version would have been a `STALE_READ`. A
+failed write is necessary if its reachable replicas did not span two failure groups. Every other failure outside the
+3 s after a fault or a heal is avoidable, including those for which the replicas' contents are unknown.
+
+## Details: Memory
+
+A recorded operation takes 40 bytes of native memory. The check adds about 35 bytes of heap per operation, and 64 bytes
+of native memory per write. A history has at most 2^31 rows. journal/history-checker.md describes the algorithm.

@@ -60,3 +60,51 @@ every 40 ms did not help at first, because the review that chose it also evicted
 
 In a closed loop on three sites and 8 cores, one key served 2,634,000 operations a second with the cache and 811,000 without, in one run each with the earlier
 admission rule. The generator was the limit, and the replicas got 0.4% of the reads. In one run of main-job.yaml at 48,000 ops/s, 0.5% of the reads were hits.
+
+## Details: Which keys are cached
+
+Each I/O thread of a client, and each node's Redis port, decides by the reads that it sees.
+
+| the key's replica is | reads a second | reads for each change of the key |
+| --- | --- | --- |
+| at another site | 3 | about 24 |
+| at the same site, or the last one that is up, or the client has left its site | 500 | about 64 |
+| anywhere | 5,000 | any |
+
+A key leaves within 6 s once its hits fall below half of that rate, or its reads below 8 for each change (48 in the second row). The cache holds up to 1,024 keys in 16 MiB, and admits values of up
+to 64 KiB. While it is full, further keys are read from their replicas.
+
+- A keyspace with `regions` is cached only by clients whose preferred site is in one of them.
+- A revoked right ends the hits with the next refresh. The Redis port checks rights for every command.
+- `setCacheEnabled(false)` turns the cache of a Java client off.
+
+## Details: Why a hit is causal
+
+The cache reads each key again every 40 to 250 ms, more often if it has many hits or its sessions are ahead of it. That read belongs to no session. Its reply has the
+version's own causal past, and the position up to which the replica has [no newer version](../docs/protocol.md#scans-and-multi-gets).
+
+A session gets the cached version only if its context, united with that past, stays within that position. It then inherits the past, as
+from any read. A session that has written the key, or has seen anything more recent, reads from a replica. Nodes keep no state for caches.
+
+After a node has restarted while one of its peers is down, only a node can tell whether a session depends on a [gap](../docs/frontier.md#gaps). Until that peer
+answers, the cache gets a reply that no session can use for the affected shards, and for versions that were written since the restart. Sessions read those from a replica.
+
+An unrelated session sees a new write up to one refresh later than without the cache. A reply is used for at most 600 ms after it was
+requested, so the cache does not keep a key readable when all its replicas are down.
+
+## Details: Performance
+
+Twelve sites and the generator shared one 8-core virtual machine, at 48,000 operations a second. For the last column, the client was built with
+the cache off.
+
+| `bin/causalkv bench --workload` | | with the cache | without |
+| --- | --- | --- | --- |
+| `workloads/popular-listings.yaml`, one run | reads from the cache | 66% | 0 |
+| | median remote read | 0.8 ms | 148 ms |
+| | servable operations inside the budget | 91% | 74% |
+| | server cores | 3.7 | 4.0 |
+| `workloads/marketplace.yaml --rate 48000 --key-scale 0.3`, three runs | reads from the cache | 0 | 0 |
+| | operations per server CPU second | 15,400 to 15,900 | 14,500 to 16,500 |
+| | generator cores | 1.04 to 1.07 | 1.00 to 1.09 |
+
+The cache does not make writes cheaper: every write of a key still reaches all of its replicas.

@@ -90,3 +90,20 @@ In `LaggardTest`, a write that starts 0.7 s after the reboot takes 2.8 to 4.1 s;
 - *A node that has left no longer delays F.* The timestamp stays at any cap within 0.5 s of it, and a laggard's cap keeps rising.
 
 [Some combinations](bugs/slow_links_delay_frontier.md) still fail.
+
+## Details: Laggards
+
+A node that is much slower than its peers leaves F by itself (`LaggardDetector`, log event `left_frontier cause=slower_than_peers`). Such a **laggard** is
+not ready, bounds nothing and coordinates no write. It still follows and acknowledges, and serves reads as the last resort. Its cap rises with its stream, and from feature level 5 does not hold the timestamp.
+
+| | Rule |
+| --- | --- |
+| a peer is delayed | The round trip to it, through both logs, exceeds the topology's by 0.5 s plus four times the delay of that peer's fastest other origin (`PeerDelays`). A delay that all nodes share, as in an overload, therefore does not count |
+| the node leaves | Most of its peers, and at least two, have been delayed for 1 s. Half a second suffices if all other live members of one shard, and at least two, are delayed by 0.75 s |
+| it returns | It has not been slow for a backoff of 2 s, which doubles up to 16 s if it is slow again within a minute |
+
+A disk that takes 250 ms a write makes a laggard. Above about 400 ms, its acknowledgments miss the failure timeout. If its shard has at most one other replica in F, it therefore
+coordinates the writes that this replica refuses, and adds the time of its own log, up to 3 s, to their timeout.
+It sends a status with every batch, so that a peer that has restarted waits for at most two.
+
+If only one link is slow, nobody leaves. A replica that is 0.5 s behind another follower of a stream [fetches](../docs/protocol.md#recovery) the stream from that one.

@@ -107,3 +107,37 @@ An independent reviewer (a model) judged these at fe1e2a17.
 | de0f2c8c, `UnmarkedCopyTest` | Stricter. With the same faults, the expected stale read became a required refusal, and then the newest version |
 | `ScriptedCluster`, `SlowLinkWriteTest` | As strict: one helper was added, and one moved with the same request |
 | acdfa8a4, `InboundConnectionTest` | Stricter: the three assertions name the inbound direction, and a fourth excludes the outbound one |
+
+## Details: The simulator
+
+The default mix never draws the [scenarios that run on request](../docs/simulator.md#scenarios), and a seed repeats only with the code that ran it. Besides the failures, a run
+[counts](../docs/simulator.md#checks) refusals in which a healthy replica held what the session required. Those named `avoidable_refusals` are [known issues](../docs/guarantees.md#known-avoidable-refusals).
+The others are unavoidable only in this design, or not provably:
+
+- `peers_failed_before_catch_up` is classified by timing alone, so it may include avoidable refusals.
+- `snapshot_needs_stranded_write` could be avoided by keeping overwritten versions for a whole outage.
+- `token_covers_stranded_write` could be avoided by tokens that list exactly the session's past.
+
+## Details: What the simulator's oracle exempts
+
+A session's reads are checked against its causal past under every fault, until an operator accepts a loss. The other checks have these exemptions:
+
+| check | does not fail a seed for |
+| --- | --- |
+| availability and visibility | the 3 s after a fault or heal; more than two groups down, if the rest is no quorum |
+| the same, outside the outage scenarios | any time with a slow disk, a link that loses or delays only some messages, two nodes that no relay connects, two live sides, a forged frontier, two lost disks of a shard, or a transfer in tiny chunks; a node that has not rebuilt its disk; `OVERLOADED` and `VERSION_EXPIRED` under lowered limits; visibility while only one group is up; sizes of tokens and tables |
+| refused commands of a site's session | writes, and `REPLICA_BEHIND` for a shard with one replica down and another that has been down, while a registrar has rebooted and most are down or have had no chance to recover since, judged by the injected faults ([a known issue](bugs/rebooted_site_refuses_session.md)) |
+| settling within 6 s | the time until the replica has the decision, while a node is slow |
+| refused reads | [seven causes](../docs/simulator.md), which it counts instead. Four of them are avoidable refusals |
+| refusal of a write that no disk holds, to a new session | a replica that does not know yet of a forced removal |
+| loss of an acknowledged write | one that no disk held when the operator accepted the loss, if the faults [can have destroyed its shard's copies](lost-shards.md#details-lost-disks); a purged delete only inside a range that every replica lacks |
+| refused writes | up to 1 s after the activation of the member that makes a shard writable |
+| `DATA_LOST` for a token's limits | a shard in which one member restarted while another had lost its disk, or two rebooted, if a member was an image or a frontier was forged |
+| recovery with no operator | such a shard; a forged frontier during a cold start; a forced removal beside a remounted volume; an [unused temporary disk](bugs/unused_temporary_disk_needs_operator.md) beside a lost one, which is an avoidable refusal |
+| the last read and write of every session | a seed in which a write was lost for good |
+| freeing dropped copies | a node that was removed as dead |
+| purging tombstones | a version age above 1 s |
+| convergence in 30 s | tiny chunks, which get 180 s; the time before a topology change is complete or a loss is accepted |
+| settling in an outage | an undecided write, which includes any inside an open gap |
+
+[The journal](loosened-checks.md) has a verdict on each check that was loosened after a failure.

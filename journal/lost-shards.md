@@ -120,3 +120,15 @@ refusals or delays that were not traced: 42600679, 42605954, 42607641, 42609612,
 - A survivor that has heard nothing of the loss cannot tell it from an outage, and answers as in one.
 - A disk image has the id of its disk. If a node is restored from one while the only other holder of a write is wiped, nothing records that write.
 - A wiped member remembers only in memory that a dead member had sealed its own stream while leaving.
+
+## Details: Lost disks
+
+In `DISK_LOSSES` and `VOLUME_FAULTS`, `DestroyedCopies` decides for each shard whether it may lose writes. That needs one of these faults:
+
+- Two members were wiped, were removed by force, lost their host record, or discarded a temporary disk that had extended their own stream.
+- One did, and another's temporary disk had followed its stream.
+- Blocks were damaged while a member had a temporary disk, and every member was damaged, destroyed or remounted.
+
+The simulated operator runs the production merge, and often interrupts it. It accepts a loss only there, and in [two cases](loosened-checks.md#details-what-the-simulators-oracle-exempts) that may lose no write, which
+`oracle.acceptances_without_loss` counts. Any other shard must recover by itself, and in `DISK_LOSSES` all must unless two disks were destroyed or a block damaged. Before an acceptance, no replica may answer a new session
+with less than a write that no disk holds, or with a value whose delete was purged.

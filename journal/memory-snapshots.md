@@ -24,3 +24,9 @@ All running nodes have the same state and inputs. In 1, the frontier later gives
 The two rejected options would each tell these apart, the second only if a clock shows the pause.
 
 A jump of under 1 s is not checked, and a process with restored clocks sees no jump until it hears a peer. Closing those needs a round trip before every heartbeat.
+
+## Details: Pauses
+
+A process whose cluster time jumps by more than the failure timeout may have continued from a snapshot of its memory. It extends a stream again only when all members
+have sent a new status, or 0.5 s after it has heard any peer or a new F (`PauseVerifier`). A member that has more of the stream proves a rollback.
+If F has passed the stream, and no fence can explain that, the stream waits until all members have answered and caught up.

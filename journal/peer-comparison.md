@@ -28,3 +28,62 @@ So the report divides figures of the same round, and gives the range of those ra
   cores busy at a tenth of a second of queueing or less for reads.
 - **One cgroup for a system's three sites.** They hold the same data and get the same load. Processes are moved into it
   after they start, and the memory that they already hold is deducted from the limit.
+
+## Details: Method
+
+Three sites with no WAN delay each hold every key. A site gets two of the first six CPUs that the command may use
+(choose them with `taskset`), and the load generator gets the others. Keys, values and the mix come from
+`workloads/peer-comparison.yaml`, through the generators of `bench`. CPU time is the user and system time of all server
+processes.
+
+| | Cassandra 5.0.9 | MongoDB 8.3.7 | causalkv |
+| --- | --- | --- | --- |
+| processes per site | 1 | 1 | 2 |
+| a write is fsynced at | 2 sites: `QUORUM`, `commitlog_sync: batch` | 2 sites: `w=majority`, `journal=true` | 2 sites |
+| reads | `ONE`: not causal | nearest member, `majority`, causal sessions | causal |
+| requests in flight | 512 | 256 | the workload's `users`; 2,000 with `--large-data` |
+| warm-up | until flat | until flat | 20 s |
+| between rounds | suspended | suspended | a new cluster each time |
+| answers checked | value intact | value intact | the whole history |
+
+A peer is warm when three intervals of 10 s are at most 3% faster than the three before them. Cassandra runs with trie
+memtables, the BTI format, unified compaction, jemalloc and huge pages. Compression is off everywhere, because the
+values are incompressible.
+
+A round measures each system in a closed loop, where latency is mostly queueing. It then measures causalkv in an open
+loop at the rate that Cassandra reached in that round: compare the row `causalkv_at_cassandra_rate` with Cassandra's for
+latency.
+
+## Details: Data larger than memory
+
+`--large-data` puts each system's servers in a memory cgroup, which also limits their page cache, and scales the key
+count until each site's values take four times its memory. The systems run one after the other, so that the disk holds
+one system's data at a time. With cgroup v1 the command must run as root. With cgroup v2, give it a writable cgroup that
+delegates the memory controller with `--cgroup-parent`; that path is untested.
+
+The disk needs about 1.6 times the three sites' data. For a small disk, lower
+`--site-memory` to 1024 with `--nodes-per-site 1`, and set `--peer-site-memory 2048`, because Cassandra does not run in
+1 GiB. The peers then have twice causalkv's memory for the same data.
+
+## Details: Conditional writes
+
+`--conditional-writes` compares transactions with Cassandra's lightweight ones (Paxos v2, `SERIAL`, committed at `ANY`). Only applied writes count.
+Each system runs each load with the best of 1 to 2,048 sessions. Two winners of one compare-and-set are a violation.
+
+| load | operation |
+| --- | --- |
+| `hot_key` | write one key, unless a second item of its partition closes it |
+| `hot_key_cas`, `spread_keys_cas` | increment one key, or one of 100,000, by compare-and-set |
+
+## Details: Options
+
+| option | default | with `--large-data` |
+| --- | --- | --- |
+| `--systems` | `cassandra,mongodb,causalkv` | |
+| `--rounds` | 3 | 1 |
+| `--duration` (seconds a round) | 20 | 600 |
+| `--site-memory` (MiB) | 16384, not enforced | 2048 |
+| `--data-parent` (on the disk to measure) | `build` | |
+| `--json` | every round's figures, as one document | |
+
+`--help` lists the others, such as `--secure` for causalkv with TLS, and the peers' session counts.

@@ -33,3 +33,29 @@ through a partition.
 
 A peer's acknowledgments belong to the link that they acknowledge. On a real network a one-way loss ends both directions
 of a TCP connection; here the other direction keeps working, which is the harder case for the protocol.
+
+## Details: Failed links
+
+When two peers stop hearing each other, although the aggregators hear both, they probe paths through other nodes, and then send all their messages through the
+first relay that works (`PeerRouter`, log event `route_changed`). Each direction has its own route. This takes about half a second
+and two round trips, and nobody is capped. A relay is in the region of an end, or in one that every keyspace of both ends allows, also while a keyspace moves. It is given up when a new map excludes its region.
+
+Nodes that share no shard have such a route while they exchange messages, and for 3 s afterwards: for a handoff, a witness's list
+or the site's session. Direct probes then fill the intervals between their messages. If no member answers the requests for a handoff
+for 3 s, the dot counts as unreachable, and the writes that depend on it are stored with it.
+
+A node's reports to its aggregator take such a route too. The aggregator resends the set of live nodes to a node whose reports
+have stopped, and after 250 ms of that the node searches for a relay (`ReportDeliveryMonitor`). Views are not relayed: a node that
+receives none becomes an aggregator itself.
+
+For 3 s after a peer has stalled, its link counts as failed only after 1 s of silence, unless the peer is heard through a relay. With more than 64 nodes, relays come from
+the two nodes of each site at the sender's relative index, which bounds their connections.
+
+If no single relay connects them, the lags decide which members are capped.
+
+## Details: Peers
+
+- The sender sends nothing before the first, and by then the receiver has closed that lane's older connection and all
+  those of an earlier incarnation. Messages of one lane may therefore be lost, but are never reordered or duplicated.
+- The sender replaces a connection whose data is unacknowledged for two failure timeouts.
+- Connection attempts back off to 250 ms. A hello from the peer ends the backoff.

@@ -115,3 +115,60 @@ replica had closed, but that stayed in the frontier's table until a topology cha
 
 Both batches added a site's new nodes in one change. The scenario submits a change for each, which splits the shards more often. That leaves one
 failure open, in 1 of 5,500 seeds: 48000544 had over 120 shards, and was still installing a map every 0.7 s when the limit of 180 s ended.
+
+## Details: Roles
+
+| Role | Who | Keeps |
+| --- | --- | --- |
+| holder (`PastHolder`, `SiteCommands`) | each node that has served such a command in the last 5 s | a copy of the past |
+| registrar (`Registrar`, `Registrars`) | up to nine nodes of the site, chosen by a hash of their ids | the past in its log and in a file outside the data directory |
+
+A site of n nodes, with n below nine, adds up to n - 1 registrars from the nearest other sites. Its own nodes are still a
+majority, so it reads while it is cut off, and a site of two nodes survives either. A site without a holder costs no
+message and no disk write, except in a recovery.
+
+## Details: Terms
+
+The cluster map lists each site's registrars as a sequence of **terms** (`RegistrarTerm`), so a new node knows its predecessors.
+A term is dropped from the map once it has stopped and most of its members have left the cluster. A new node becomes a registrar
+only after it has started, unless its site has no other: once all new nodes have, or 5 s after the latest start.
+
+A running node leaves the map only after it has reported a map in which it is no registrar (`RegistrarChanges`). One that is
+[removed as dead](../docs/topology-changes.md#dead-nodes) may only be cut off, and then goes on reading for its clients. The map therefore lists
+the members of an ended term that have not reported its end, for as long as they are a majority. The next term waits for them, and
+for a removed one until `topology confirm-stopped` names it.
+
+## Details: Recovery
+
+After a start, and in a new term, a registrar votes only once all of these hold (`RegistrarRecovery`). In a healthy cluster they
+take 1.5 to 3 s, for which commands wait.
+
+1. Its own leases of level 4 have expired, and every majority of an earlier term has a member that has stopped granting.
+2. The frontier's timestamp has passed every position from before, and the node has the newest map that it has heard of.
+3. It has the past, in one of two ways:
+
+| Source | Condition |
+| --- | --- |
+| the records | Every majority, of this term and of those that nobody has taken over from, has an **intact** member that has replied |
+| the frontier | It has passed those positions for every origin, and no [gap](../docs/frontier.md#gaps) below them is open |
+
+A record is intact if it is both in the log and in the directory `started` beside the cluster map file, and no peer has exposed
+a rollback of the log (`PastRecords`). Either copy may be lost, damaged or an old image. The record must also be newer
+than the machine's last reboot, and than any restore of `started`, because both copies may be from an image of the whole machine. A start at which the frontier exposes a clone of the node counts as a reboot. A new node
+has no record, and is treated like one that has lost it. A registrar without an intact record of the term recovers at once, without waiting for a command.
+While its log is stalled, it uses the frontier that it has heard of.
+
+A registrar that lacks only the past answers **for reads**, with a bound on what it may have lost: every position from before its start, with a
+[shard dot](../docs/protocol.md#while-an-origin-is-down) for each stream of a capped origin and for each open gap, up to 1,024 of them. A read under that bound is served unless its shard has a gap, or a member that is down and not
+[fenced](../docs/frontier.md#fences). The bound is no evidence of a loss: it lies above the skipped ranges that the registrar knows, and a read under it gets `RECOVERING` in place of `DATA_LOST`. Its result is shared in a round that writes only the copy in `started`, so no record becomes intact by it. Writes and `SESSION EXPORT` need a majority that has
+recovered, since the readers of a write that depended on the bound would be refused those shards at every site.
+
+| Event during an outage that has left a cap or a gap | The site's session |
+| --- | --- |
+| the processes of any or all registrars crash or restart | continues |
+| a minority of them is down, new, rebooted or without a record | continues |
+| a majority of them is down, new, rebooted or without a record, and a majority runs, such as the only node of a site after a power loss | serves the reads that the bound allows. Writes fail with `ISOLATED` until the missing nodes return or are removed |
+| a majority of them is down | fails with `ISOLATED` |
+
+Tokens work in all cases. A node whose `started` directory is read-only loses its record at every restart.
+[Guarantees](../docs/guarantees.md#limits-of-the-promises) states what the session assumes of operators.

@@ -52,3 +52,10 @@ A script that cuts the leader's power during `replace-node --no-wait` once timed
 command does not block longer than it did. In one run each, it returned 3.8 s after the map with the new node, and 5.1 s after it
 at 305a098; that time includes starting the local node and listing the nodes. The last map that the script can use ended 2.1 and 3.1 s later, so a
 loaded machine can miss it with either version. The unchanged script then ran to its verdict, and found no refusal.
+
+## Details: Scripted tests
+
+`ScriptedCluster` runs a fixed sequence of faults and operations under the same oracle. `CausalityTest`, `RecoveryTest`
+and `ClockAndIdentityTest` replay faults that other stores have had. `RegressionTest` and `CompoundFaultTest` have scripts for the faults
+that seeds have found, and `PurgeTest` one for each rule on purged tombstones. `MoveTest` times faults to the steps of a change.
+`SeedTest` runs the first 300 seeds and checks that they are reproducible.

@@ -113,3 +113,48 @@ ends when any node that knew the old frontier returns. The 0.1.0 client also los
 
 **Requirements.** If all members answer, the origin waits for the other streams only when a known frontier is above its disk. That frontier
 can be on nodes that are down. Waiting after every restart should close this; its cost in restart time and under failed links was not measured.
+
+## Details: Gaps
+
+A rebooted node cannot tell whether its whole machine, with the [batch counter](../docs/protocol.md#remounted-volumes), is an old image. A peer that has more of its stream proves that it is. If a member
+of the shard has not answered, the stream resumes with a **gap** from its last decided position to the present
+(`StreamResumer`, log events `gap_opened` and `gap_closed`). So does a stream that has undecided writes.
+
+- A replica does not claim to hold a dot inside a gap unless it has received that position.
+- F carries all open gaps (`GapTable`), and does not cover a dot inside one. Tokens do not carry them: the dot stays explicit.
+  For the same reason a union of contexts never drops a dot.
+- A replica follows the stream of a member that had not answered only after it has that member's entries inside the gap.
+- An undecided write is never aborted. Sessions that list it see it; other sessions that cover its position are refused its key.
+  It commits as soon as a member in another group has it too.
+- Imported items with a sort key are the exception, since a `DEL` may have relied on a fence that passed them (`UndecidedImports`). Such a stream resumes
+  once a member that has promised nothing has them. If the members have promised, it waits for all of them, and aborts the writes up to the last item that none has acknowledged.
+  While a member is down, it also resumes once another attempt of each item, such as a resubmission, has settled with the same version.
+- A node whose limit in any known frontier is above its disk's watermark, and above any fence, waits for all members instead.
+- A fence does not stop a requirement. A context that has reached the fenced part of a gap is therefore checked as if it had the other streams up to there too.
+  That part ends where the stream of a failed member does.
+
+A token can also cover a lost write by its limits alone, if F passed the write before the rollback. Its limit for the origin then lies
+inside the gap, above the disk's last position and above every fence. No other token has such an **unverified limit**
+(`UnverifiedLimits`):
+
+- F passes these positions in one step, and `F|p` is rounded up to the end of the gap.
+- A node adds a shard dot to any context that has one, before it unites it with another. The session, and the readers of its
+  writes, are refused that shard until the gap closes.
+- A node whose own F had such a limit, or that copies rows with one, publishes that the disk was old. So does a node whose F, or whose source of rows, had passed the gap without knowing it, if cluster time may have restarted since the gap's start. The shard then refuses every session that is past that disk.
+
+A union or reused time can move such a limit past the gap. Each reply therefore has a **stamp**: the node's time origin and the end of its last open gap with unverified limits.
+
+- A union keeps the limits of operands with different stamps (`Provenance`) until a node whose frontier covers them has checked them (`ContextStamper`).
+- An operand with another time origin is refused the shard if it is past the origin's disk and its node may not have known the gap (`TimeOrigins`).
+- A gap carries the time origin under which it was opened, for the nodes that missed that restart. A gap without one is assumed to follow a restart.
+- A context without a stamp counts as one with another time origin.
+- A node whose time has restarted inside a gap adopts a higher time origin only from a node that knows that gap.
+- A node whose log is stalled names no time origin for the part of its site's past that it has only heard of.
+
+If cluster time has restarted below the lost period, the gap ends below entries that an unanswered member already has. That member detects it
+(`ForkDetector`), copies the shard again, and then [offers](../docs/protocol.md#remounted-volumes) its rows and writes to its peers.
+
+When all members have merged their entries (`GapMerge`), the gap closes, and the lost writes are back.
+
+They may not be if another member has lost its copy, or has rebooted too (`RebootFlag`). Its answer verifies nothing, so the stream resumes with a gap. The table keeps the positions that no member has received or fenced as **skipped ranges**
+(`SkippedRanges`; the latest 256). A token with a dot or an unverified limit in one keeps that position as a shard dot, and gets `DATA_LOST` for the shard's keys that have not been rewritten (`LostWriteCheck`).

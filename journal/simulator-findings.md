@@ -294,3 +294,105 @@ Each scenario ran 2,000 new seeds at each of 0405693c, 30c06d89, 6f7c93d9, 9d97a
 | `VOLUME_FAULTS` | 302000000 | 18 | 1 | a destroyed copy and unbounded state, both fixed |
 | `HIDDEN_ROLLBACK` | 303000000 | 42 | 154 | a [stale read](bugs/fenced_requirement_lost_with_image.md), fixed |
 | `REPEATED_DAMAGE` | 304000000 | 6 | 1 | |
+
+## Details: A run
+
+1. The nodes start with empty disks and form a cluster.
+2. Users get, scan, multi-get, put, delete and batch. They move between sites with only a token, merge each other's
+   tokens, and sometimes share a session. In a third of the seeds, six more use one [site's session](../docs/site-session.md).
+   Meanwhile the faults begin and end. Even seeds also run imports
+   at old versions, except in outages and with small chunks.
+3. The load continues until every node is available and no cap remains.
+4. The load stops and the replicas are compared. Then every session must be able to read and write, unless a write is [lost for good](lost-shards.md#details-lost-disks).
+
+## Details: Checks
+
+The oracle keeps each session's true causal past, as the newest write of each key, from what the session was actually
+shown. It never reads a token. It also sees every record that reaches a disk.
+
+| Violation | Meaning |
+| --- | --- |
+| `STALE_READ` | A result, or a "not found", is older than the causal past, or the results of a scan or multi-get are not one snapshot. |
+| `NOT_LINEARIZABLE` | A transaction missed an acknowledged write or overwrote one that it had not read, or a decrement was lost or counted twice. |
+| `FEED_GAP` | A cursor has passed a write without it or a newer version, or a mirror differs from the converged replicas. From seed 20,000 on, half of the runs have consumers of a change feed, and the others listings and descending scans. |
+| `INCONSISTENT_BACKUP` | A backup is not one causal snapshot, or lacks an acknowledged write without naming a down node. Seeds from 1,000,000,000 take incremental backups throughout. |
+| `VERSION_ORDER` | A version is not above its causal past and the session's indeterminate writes. |
+| `CORRUPT_DATA` | A reply or a disk holds something that no client wrote. |
+| `NOT_DURABLE` | A write was acknowledged before two members at independent sites had logged it. A member that an agreed map has dropped does not count. |
+| `COPY_DESTROYED` | A map, a log record or a restart removed a copy, and left an acknowledged write or a newer version of its key in fewer than two groups. |
+| `REJECTED_WRITE_STORED` | A disk holds a write that was reported as rejected. |
+| `LOST_WRITE` | The replicas converged on less than a write that was acknowledged or read, or a tombstone was purged before an older write settled. |
+| `NO_CONVERGENCE` | The cluster has not recovered, or replicas differ, 30 s after the heal; a change is unfinished after 180 s; or anti-entropy had to repair a row. |
+| `UNAVAILABLE` | From 3 s after a fault or heal, a request failed although healthy replicas could serve it. |
+| `NOT_VISIBLE` | An acknowledged write is hidden for 3 s at a healthy replica that can decide it. |
+| `UNBOUNDED_STATE` | In an outage, a token exceeds 4 KiB or a decided write does not settle; or tombstones or dropped copies outlive the heal. |
+| `EXCEPTION` | The code under test threw, or broke the contract of a host interface. |
+
+Availability and visibility are judged in every scenario. Outside the outage scenarios, four further users, whose clients rebind, are judged whenever
+the promises cover the active faults (`PromiseScope`), and until a second after the transition that follows the heal. The 3 s scale with the failure timeout.
+A member that a topology change has activated counts for writes from the start position of its stream, about a second later.
+
+A transaction must succeed while at most one member of its shard is down. `transaction.refusals` counts the exceptions: a changed shard, an unfinished import or register copy, lowered limits, an image's lost period, survivors that all lag the frontier, and a half-open connection.
+
+Seven causes of read refusals are counted, next to `outage.judged_operations`, and do not fail a seed. Only this classification reads tokens.
+
+| Counter under `outage.` | Cause |
+| --- | --- |
+| `unavoidable_refusals.token_covers_stranded_write` | The token covers a version of the key that no healthy replica holds. |
+| `unavoidable_refusals.snapshot_needs_stranded_write` | One result of a scan or multi-get has such a version of another of its keys in its true causal past. |
+| `unavoidable_refusals.peers_failed_before_catch_up` | Each healthy replica returned less than 1 s before a peer failed. |
+| `avoidable_refusals.snapshot_covers_stranded_write` | The token covers such a version once it includes the other results, although none of them depends on it. |
+| `avoidable_refusals.frontier_covers_stranded_write` | Only the replica's frontier covers such a version. The replica has no version of the key, and does not answer "not found". |
+| `avoidable_refusals.stranded_write_in_partition` | The unreachable write is to a key outside the scan, which the replica has never seen. |
+| `avoidable_refusals.undecided_write_at_sole_survivor` | The only healthy replica restarted with an undecided write of the key, and the token's limits cover that write. |
+
+`OracleSensitivityTest` removes the guard, dependency inheritance, decisions, requirements and seven other rules by
+rewriting messages in the network, and expects the matching violation.
+
+## Details: Scenarios
+
+A seed draws its kind by weight. The kinds on request run only with `--scenario`.
+
+| Kind | Weight | Faults |
+| --- | --- | --- |
+| `DISK_LOSSES` | 6 | Random faults while two or more members of a shard, or all nodes, lack their disks. These are remounted, wiped or removed by force. A write that no disk holds must be refused, and all others must return. |
+| `RANDOM_FAULTS` | 29 | Up to 14 of any type, on nodes, groups, half of the sites or all of them. |
+| `REPLICA_FLAPPING` | 22 | Up to 29 link faults, restarts and disk losses among the replicas of one shard. |
+| `ADVERSARIAL_FRONTIER` | 18 | Random faults while frontiers are raised to arbitrary limits. In half of the cold starts these may pass a shard that does not exist yet, which then counts as lost; the operator accepts that, and no write is excused. |
+| `TOPOLOGY_CHANGE` | 10 | Random faults while up to three changes add, remove or replace nodes, drain a site, or change a keyspace or a group. |
+| `SIMULTANEOUS_OUTAGE`, `STAGGERED_OUTAGE`, `ROLLING_OUTAGE` | 4, 4, 3 | Two groups at a time are crashed, paused, stalled or cut off, also one way. |
+| `SHARD_OUTAGE` | 4 | The sites of all replicas of one shard go down. |
+| `OVERLAPPING_OUTAGE` | 5 | One group returns up to 2 s before two others fail. |
+| `INTERRUPTED_SURVIVORS` | 5 | One node or two groups stay down while some or all other nodes pause or restart. |
+| `PARTIAL_PARTITION` | 5 | Links between sites fail, also one way. One relay still connects any two nodes, so every request must succeed. |
+| `TRANSACTIONS` | on request | Transactions during forced elections, reboots, lost disks, splits and moves. From seed 10,000, four in eleven seeds of every other kind run transactions too |
+| `DEAD_NODES` | on request | Nodes die, pause or are cut off while groups reboot. They are replaced with no operator, and return during or after that |
+| `SLOW_NODES` | on request | One or two nodes have a disk that takes up to 1.5 s, or links of 0.5 to 8 kB/s, and count as down. Another may be dead, and up to two groups reboot. About 2% of the seeds [fail](bugs/slow_links_delay_frontier.md). |
+| `SITE_SESSION` | on request | Four of five users have no token. Their site's registrars restart, lose or roll back their records, are cut off and are replaced, while writes are stranded |
+| `VOLUME_FAULTS` | on request | Two members of a shard take writes while the others are down, some without their volumes. They are then remounted, wiped or removed by force. All nodes may restart, once or twice, with clocks up to an hour wrong. |
+| `HIDDEN_ROLLBACK` | on request | A node returns with an old disk while all nodes that followed its stream are down. Half of the seeds cap the member that acknowledged, and some restart all other nodes. |
+| `REPEATED_DAMAGE` | on request | Rounds of damaged blocks, logs and checkpoints and of lost or old disks, while replicas catch up, imports run and the topology changes. |
+| `AGED_CLUSTER` | on request | Ids after as many replacements as nodes, 2% of the nodes dead, a restart every 10 s and a pause every second; then both large groups fail, and all nodes restart. |
+| `LARGE_CLUSTER` | on request | On the 12 reference sites, 1% of the nodes go down, and later both large groups. |
+
+Outside the outages, protocol events also trigger faults (`FaultTrigger`): a split, each change of a member's role, a
+seal, a drop, and the rows and the end of a transfer. Some members of that shard then fail, often all but two, and one
+may lose its disk.
+
+Most seeds have 3 to 9 sites with overlapping groups and 1 to 3 nodes each; about 1% use the 12 reference sites. The
+outages use the default parameters. The other kinds draw small ones: a version age of 0.6 s, a table of as little as 16 KiB, chunks
+of one row. Small chunks cannot keep up with the users, so with them the load ends 10 s after the heal and convergence
+may take 180 s.
+
+| Layer | Behavior |
+| --- | --- |
+| network | Links throttle, lose, delay or hold messages, in one or both directions, of all types or of one. Only messages of one lane stay in order. A client connection that loses a message goes silent. In 15% of the seeds everything passes through the codecs. |
+| process | Kill, power loss, graceful shutdown, pause. |
+| log | A crash keeps any prefix of the batch in flight. The disk can be slow, stalled, wiped, or replaced by an old copy. Records of the log and of its checkpoint can be damaged. |
+| store | A crash keeps any subset of the unflushed changes. It misses its cache, delays reads, shortens pages, purges at random times and reports that it is full. Blocks rot on many nodes at once, and may expose older or deleted rows. In two thirds of the seeds it sends range files, which in half of those may fail. |
+| clock | Offsets of up to 100 ms everywhere; steps of 0.5 s to a year on one node and, in a quarter of all seeds, on any number of groups. |
+
+Except for `DISK_LOSSES` and `VOLUME_FAULTS`, scenarios stay within the guarantees: a shard loses a second disk only after the first has been rebuilt. An old disk is an image of the whole machine in 70% of the cases, a quarter of them restored without a reboot, and otherwise a copy of the volume. It
+can be from any time, and no reachable peer need be able to expose it.
+
+The simulator does not cover sockets, files, RocksDB, consensus on maps, or limits of CPU time.

@@ -46,3 +46,24 @@ so only large differences count. Latencies are medians of one connection, in ms;
 
 With leases, the keys whose local replica was killed took the same round trip. Sites of over three nodes were run only in the simulator. By estimate, 84 holders
 under heavy tokenless load would send each registrar 20,000 reports a second; asking only a majority would halve that.
+
+## Details: A command
+
+1. It starts once a majority of the registrars has answered a **report** that its node sent after the command arrived. Their answers update the
+   node's copy, which is its context. One report serves all waiting commands.
+2. Its reads are **stable**: they take no optional version, and the reply names the causal past of the result alone.
+3. If that is already confirmed, as for any key that has not just changed, the command is answered.
+4. Otherwise the holder adds it to its copy and reports that. Each registrar logs it in a **round**, and confirms it.
+5. The command is answered when a majority has confirmed it, and has answered one more report without having restarted.
+
+Any later command hears from one of those registrars, whatever the clocks do. Step 1 costs a round trip inside the site. While the site's own registrars
+that answer are no majority, as when a site of two to five nodes lacks one, it costs a round trip to another site.
+
+Until `topology upgrade` has enabled feature level 5, holders use leases of 1 s instead, and a suspended machine must be restarted, not resumed.
+
+Every request of the site carries the past's explicit dots. A node may therefore add only its share of 32 dots that the
+frontier has yet to cover, which is none in a site of more than 32 nodes. Any other write first waits for the frontier. A dot
+that no reachable replica holds is always added, so its key is refused at every node instead of read as "not found".
+
+While a node's log is stalled, as on a full disk, a round needs only the copy in `started`, and the node compacts the past with the
+frontier that it has heard of (`SiteFrontier`). If `started` stalls too, that registrar confirms nothing.

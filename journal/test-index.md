@@ -1,6 +1,6 @@
 # The tests of each documented behavior
 
-Names in capitals are [rules of the audit](../docs/verification.md#rules).
+Names in capitals are [rules of the audit](audit.md#details-rules).
 
 | promise | audit | tests |
 | --- | --- | --- |
@@ -74,3 +74,26 @@ Names in capitals are [rules of the audit](../docs/verification.md#rules).
 | keys of 1 KiB and values of 4 MiB work | | `KeyTest`, `ClientTest`, `RespCommandsTest` |
 | memory, file handles and disk use level off | `RESOURCE_GROWTH`, `UNEXPECTED_EXIT` | `BackpressureTest`, `SocketStreamTest`, `PeerConnectionTest` |
 | `bench` fails on a wrong answer, or on replicas that differ 30 s after a heal | | `BenchRunTest`, `HistoryCheckerTest`, `ReplicaComparisonTest`, `ReportSummaryTest` |
+
+## Details: Promises and their tests
+
+Names in capitals are [rules of the audit](audit.md#details-rules). `SeedTest` checks P1 to P6 on a fixed range of simulator seeds, and
+`OracleSensitivityTest` shows that it notices when a safeguard is removed.
+
+| promise | audit | tests |
+| --- | --- | --- |
+| P1: an acknowledged write is fsynced at two independent sites | `WRITE_NOT_VISIBLE` after each heal, `WEAK_ACKNOWLEDGMENT` | `SeedTest`, `UnloggedCommitTest`, `RecoveryTest`, `DiskFaultTest`, `LogRecoveryTest`, `PlacementTest` |
+| P2: own writes, monotonic reads and causal order, across rebinding | `STALE_READ`, `FALSE_NOT_FOUND` | `SeedTest`, `CausalityTest`, `ContextTest`, `ClientTest`, `RespFailoverTest` |
+| a scan or multi-get is one snapshot | `STALE_READ`, `FALSE_NOT_FOUND` | `SnapshotTest`, `RegressionTest`, `RespCommandsTest` |
+| P3: readable with two groups down | `AVOIDABLE_READ_REFUSAL` | `SeedTest`, `AvailabilityTest`, `WitnessTest`, `StrandedWriteTest`, `RestartAvailabilityTest`, `AggregatorTest`, `TakeoverTest`, `PeerRouterTest`, `RoutingTest`, `RebindTest`, `PlacementTest` |
+| P4: writable if, and only if, the survivors span two groups | `AVOIDABLE_WRITE_REFUSAL`, `WEAK_ACKNOWLEDGMENT` | `SeedTest`, `AvailabilityTest`, `WriteTest`, `CausalityTest` |
+| P5: otherwise an error; a refused read is never "not found" | `FALSE_NOT_FOUND`, `UNKNOWN_VALUE` | `RecoveryTest`, `RoutingTest` |
+| P6: replicas agree within 30 s of a heal | `NO_CONVERGENCE` | `SeedTest`, `RecoveryTest`, `StreamGapTest`, `BenchRunTest` |
+| concurrent writes resolve alike everywhere; a write wins over its causal past | `VERSION_ORDER`, `NO_CONVERGENCE` | `CausalityTest`, `WriteTest` |
+| a rejected write never appears | `REJECTED_WRITE_APPEARED` | `SeedTest`, `WriteTest` |
+| a later write supersedes an indeterminate one; a retry takes effect once | `STALE_READ`, `UNKNOWN_VALUE` | `CausalityTest`, `WriteTest` |
+| a deleted key stays deleted | `STALE_READ` | `CausalityTest`, `StoreTest`, `PurgeTest` |
+| a write becomes visible although its dependency is down, and the dependency is refused | `WRITE_NOT_VISIBLE` with three groups down | `CausalityTest`, `OperatorCommandsTest` |
+| a batch is atomic; transactions are linearizable | `STALE_READ`, `NOT_LINEARIZABLE` | `AtomicBatchTest`, `ConsensusTest`, `TransactionSeedTest` |
+
+[An index](test-index.md) names the tests of the other documented behavior. Latency, throughput, token sizes and rebind times are [measured](../docs/performance.md), not tested.
