@@ -1,6 +1,7 @@
 package io.causalkv.bench.plan;
 
 import io.causalkv.bench.data.Dataset;
+import io.causalkv.bench.workload.Checkout;
 import io.causalkv.bench.workload.Workload;
 import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
@@ -45,6 +46,13 @@ public record RunPlan(
     /** Returns the time at which arrivals stop. */
     public long getEndMicros() {
         return workload.durationSeconds() * RunClock.MICROS_PER_SECOND;
+    }
+
+    /** Returns an upper bound of the keys in the cluster: the dataset's, and a cart, a receipt and an order for each purchase. */
+    public long estimateStoredKeyCount() {
+        Checkout checkout = workload.checkout();
+        return dataset.getKeyCount()
+                + (checkout == null ? 0 : (long) (3 * checkout.rate() * (warmUpSeconds + workload.durationSeconds())));
     }
 
     /** Returns the shard of a key of the dataset under {@code currentMap}. */

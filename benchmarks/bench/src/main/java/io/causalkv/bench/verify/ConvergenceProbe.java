@@ -52,6 +52,7 @@ public final class ConvergenceProbe {
 
     private final TargetCluster cluster;
     private final Dataset dataset;
+    private final long storedKeyCount;
     private final RunClock clock;
     private final long healMicros;
     private final long loadEndMicros;
@@ -64,6 +65,7 @@ public final class ConvergenceProbe {
     public ConvergenceProbe(TargetCluster cluster, RunPlan plan, RunClock clock, long loadEndMicros) {
         this.cluster = cluster;
         dataset = plan.dataset();
+        storedKeyCount = plan.estimateStoredKeyCount();
         this.clock = clock;
         events = plan.schedule().getEvents();
         healMicros = events.isEmpty() ? plan.getEndMicros() : events.getLast().timeMicros();
@@ -104,7 +106,7 @@ public final class ConvergenceProbe {
             changes = new ClusterChanges(
                     cluster,
                     map,
-                    dataset.getKeyCount(),
+                    storedKeyCount,
                     Collections.max(offsets.results().values()) + startMicros);
             renewTracking();
         }
@@ -211,7 +213,7 @@ public final class ConvergenceProbe {
     private boolean compareSample(ClusterMap map, long cutoff, long clusterTime) throws InterruptedException {
         double startSeconds = getSecondsSinceHeal();
         var comparison = new ReplicaComparison(cutoff);
-        return new ReplicaReader(cluster, dataset).readSample(map, SAMPLE_KEY_COUNT, comparison)
+        return new ReplicaReader(cluster, dataset).readSample(map, (double) SAMPLE_KEY_COUNT / storedKeyCount, comparison)
                 && evaluateComparison(comparison, startSeconds, clusterTime);
     }
 

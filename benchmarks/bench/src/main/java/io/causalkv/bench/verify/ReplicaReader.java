@@ -93,13 +93,12 @@ public final class ReplicaReader {
      * count as convergence time.
      */
     public boolean warmUpDumps() throws InterruptedException {
-        return readSample(cluster.getMap(), WARM_UP_KEY_COUNT, new ReplicaComparison(0));
+        return readSample(cluster.getMap(), (double) WARM_UP_KEY_COUNT / dataset.getKeyCount(), new ReplicaComparison(0));
     }
 
-    /** Adds about {@code keyCount} keys, those with the lowest hashes, to {@code comparison}. Returns false if a node failed. */
-    boolean readSample(ClusterMap map, int keyCount, ReplicaComparison comparison) throws InterruptedException {
-        int hashBound = (int) Math.min(
-                Locator.PARTITION_HASH_COUNT, (long) Locator.PARTITION_HASH_COUNT * keyCount / dataset.getKeyCount());
+    /** Adds {@code keyFraction} of the keys, those with the lowest hashes, to {@code comparison}. Returns false if a node failed. */
+    boolean readSample(ClusterMap map, double keyFraction, ReplicaComparison comparison) throws InterruptedException {
+        int hashBound = (int) (Locator.PARTITION_HASH_COUNT * Math.min(1, keyFraction));
         Set<Node> nodes = listReplicaNodes(map);
         var dumps = cluster.callNodes(
                 nodes,

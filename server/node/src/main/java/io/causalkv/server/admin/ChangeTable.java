@@ -6,6 +6,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -18,13 +20,33 @@ final class ChangeTable {
     /** The key's hash, the version's timestamp and id, the value's checksum with the tombstone flag, and the revision. */
     private static final int WORDS_PER_ENTRY = 5;
 
-    private static final int RANGE_OVERHEAD_BYTES = 128;
+    private static final int RANGE_OVERHEAD_BYTES = 256;
 
-    /** The entries of one range, ordered by their key's hash. */
+    /** Bounds the cost of an insertion. A range can have any number of entries, because it has whole partitions. */
+    private static final int MAX_BLOCK_ENTRIES = 256;
+
     private static final class Range {
+        private final NavigableMap<Long, Block> blocksByMinHash = new TreeMap<>(Map.of(Long.MIN_VALUE, new Block()));
+        private long digest;
+
+        /** Returns the number of words that have been allocated. */
+        int mergeEntry(ChangeEntry entry) {
+            Block block = blocksByMinHash.floorEntry(entry.keyHash()).getValue();
+            int previousLength = block.words.length;
+            digest += block.mergeEntry(entry);
+            if (block.entryCount <= MAX_BLOCK_ENTRIES) {
+                return block.words.length - previousLength;
+            }
+            Block upper = block.removeUpperHalf();
+            blocksByMinHash.put(upper.getEntry(0).keyHash(), upper);
+            return block.words.length + upper.words.length - previousLength;
+        }
+    }
+
+    /** Consecutive entries of a range, ordered by their key's hash. */
+    private static final class Block {
         private long[] words = {};
         private int entryCount;
-        private long digest;
 
         ChangeEntry getEntry(int index) {
             int offset = index * WORDS_PER_ENTRY;
@@ -36,15 +58,17 @@ final class ChangeTable {
                     (int) (value >> 1));
         }
 
-        void mergeEntry(ChangeEntry entry) {
+        /** Returns the change of the digest. */
+        long mergeEntry(ChangeEntry entry) {
+            long previousDigest = 0;
             int index = findCeilingIndex(entry.keyHash());
             int offset = index * WORDS_PER_ENTRY;
             if (index < entryCount && words[offset] == entry.keyHash()) {
                 ChangeEntry previous = getEntry(index);
                 if (!entry.version().isNewerThan(previous.version())) {
-                    return;
+                    return 0;
                 }
-                digest -= previous.computeDigest();
+                previousDigest = previous.computeDigest();
             } else {
                 int wordCount = entryCount++ * WORDS_PER_ENTRY;
                 if (wordCount == words.length) {
@@ -52,12 +76,22 @@ final class ChangeTable {
                 }
                 System.arraycopy(words, offset, words, offset + WORDS_PER_ENTRY, wordCount - offset);
             }
-            digest += entry.computeDigest();
             words[offset] = entry.keyHash();
             words[offset + 1] = entry.version().timestamp();
             words[offset + 2] = entry.version().id();
             words[offset + 3] = (long) entry.valueChecksum() << 1 | (entry.tombstone() ? 1 : 0);
             words[offset + 4] = entry.version().revision();
+            return entry.computeDigest() - previousDigest;
+        }
+
+        Block removeUpperHalf() {
+            var upper = new Block();
+            upper.entryCount = entryCount / 2;
+            upper.words = Arrays.copyOfRange(
+                    words, (entryCount - upper.entryCount) * WORDS_PER_ENTRY, entryCount * WORDS_PER_ENTRY);
+            entryCount -= upper.entryCount;
+            words = Arrays.copyOf(words, entryCount * WORDS_PER_ENTRY);
+            return upper;
         }
 
         private int findCeilingIndex(long keyHash) {
@@ -102,12 +136,11 @@ final class ChangeTable {
         if (shard == null || entry.version().getWriteTime() <= scope.sinceTimestamp() || hasOverflowed()) {
             return;
         }
+        int previousRangeCount = ranges.size();
         Range range = ranges.computeIfAbsent(
                 DigestRange.ofLocator(shard.id(), locator, scope.hashBitCount()), _ -> new Range());
-        int previousLength = range.words.length;
-        range.mergeEntry(ChangeEntry.of(entry));
-        byteCount += (long) (range.words.length - previousLength) * Long.BYTES
-                + (previousLength == 0 ? RANGE_OVERHEAD_BYTES : 0);
+        byteCount += (long) range.mergeEntry(ChangeEntry.of(entry)) * Long.BYTES
+                + (ranges.size() > previousRangeCount ? RANGE_OVERHEAD_BYTES : 0);
         if (hasOverflowed()) {
             ranges.clear();
         }
@@ -123,6 +156,8 @@ final class ChangeTable {
         Range range = ranges.get(selected);
         return range == null
                 ? List.of()
-                : IntStream.range(0, range.entryCount).mapToObj(range::getEntry).toList();
+                : range.blocksByMinHash.values().stream()
+                        .flatMap(block -> IntStream.range(0, block.entryCount).mapToObj(block::getEntry))
+                        .toList();
     }
 }

@@ -8,6 +8,7 @@ import io.causalkv.core.map.Member;
 import io.causalkv.core.map.Shard;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -34,6 +35,26 @@ class ChangeTableTest {
         assertThat(table.listDigests().stream().flatMap(digest -> table.listEntries(digest.getKey()).stream()))
                 .containsExactlyInAnyOrderElementsOf(
                         newest.stream().map(ChangeEntry::of).toList());
+    }
+
+    @Test
+    void keepsTheNewestVersionsOfALargePartition() {
+        List<DumpEntry> newest = createItems(300);
+        var history = new ArrayList<>(newest);
+        history.addAll(createItems(200));
+        Collections.shuffle(history, new Random(1));
+        List<ChangeEntry> expected = newest.stream()
+                .map(ChangeEntry::of)
+                .sorted(Comparator.comparingLong(ChangeEntry::keyHash))
+                .toList();
+
+        ChangeTable table = createTable(history);
+
+        assertThat(table.listDigests()).singleElement().satisfies(digest -> {
+            assertThat(digest.getValue())
+                    .isEqualTo(expected.stream().mapToLong(ChangeEntry::computeDigest).sum());
+            assertThat(table.listEntries(digest.getKey())).isEqualTo(expected);
+        });
     }
 
     @Test
@@ -71,6 +92,13 @@ class ChangeTableTest {
         return IntStream.range(0, KEY_COUNT)
                 .mapToObj(index ->
                         createEntry(index, timestamp, index % 7 == 0 ? null : new byte[] {(byte) (index + timestamp)}))
+                .toList();
+    }
+
+    private static List<DumpEntry> createItems(long timestamp) {
+        return IntStream.range(0, 20_000)
+                .mapToObj(index -> DumpEntry.of(
+                        Key.of("items", null, "partition", "item" + index), new Version(timestamp, 1), new byte[1], true))
                 .toList();
     }
 
