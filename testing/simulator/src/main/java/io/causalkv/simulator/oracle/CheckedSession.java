@@ -267,7 +267,7 @@ public final class CheckedSession {
                                             () -> "%s %s fails: %s".formatted(name, record, failure));
                                     checker.handleFailure(record, failure.isIndeterminate());
                                     environment.counters().incrementSum("transaction", record.outcome);
-                                    listener.handleTransactionFailed(startMicros, transaction.getKey(), failure);
+                                    listener.handleTransactionFailed(startMicros, transaction, failure);
                                     onDone.run();
                                 }));
     }

@@ -3,6 +3,7 @@ package io.causalkv.simulator.oracle;
 import io.causalkv.client.engine.SessionState;
 import io.causalkv.client.model.Failure;
 import io.causalkv.core.Key;
+import io.causalkv.core.transaction.Transaction;
 import io.causalkv.core.context.Context;
 import java.util.List;
 
@@ -18,7 +19,7 @@ public interface OperationListener {
 
     default void handleWriteFailed(long startMicros, WriteRecord write, Failure failure) {}
 
-    default void handleTransactionFailed(long startMicros, Key key, Failure failure) {}
+    default void handleTransactionFailed(long startMicros, Transaction transaction, Failure failure) {}
 
     default void handleWriteAcknowledged(WriteRecord write) {}
 }

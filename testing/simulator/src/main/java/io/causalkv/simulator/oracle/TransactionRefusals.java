@@ -5,6 +5,7 @@ import io.causalkv.core.ErrorCode;
 import io.causalkv.core.Key;
 import io.causalkv.core.map.ClusterMap;
 import io.causalkv.core.map.Shard;
+import io.causalkv.core.transaction.Transaction;
 import io.causalkv.core.wire.Request;
 import io.causalkv.protocol.host.ProtocolConfig;
 import io.causalkv.protocol.model.Watermarks;
@@ -14,6 +15,7 @@ import io.causalkv.simulator.host.SimulatedCluster;
 import io.causalkv.simulator.host.SimulatedNode;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,7 +30,7 @@ public final class TransactionRefusals implements ClusterObserver, OperationList
     private final long transitionMicros;
 
     private final Map<Integer, Long> changedAtMicrosByShardId = new HashMap<>();
-    private final Map<Key, Long> brokenSendMicrosByKey = new HashMap<>();
+    private final IdentityHashMap<Transaction, Long> brokenSendMicrosByTransaction = new IdentityHashMap<>();
     private final Set<SimulatedNode> nodesWithReplacedDisk = new HashSet<>();
 
     public TransactionRefusals(SimulatedCluster cluster, WriteLedger ledger, FaultHistory faults) {
@@ -55,12 +57,12 @@ public final class TransactionRefusals implements ClusterObserver, OperationList
     @Override
     public void handleTransactionOnBrokenConnection(Request.Transact request) {
         if (request.transaction().receipt() == null && !request.transaction().isReadOnly()) {
-            brokenSendMicrosByKey.put(request.key(), cluster.getEnvironment().getNowMicros());
+            brokenSendMicrosByTransaction.put(request.transaction(), cluster.getEnvironment().getNowMicros());
         }
     }
 
     @Override
-    public void handleTransactionFailed(long startMicros, Key key, Failure failure) {
+    public void handleTransactionFailed(long startMicros, Transaction transaction, Failure failure) {
         var quorum =
                 new GroupQuorum(cluster.getMap(), cluster.getNodes().stream().mapToInt(SimulatedNode::getId));
         if (startMicros - faults.getLastChangeMicros() < transitionMicros
@@ -68,15 +70,16 @@ public final class TransactionRefusals implements ClusterObserver, OperationList
                         cluster.getNodes().stream().filter(faults::isHealthy).mapToInt(SimulatedNode::getId))) {
             return;
         }
-        String cause = findCause(startMicros, key, failure);
+        String cause = findCause(startMicros, transaction, failure);
         if (cause == null) {
             throw new Violation(
-                    Violation.Kind.UNAVAILABLE, "a transaction on %s failed avoidably: %s".formatted(key, failure));
+                    Violation.Kind.UNAVAILABLE, "a transaction on %s failed avoidably: %s".formatted(transaction.getKey(), failure));
         }
         cluster.getEnvironment().counters().incrementSum("transaction.refusals." + cause);
     }
 
-    private @Nullable String findCause(long startMicros, Key key, Failure failure) {
+    private @Nullable String findCause(long startMicros, Transaction transaction, Failure failure) {
+        Key key = transaction.getKey();
         Shard shard = cluster.getShard(key);
         List<SimulatedNode> downNodes = shard.members().stream()
                 .filter(member -> !member.isParticipant() || !faults.isHealthy(cluster.getNode(member.nodeId())))
@@ -93,7 +96,7 @@ public final class TransactionRefusals implements ClusterObserver, OperationList
             return "lost_period";
         }
         // Without a receipt, the client must not send it again (C9).
-        if (failure.code() == ErrorCode.UNREACHABLE && brokenSendMicrosByKey.getOrDefault(key, -1L) >= startMicros) {
+        if (failure.code() == ErrorCode.UNREACHABLE && brokenSendMicrosByTransaction.getOrDefault(transaction, -1L) >= startMicros) {
             return "half_open_connection";
         }
         if (failure.message().contains("could overwrite the transaction")) {
@@ -105,7 +108,8 @@ public final class TransactionRefusals implements ClusterObserver, OperationList
                         || cluster.getConfig().maxPendingReads() < ProtocolConfig.DEFAULT.maxPendingReads())) {
             return "lowered_limits";
         }
-        if (!downNodes.isEmpty()
+        if (failure.code() == ErrorCode.REPLICA_BEHIND
+                && !downNodes.isEmpty()
                 && haveSurvivorsMissedStream(key, downNodes.getFirst().getId())) {
             return "survivors_behind_frontier";
         }
